@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"path/filepath"
 	"sync"
 
@@ -110,7 +109,7 @@ func runStore(command *cobra.Command, name string) error {
 		if err != nil {
 			return err
 		}
-		listener, err := net.Listen("tcp", cmp.Or(member.ListenAddress, member.Address))
+		listener, err := node.ListenTCP(cmp.Or(member.ListenAddress, member.Address))
 		if err != nil {
 			return fmt.Errorf("store %s: %w", name, err)
 		}

@@ -40,7 +40,7 @@ certificates have not been revoked.`,
 			if err != nil {
 				return err
 			}
-			listener, err := net.Listen("tcp", listenAddress)
+			listener, err := node.ListenTCP(listenAddress)
 			if err != nil {
 				return fmt.Errorf("worker: %w", err)
 			}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
@@ -85,18 +84,11 @@ func claimDirectory(directory *os.File, mode fs.FileMode) error {
 	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() {
 		return fmt.Errorf("the directory belongs to user %d, and the agent runs as user %d", owner, os.Geteuid())
 	}
-	// An agent that was killed keeps its locks until the kernel has torn down its process.
-	const attemptCount = 50
-	for attempt := 1; ; attempt++ {
-		err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-		if err == nil {
-			return directory.Chmod(mode)
-		}
-		if attempt == attemptCount {
-			return fmt.Errorf("another agent uses the directory: %w", err)
-		}
-		time.Sleep(retry.MaxDelay)
+	err = retry.AcquireReleased(func() error { return unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) })
+	if err != nil {
+		return fmt.Errorf("another agent uses the directory: %w", err)
 	}
+	return directory.Chmod(mode)
 }
 
 // unlockDirectory does not rely on the close, since a child between its fork and its exec shares the lock.

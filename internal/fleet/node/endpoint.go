@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"time"
@@ -61,8 +60,8 @@ func (n *Node) serveHealth(response http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-func (n *Node) startEndpoint(ctx context.Context, gatherer prometheus.Gatherer) (*http.Server, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", n.options.MetricsAddress)
+func (n *Node) startEndpoint(gatherer prometheus.Gatherer) (*http.Server, error) {
+	listener, err := ListenTCP(n.options.MetricsAddress)
 	if err != nil {
 		return nil, fmt.Errorf("metrics_address: %w", err)
 	}

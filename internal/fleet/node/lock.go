@@ -11,11 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const lockCheckInterval = time.Second
+const (
+	lockCheckInterval = time.Second
+	// exitTimeout is how long a node waits for its predecessor. A killed process keeps its lock while the kernel frees its memory.
+	exitTimeout = 5 * time.Second
+)
 
 // acquireLock takes a POSIX record lock. Unlike a PID file it cannot become stale, and
 // unlike flock(2) it tells other processes the PID of its holder.
-func acquireLock(path string) (*os.File, error) {
+func acquireLock(path string, timeout time.Duration) (*os.File, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return nil, err
 	}
@@ -23,7 +27,12 @@ func acquireLock(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	tryLock := func() error { return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}) }
+	err = tryLock()
+	if err != nil {
+		waitForHolderExit(file, timeout)
+		err = tryLock()
+	}
 	if err == nil {
 		return file, nil
 	}
@@ -32,6 +41,22 @@ func acquireLock(path string) (*os.File, error) {
 		return nil, fmt.Errorf("already running with PID %d", pid)
 	}
 	return nil, fmt.Errorf("lock %s: %w", path, err)
+}
+
+// waitForHolderExit waits for the process and not for the lock, which is released before its ports and directories are.
+func waitForHolderExit(file *os.File, timeout time.Duration) {
+	pid, _ := queryLock(file) // it is 0 after an error, which pidfd_open rejects
+	descriptor, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(descriptor)
+	for deadline := time.Now().Add(timeout); ; {
+		_, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, int(max(time.Until(deadline), 0).Milliseconds()))
+		if !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
 }
 
 // FindLockHolder returns the PID of the node that has locked path, or 0 if there is

@@ -62,18 +62,18 @@ func Run(ctx context.Context, options Options, serve func(context.Context, *Node
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if options.LockPath != "" {
-		lock, err := acquireLock(options.LockPath)
+		lock, err := acquireLock(options.LockPath, exitTimeout)
 		if err != nil {
 			return fmt.Errorf("%s %s: %w", options.Role, options.Name, err)
 		}
-		// The descriptor stays open until the process exits, so a free lock implies free ports.
+		// The descriptor stays open until the process exits.
 		go watchLock(lock, options.LockPath, func() {
 			node.Logger.Warn("stopping because the lock file was deleted", "path", options.LockPath)
 			cancel()
 		})
 	}
 	if options.MetricsAddress != "" {
-		server, err := node.startEndpoint(ctx, registry)
+		server, err := node.startEndpoint(registry)
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"reprise/internal/base/retry"
 )
 
 // Disk is a directory tree, addressed by relative paths. Nothing is durable
@@ -54,7 +56,8 @@ func Lock(root string) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{root: root, lock: lock}
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	err = retry.AcquireReleased(func() error { return unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) })
+	if err != nil {
 		d.Unlock()
 		return nil, fmt.Errorf("data directory %s is in use by another store: %w", root, err)
 	}
