@@ -69,7 +69,7 @@ func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
 	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; {
 		result := c.measureClock(ctx, stores, name, probeCount)
-		isSlewed := c.addResult(name, result)
+		isSlewed := c.publishResult(stores.GetStoreNames(), name, result, func(peer string) probeResult { return c.measureClock(ctx, stores, peer, 1) })
 		c.hasQuorum.Store(c.checkQuorum(stores.ListStoresForNewData()) == nil)
 		c.quorumRoundTrip.Store(c.getQuorumRoundTrip(stores.GetStoreNames()))
 		if isSlewed {
@@ -82,9 +82,37 @@ func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, nam
 	}
 }
 
-func (c *clockProber) addResult(name string, result probeResult) (isSlewed bool) {
+// publishResult is addResult that never makes a group look divided by comparing a new status with older ones of its peers, which
+// may precede a restart. In that case it probes the peers again.
+func (c *clockProber) publishResult(storeNames []string, name string, result probeResult, probePeer func(string) probeResult) (isSlewed bool) {
+	first := slices.Index(storeNames, name) / quorum.GroupSize * quorum.GroupSize
+	group := storeNames[first : first+quorum.GroupSize]
+	c.mutex.Lock()
+	next := map[string]probeResult{}
+	for _, member := range group {
+		next[member] = c.results[member]
+	}
+	next[name] = result
+	dividesGroup := checkGroupViews(group, next) != nil && checkGroupViews(group, c.results) == nil
+	c.mutex.Unlock()
+	var peerStatuses []quorum.Status
+	for _, peer := range group {
+		if dividesGroup && peer != name && next[peer].status.IsWritable {
+			peerStatuses = append(peerStatuses, probePeer(peer).status)
+		}
+	}
+	return c.addResult(name, result, peerStatuses...)
+}
+
+func (c *clockProber) addResult(name string, result probeResult, peerStatuses ...quorum.Status) (isSlewed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, status := range peerStatuses {
+		if peer := c.results[status.Name]; status.IsWritable && peer.status.IsWritable { // its own probe reports a failure
+			peer.status = status
+			c.results[status.Name] = peer
+		}
+	}
 	if previous := c.results[name].sample; previous.Reference == result.sample.Reference && result.sample.ExceedsDrift(&previous) {
 		result.contradicted, c.lastSlewTime = &previous, time.Now()
 	}
@@ -211,15 +239,22 @@ func (c *clockProber) checkViews(storeNames []string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for group := range slices.Chunk(storeNames, quorum.GroupSize) {
-		var writable []quorum.Status
-		for _, name := range group {
-			if status := c.results[name].status; status.IsWritable {
-				writable = append(writable, status)
-			}
+		if err := checkGroupViews(group, c.results); err != nil {
+			return err
 		}
-		if len(writable) >= 2 && quorum.CountSavingStores(writable) == 0 {
-			return fmt.Errorf("%w: stores %s and %s have not reached each other", quorum.ErrNoQuorum, writable[0].Name, writable[1].Name)
+	}
+	return nil
+}
+
+func checkGroupViews(group []string, results map[string]probeResult) error {
+	var writable []quorum.Status
+	for _, name := range group {
+		if status := results[name].status; status.IsWritable {
+			writable = append(writable, status)
 		}
+	}
+	if len(writable) >= 2 && quorum.CountSavingStores(writable) == 0 {
+		return fmt.Errorf("%w: stores %s and %s have not reached each other", quorum.ErrNoQuorum, writable[0].Name, writable[1].Name)
 	}
 	return nil
 }

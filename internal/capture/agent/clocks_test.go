@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 func TestSlewedClockIsSavedWithTwoSamples(t *testing.T) {
@@ -30,5 +32,24 @@ func TestSamplesAreCorrectedAfterASuspension(t *testing.T) {
 	prober.correctForSuspension(readBootTime() + int64(time.Hour))
 	if corrected := prober.getSamples()[0]; time.Duration(corrected.Offset).Round(time.Minute) != time.Hour || !corrected.ExceedsDrift(&sample) {
 		t.Errorf("after a suspension of an hour the sample is %+v", corrected)
+	}
+}
+
+func TestStatusesFromBeforeARestartDoNotDivideAGroup(t *testing.T) {
+	names := []string{"store1", "store2", "store3"}
+	newResult := func(name string, own uint64, peers ...uint64) probeResult {
+		status := quorum.Status{}
+		status.Name, status.IsWritable, status.View.Own, status.View.Peers = name, true, own, [2]uint64(peers)
+		return probeResult{status: status}
+	}
+	// store2 has returned with an empty disk, as incarnation 20, and store3 is down.
+	for knownIncarnation, isDivided := range map[uint64]bool{20: false, 2: true} {
+		prober := &clockProber{results: map[string]probeResult{
+			"store1": newResult("store1", 1, 2, 3), "store2": newResult("store2", 2, 1, 3), "store3": {err: errors.New("connection refused")},
+		}}
+		prober.publishResult(names, "store2", newResult("store2", 20, 1, 3), func(peer string) probeResult { return newResult(peer, 1, knownIncarnation, 3) })
+		if err := prober.checkViews(names); (err != nil) != isDivided {
+			t.Errorf("store1 knows incarnation %d of store2, and the error is %v", knownIncarnation, err)
+		}
 	}
 }
