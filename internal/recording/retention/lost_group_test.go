@@ -119,11 +119,13 @@ func TestRemainsOfALostRunLeaveTheQueueAndCanBeRemoved(t *testing.T) {
 	f.saveRunsInTwoGroups(false)
 	f.runMaintenance()
 	f.replaceSecondGroup(nil)
-	f.runMaintenance()
 	var log bytes.Buffer
 	logger := slog.New(slog.NewTextHandler(&log, nil))
-	for _, maintainer := range f.maintainers {
+	for _, maintainer := range f.maintainers { // on a slow machine lossDelay ends during the next passes
 		maintainer.logger = logger
+	}
+	f.runMaintenance()
+	for _, maintainer := range f.maintainers {
 		maintainer.getTime = func() time.Time { return time.Now().Add(2 * lossDelay) }
 	}
 	f.runMaintenance()
