@@ -51,13 +51,9 @@ workload-tools: build
 	@scripts/install-packages.sh
 	go build -o build/testbed/ ./testbed/cmd/checktrace ./testbed/cmd/device ./testbed/cmd/router
 
-# The race detector needs cgo. The tests that start processes use bin/reprise as released.
-# Most packages start several clusters at once, so six packages keep 32 cores busy.
 test: build lint ## Run the linters, then every test with the race detector
 	@scripts/install-packages.sh
-	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" CGO_ENABLED=1 go test -race -count=1 -p=6 -timeout=30m $(TEST_FLAGS) ./...
-	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" go test -count=1 -parallel=4 -timeout=30m $(TEST_FLAGS) ./test/reproducers -reproducers
-	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" go test -count=1 -timeout=30m $(TEST_FLAGS) ./test/workloads -workloads
+	scripts/run-tests.sh $(TEST_FLAGS)
 
 lint: lint-go lint-c lint-scripts ## Check the Go, C, Python and shell code
 
