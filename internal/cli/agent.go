@@ -60,8 +60,8 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 		SpoolQuota: int64(settings.SpoolQuota), RingQuota: int64(settings.RingQuota),
 		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),
 		AdmissionTimeout: settings.AdmissionTimeout.Duration, OnPass: node.NewProcessorGovernor().AdjustCount, Logger: host.Logger, Registerer: host.Registerer,
-		MaxCheckpointDelay: settings.MaxCheckpointDelay.Duration,
-		DescribeScript:     func(refusal *admission.Refusal) error { return record.DescribeRefusedScript(configuration, refusal) },
+		MaxCheckpointDelay: settings.MaxCheckpointDelay.Duration, ScanTimeout: settings.ScanTimeout.Duration,
+		DescribeScript: func(refusal *admission.Refusal) error { return record.DescribeRefusedScript(configuration, refusal) },
 	})
 	if err != nil {
 		return err

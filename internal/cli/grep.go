@@ -101,7 +101,7 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 		options.MaxCount = 1
 	}
 	var errs []error
-	hasMatch := false
+	hasMatch, gapCount := false, 0
 	for index, run := range runs {
 		var opened *recording.Recording
 		var matches []inspect.Match
@@ -111,6 +111,9 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 			run = recording.FormatID(opened.ID)
 		}
 		if err == nil {
+			for _, process := range opened.ListProcesses() {
+				gapCount += len(process.Gaps)
+			}
 			matches, err = f.searchRun(ctx, run, opened, options)
 		}
 		if ctx.Err() != nil {
@@ -126,7 +129,11 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 	if len(runs) > 0 && !f.hasSelectedProcess && len(f.processPatterns) > 0 {
 		return newUsageError("no process matches %q in %s", f.processPatterns, display.FormatCount(len(runs), "run", "runs"))
 	}
-	return &exitError{status: exitNoMatch, cause: fmt.Errorf("no match in %s", display.FormatCount(len(runs), "run", "runs"))}
+	message := "no match in " + display.FormatCount(len(runs), "run", "runs")
+	if gapCount > 0 {
+		message += fmt.Sprintf(", but %s may hide one; see ps", display.FormatCount(gapCount, "gap", "gaps"))
+	}
+	return &exitError{status: exitNoMatch, cause: errors.New(message)}
 }
 
 // searchRun closes opened.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/fleet/cluster"
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/knownissue"
@@ -48,6 +50,26 @@ func TestDescendantInsideAGapDoesNotPreventAReplay(t *testing.T) {
 			d.requireReplay("poller", "now", 0, 3, len(d.answers))
 		})
 	}
+}
+
+// The agent needs longer to drain the grandchild's ring than to request the parent's checkpoint.
+func TestSlowAgentDoesNotPostponeAnEndInsideAGap(t *testing.T) {
+	t.Parallel()
+	d := startScript(t, wrappedDaemonScript, "ended", `max_checkpoint_delay = "1s"`)
+	agentPID := d.cluster.GetNode("agent").PID
+	if agentPID <= 0 {
+		t.Fatal("the agent does not run")
+	}
+	d.causeOverflow()
+	for range 30 {
+		_ = unix.Kill(agentPID, unix.SIGSTOP)
+		d.sendRequests("work", 1)
+		time.Sleep(100 * time.Millisecond)
+		_ = unix.Kill(agentPID, unix.SIGCONT)
+		time.Sleep(time.Millisecond)
+	}
+	d.stopAfterCheckpoint()
+	d.requireReplay("poller", "now", 0, 3, len(d.answers))
 }
 
 func TestCheckpointsBeforeAGapAreSaved(t *testing.T) {

@@ -45,7 +45,7 @@ func (f fixture) runSubtest(name string, test func(fixture)) {
 	f.Run(name, func(t *testing.T) {
 		t.Parallel()
 		subtest := f
-		subtest.T = t
+		subtest.T, subtest.cluster = t, f.cluster.WithSubtest(t)
 		test(subtest)
 	})
 }

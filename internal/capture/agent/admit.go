@@ -54,7 +54,7 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	if err := validateScript(description); err != nil {
 		return err
 	}
-	s, err := createScript(a.options.RingDirectory, description, client, a.sites)
+	s, err := createScript(a.options.RingDirectory, description, client, a.sites, a.options.ScanTimeout)
 	if err != nil {
 		return err
 	}

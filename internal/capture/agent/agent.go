@@ -65,6 +65,8 @@ type Options struct {
 	// ScriptQuota bounds the uncompressed events of one script. 0 means no bound.
 	ScriptQuota      int64
 	AdmissionTimeout time.Duration
+	// ScanTimeout replaces that of ring.DefaultParameters, unless it is 0.
+	ScanTimeout time.Duration
 	// MaxCheckpointDelay bounds the estimated time of the fork for a checkpoint after a gap. 0 means no checkpoints.
 	MaxCheckpointDelay time.Duration
 	// DescribeScript completes the Script of a refusal from its RecordArguments, or says why that script is not to be recorded.

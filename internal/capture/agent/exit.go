@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
 )
 
@@ -18,6 +19,8 @@ type exitWatcher struct {
 	epoll     int
 	processes map[int32]*process // by pidfd
 	events    [64]unix.EpollEvent
+	// aliveTime precedes the latest poll that found no exit.
+	aliveTime int64
 }
 
 func newExitWatcher() (*exitWatcher, error) {
@@ -47,7 +50,7 @@ func (w *exitWatcher) watchProcess(p *process, pid int, latestStart int64) error
 	if err := unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, pidfd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(pidfd)}); err != nil {
 		return errors.Join(fmt.Errorf("epoll_ctl: %w", err), unix.Close(pidfd))
 	}
-	w.processes[int32(pidfd)], p.pidfd, p.watchedPID = p, pidfd, pid
+	w.processes[int32(pidfd)], p.pidfd, p.watchedPID, p.watchTime = p, pidfd, pid, ring.GetMonotonicTime()
 	return nil
 }
 
@@ -69,12 +72,21 @@ func (w *exitWatcher) forgetProcess(p *process) {
 // markExitedProcesses does not block.
 func (w *exitWatcher) markExitedProcesses() {
 	for len(w.processes) != 0 {
+		pollTime := ring.GetMonotonicTime()
 		count, err := unix.EpollWait(w.epoll, w.events[:], 0)
-		if err != nil || count == 0 {
+		if err != nil {
+			return
+		}
+		if count == 0 {
+			w.aliveTime = pollTime
 			return
 		}
 		for _, ready := range w.events[:count] {
 			if p := w.processes[ready.Fd]; p != nil {
+				// A descendant in a PID namespace may be watched through the first process of that namespace.
+				if w.aliveTime > p.watchTime && (p.source.InitPID == 0 || p.source.Number == event.RootProcess) {
+					p.source.AliveTime = w.aliveTime
+				}
 				p.markExited(readWaitStatus(p.pidfd, p.watchedPID))
 				w.forgetProcess(p)
 			} else {

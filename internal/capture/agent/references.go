@@ -14,6 +14,7 @@ import (
 
 	"reprise/internal/base/stall"
 	"reprise/internal/capture/ring"
+	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
 )
 
@@ -32,17 +33,18 @@ const (
 
 // mappedFileKey includes the credentials, because the result depends on permissions.
 type mappedFileKey struct {
-	version           fileVersion
-	path, credentials string
-	isSent            bool
+	version             fileVersion
+	path, credentials   string
+	isSent, isUnscanned bool
 }
 
 // mappedFile is the result of looking up a mapped file.
 type mappedFile struct {
-	endTime time.Time // zero while the lookup runs, even after its timeout
-	waiters []*process
-	isDone  bool
-	blob    *blob // nil if the lookup failed
+	endTime     time.Time // zero while the lookup runs, even after its timeout
+	waiters     []*process
+	isDone      bool
+	blob        *blob // nil if the lookup failed
+	hasTLSSites bool  // known only if the key has isUnscanned
 }
 
 // addReferences rewrites e to name code by hash. It returns false, and leaves e as it
@@ -122,7 +124,7 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 		return true
 	}
 	key := mappedFileKey{version: version, path: string(path), credentials: fmt.Sprint(p.script.Credentials),
-		isSent: e.Buffers.Find(event.RoleSentFile) != nil}
+		isSent: e.Buffers.Find(event.RoleSentFile) != nil, isUnscanned: e.Buffers.Find(event.RoleUnscanned) != nil}
 	file := a.mappedFiles[key]
 	if file == nil {
 		if len(a.mappedFiles) >= maxMappedFileCount {
@@ -145,17 +147,20 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 		if file.blob.changeTime != version.changed {
 			e.Buffers = e.Buffers.Append(event.RoleChangedFile, nil)
 		}
+		if file.hasTLSSites {
+			e.Buffers = e.Buffers.Append(event.RoleUnpatchedTLS, nil)
+		}
 	}
 	return true
 }
 
 func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader credentials, pid uint32) {
-	finishLookup := func(found *blob, err error) {
+	finishLookup := func(found *blob, hasTLSSites bool, err error) {
 		if err != nil {
 			a.logger.Warn("cannot save a mapped file", "path", key.path, "uid", reader.UID, "error", err)
 		}
 		a.submitTask(func() {
-			file.isDone, file.blob = true, cmp.Or(found, file.blob)
+			file.isDone, file.blob, file.hasTLSSites = true, cmp.Or(found, file.blob), file.hasTLSSites || hasTLSSites
 			if !errors.Is(err, context.DeadlineExceeded) {
 				file.endTime = time.Now()
 			}
@@ -165,7 +170,7 @@ func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader cre
 			file.waiters = nil
 		})
 	}
-	timer := stall.NewTimer(mappedFileTimeout, func() { finishLookup(nil, stall.TimeoutError(mappedFileTimeout)) })
+	timer := stall.NewTimer(mappedFileTimeout, func() { finishLookup(nil, false, stall.TimeoutError(mappedFileTimeout)) })
 	timer.Reset()
 	ctx, cancel := context.WithTimeout(context.Background(), mappedFileTimeout)
 	defer cancel()
@@ -183,8 +188,13 @@ func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader cre
 			found, err = copied, nil
 		}
 	}
+	hasTLSSites := false
+	if err == nil && key.isUnscanned && found.file != nil {
+		timer.Reset()
+		hasTLSSites = sites.HasTLSSites(found.file)
+	}
 	timer.Stop()
-	finishLookup(found, err)
+	finishLookup(found, hasTLSSites, err)
 }
 
 func (a *Agent) removeOldMappedFiles(now time.Time) {

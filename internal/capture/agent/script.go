@@ -90,7 +90,8 @@ type process struct {
 	childNumbers map[uint32]uint32 // in a PID namespace, by PID, until the wait
 	orphanSearch orphanSearch
 
-	pidfd, watchedPID int // watchedPID is 0 unless pidfd is open
+	pidfd, watchedPID int   // watchedPID is 0 unless pidfd is open
+	watchTime         int64 // when pidfd was opened, like Event.Time
 	hasExited         bool
 	orphanedTime      time.Time // since when the process has had neither a PID nor a parent
 }
@@ -110,7 +111,7 @@ func getBootTime() int64 {
 }
 
 // createScript makes the files of a new script.
-func createScript(directory string, description *event.Script, owner peer, siteServer *sites.Server) (*script, error) {
+func createScript(directory string, description *event.Script, owner peer, siteServer *sites.Server, scanTimeout time.Duration) (*script, error) {
 	s := &script{pathPrefix: filepath.Join(directory, description.ID.String()),
 		registration: registration{Version: registrationVersion, Script: *description, Credentials: owner.credentials,
 			AdmissionTime: getBootTime(), HostPID: owner.pid}}
@@ -121,6 +122,7 @@ func createScript(directory string, description *event.Script, owner peer, siteS
 	// The ring comes first because its creation fails if the ID is in use.
 	parameters := ring.DefaultParameters
 	parameters.ChunkLimit, parameters.SiteTablePath, parameters.ScannerPath = minChunkLimit, siteServer.TablePath, siteServer.SocketPath
+	parameters.ScanTimeout = cmp.Or(scanTimeout, parameters.ScanTimeout)
 	parameters.HasHiddenFiles = hasOtherSystemFiles(owner.pid)
 	s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, InitPID: description.InitPID, UID: owner.UID},
 		parameters)

@@ -18,6 +18,8 @@ type Process struct {
 	StartTime int64
 	// ReadSize is the size of the records that ReadEvent has parsed.
 	ReadSize int64
+	// AliveTime is the latest Event.Time at which the caller has found the process running, or 0.
+	AliveTime int64
 
 	reader *Reader
 	stream
@@ -30,7 +32,8 @@ type Process struct {
 	damage           string // why the ring is no longer read
 	isDamageReported bool
 	isExitReported   bool
-	hasExited        bool // and no relay continues its events
+	hasExited        bool  // and no relay continues its events
+	exitNoticeTime   int64 // when hasExited was set; reading the remaining events may take long
 	observedStatus   int64
 	hasEnded         bool
 	isReleased       bool
@@ -86,7 +89,7 @@ func (p *Process) MarkExited(waitStatus int64) {
 // event is private memory that the caller may modify, and is valid until the next call.
 func (p *Process) ReadEvent() *event.Event {
 	if p.isExitReported && !p.hasExited {
-		p.hasExited = !p.reader.mapping.isRelayRunning(p.PID)
+		p.hasExited, p.exitNoticeTime = !p.reader.mapping.isRelayRunning(p.PID), GetMonotonicTime()
 	}
 	for !p.hasEnded {
 		if p.damage != "" {
@@ -226,7 +229,7 @@ func (p *Process) readExitedTail() *event.Event {
 		p.markDamaged(fmt.Sprintf("event %d is incomplete, but the process counted %d events", p.delivered.EventCount, eventCount))
 		return p.readDamagedTail()
 	case p.delivered.EventCount == 0:
-		start := event.Event{Kind: event.KindStart, Time: GetMonotonicTime()}
+		start := event.Event{Kind: event.KindStart, Time: p.exitNoticeTime}
 		start.Arguments[event.StartParent], start.Arguments[event.StartPID] = uint64(p.Parent), uint64(p.PID)
 		return p.deliverSynthetic(start)
 	case p.Number == event.RootProcess && p.delivered.EventCount == 1 && p.parsed.EventCount == 0 && !hasOverflowed:
@@ -257,7 +260,9 @@ func (p *Process) readDamagedTail() *event.Event {
 
 func (p *Process) deliverEnd(waitStatus int64) *event.Event {
 	p.hasEnded = true
-	return p.deliverSynthetic(event.Event{Kind: event.KindEnd, Time: GetMonotonicTime(), Result: waitStatus})
+	end := event.Event{Kind: event.KindEnd, Time: p.exitNoticeTime, Result: waitStatus}
+	end.Arguments[event.EndEarliestTime] = uint64(max(p.AliveTime, 1))
+	return p.deliverSynthetic(end)
 }
 
 func (p *Process) deliverSynthetic(synthetic event.Event) *event.Event {

@@ -322,3 +322,18 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestSyntheticEndHasTheTimeAtWhichTheExitWasNoticed(t *testing.T) {
+	f := startFixture(t, 4)
+	f.writePayload(event.KindEntry, 10)
+	f.root.AliveTime = ring.GetMonotonicTime()
+	f.root.MarkExited(int64(unix.SIGKILL))
+	last := f.root.ReadEvent()
+	noticeTime := ring.GetMonotonicTime()
+	for !f.root.HasEnded() {
+		last = f.root.ReadEvent()
+	}
+	if last.Time > noticeTime || last.Time < f.root.AliveTime || int64(last.Arguments[event.EndEarliestTime]) != f.root.AliveTime {
+		t.Errorf("the end is %+v, expected one from %d to at most %d", last, f.root.AliveTime, noticeTime)
+	}
+}

@@ -55,7 +55,7 @@ func formatPythonCommand(source string) string {
 }
 
 func TestReadsOfFileLargerThanRingReplay(t *testing.T) {
-	cluster := testcluster.Start(t, smallRing)
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
 	for run, script := range map[string]string{
 		"checksum":  `md5sum "$0"`,
 		"inherited": `md5sum <"$0"`,
@@ -76,7 +76,7 @@ func TestFileThatChangesBeforeItIsSavedGivesNoWrongBytes(t *testing.T) {
 	// The second store to a dirty page changes neither time of the file.
 	const storeAfterRead = `memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4096, offset=1 << 20); memory[0] = 1; ` +
 		`print(zlib.crc32(os.read(image, 1 << 25))); memory[0] = 2`
-	cluster := testcluster.Start(t, smallRing)
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
 	for name, script := range map[string]string{
 		"truncated":   `md5sum "$0"; : >"$0"`,
 		"overwritten": `md5sum "$0"; echo new | dd of="$0" bs=1M seek=7 conv=notrunc status=none`,
@@ -95,7 +95,7 @@ func TestFileThatChangesBeforeItIsSavedGivesNoWrongBytes(t *testing.T) {
 }
 
 func TestFileThatFitsInRingMayChangeAtOnce(t *testing.T) {
-	cluster := testcluster.Start(t)
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout)
 	recorded := recordWithPausedAgent(t, cluster, "job", `md5sum "$0"; : >"$0"`, createImage(t, 20<<20))
 	if replayed := cluster.RequireSuccess("replay", "--reveal", "job"); replayed != recorded {
 		t.Errorf("replayed %q, recorded %q", replayed, recorded)
@@ -103,7 +103,7 @@ func TestFileThatFitsInRingMayChangeAtOnce(t *testing.T) {
 }
 
 func TestReadsThatFitInRingSurviveChangeOfAnyFile(t *testing.T) {
-	cluster := testcluster.Start(t, "[agent]\nring_quota = \"16MiB\"")
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, "[agent]\nring_quota = \"16MiB\"")
 	for _, fileSize := range []int{13 << 20, 24 << 20} {
 		run, script := fmt.Sprint("job", fileSize), formatPythonCommand(`print(sum(zlib.crc32(os.read(image, 1 << 16)) for _ in range(208)))`)
 		recorded := recordWithPausedAgent(t, cluster, run, script+`; : >"$0"`, createImage(t, fileSize))
@@ -114,7 +114,7 @@ func TestReadsThatFitInRingSurviveChangeOfAnyFile(t *testing.T) {
 }
 
 func TestReadsThatNearlyFillRingSurviveTruncation(t *testing.T) {
-	cluster := testcluster.Start(t, "[agent]\nring_quota = \"32MiB\"")
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, "[agent]\nring_quota = \"32MiB\"")
 	recordWithPausedAgent(t, cluster, "job", `md5sum "$0"; : >"$0"`, createImage(t, 31<<20))
 	var err error
 	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 0 {
@@ -125,7 +125,7 @@ func TestReadsThatNearlyFillRingSurviveTruncation(t *testing.T) {
 
 // The copies in the spool are not synced, so a power loss may empty them.
 func TestSpooledBlockSurvivesLossOfItsFileOrOfItsCopy(t *testing.T) {
-	cluster := testcluster.Start(t)
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout)
 	for run, damage := range map[string]string{"file": `: >"$0"`, "copy": `find "$1" -name '*.blob' -size 1048576c | xargs truncate -s 0`} {
 		image := createImage(t, 4<<20)
 		script := fmt.Sprintf(`yes %s | head -c 4M >"$0"; kill -KILL %d %d %d; md5sum "$0"`,
@@ -142,7 +142,7 @@ func TestSpooledBlockSurvivesLossOfItsFileOrOfItsCopy(t *testing.T) {
 
 func TestFileIsSavedOnceForAllRunsAndPayloads(t *testing.T) {
 	const imageSize = 24 << 20
-	cluster, image := testcluster.Start(t), createImage(t, imageSize)
+	cluster, image := testcluster.Start(t, testcluster.DefaultScanTimeout), createImage(t, imageSize)
 	measureStore := func() (size int64) {
 		_ = filepath.Walk(cluster.GetNode("store1").DataDirectory, func(path string, status fs.FileInfo, err error) error {
 			if err == nil && (strings.Contains(path, "/objects-") || strings.Contains(path, "/bundles/")) {
@@ -165,7 +165,7 @@ func TestFileIsSavedOnceForAllRunsAndPayloads(t *testing.T) {
 }
 
 func TestNextAgentSavesTheBlocksOfSpooledReadsUnlessTheyChanged(t *testing.T) {
-	cluster := testcluster.Start(t, smallRing)
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
 	for _, isOverwritten := range []bool{true, false} {
 		run, image := fmt.Sprint("overwritten-", isOverwritten), createImage(t, 12<<20)
 		script := fmt.Sprintf(`kill -KILL %d %d %d; md5sum "$0"`,

@@ -40,7 +40,7 @@ umount "$2"`, cluster.Binary, directory, t.TempDir()))
 
 func TestFileThatChangedBeforeItWasSavedIsGap(t *testing.T) {
 	const gapStatus = 3
-	cluster := testcluster.Start(t)
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout)
 	for change, expectedStatus := range map[string]int{"cp -p new tool": gapStatus, "chmod 700 tool": 0} {
 		directory, run := t.TempDir(), strings.Fields(change)[0]
 		compileProgram(t, cluster, directory, "tool", largeProgram, `-DTEXT="1"`)

@@ -71,7 +71,7 @@ func TestScriptMayUnmountWhileAgentIsPaused(t *testing.T) {
 	const script = `unshare --mount sh -c 'volume=$0.volume; mkdir "$volume"; mount -t tmpfs none "$volume"
 cat "$0" >"$volume/image"; md5sum "$volume/image"; umount "$volume" 2>&1 || :' "$0"`
 	var err error
-	if output := recordWithPausedAgent(t, testcluster.Start(t), "job", script, createImage(t, 2<<20)); strings.Contains(output, "umount:") {
+	if output := recordWithPausedAgent(t, testcluster.Start(t, testcluster.DefaultScanTimeout), "job", script, createImage(t, 2<<20)); strings.Contains(output, "umount:") {
 		err = errors.New(output)
 	}
 	knownissue.ExpectFailure(t, "paused-agent-keeps-mount-busy", "target is busy", err)

@@ -100,6 +100,14 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 	return s.sites, nil
 }
 
+// HasTLSSites reports whether the TLS keys or plaintext of a program or library are recorded only if its sites are patched.
+func HasTLSSites(content io.ReaderAt) bool {
+	sites, _ := Scan(content) // a file that must not be patched has none
+	return slices.ContainsFunc(sites, func(site event.Site) bool {
+		return site.IsKeySchedule || site.Value == event.TLSReadOpcode && readBytes(content, uint64(site.Offset), 1)[0] == returnOpcode
+	})
+}
+
 func isCode(section *elf.Section) bool {
 	return section.Type == elf.SHT_PROGBITS && section.Flags&elf.SHF_EXECINSTR != 0
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
@@ -72,7 +73,11 @@ func (x *Explanation) WriteText(output io.Writer, run string) {
 	x.writeSteps(output)
 	for _, other := range x.OtherFailures {
 		fmt.Fprintln(output)
-		writeFailure(output, "Later failure", other)
+		if other.MayPrecede(x.Failure) {
+			writeFailure(output, "Other failure (order unknown)", other)
+		} else {
+			writeFailure(output, "Later failure", other)
+		}
 	}
 	for _, remark := range x.ListRemarks(run)[len(x.OtherRunSteps):] {
 		fmt.Fprintf(output, "\n%s\n", remark)
@@ -116,8 +121,12 @@ func writeCaveats(output io.Writer, caveats []string) {
 }
 
 func writeFailure(output io.Writer, title string, failure *graph.Failure) {
-	fmt.Fprintf(output, "%s: %s:%d %s at %s\n", title, display.Escape(failure.Process), failure.Access, failure.Description,
-		display.FormatTime(failure.Time))
+	const maxUnstatedError = time.Second
+	when := "at " + display.FormatTime(failure.Time)
+	if !failure.EarliestTime.IsZero() && failure.Time.Sub(failure.EarliestTime) > maxUnstatedError {
+		when = fmt.Sprintf("at an unknown time between %s and %s", display.FormatTime(failure.EarliestTime), display.FormatTime(failure.Time))
+	}
+	fmt.Fprintf(output, "%s: %s:%d %s %s\n", title, display.Escape(failure.Process), failure.Access, failure.Description, when)
 	for _, line := range failure.Output {
 		fmt.Fprintf(output, "  | %s\n", line)
 	}

@@ -96,7 +96,9 @@ type Agent struct {
 	// AdmissionTimeout is how long a new script waits for a quorum before it is refused.
 	// 0 means the default.
 	AdmissionTimeout Duration `toml:"admission_timeout"`
-	MetricsAddress   string   `toml:"metrics_address"`
+	// ScanTimeout is how long a script waits for the scan of a program or library that is new to its host. 0 means the default.
+	ScanTimeout    Duration `toml:"scan_timeout"`
+	MetricsAddress string   `toml:"metrics_address"`
 	// MaxCheckpointDelay is how long the fork for a checkpoint after a gap may be expected to hold up a process. A larger value makes
 	// what follows a gap replayable for larger processes. The default keeps the bound on the delay of one event. Raise it on hosts whose
 	// daemons tolerate one such pause after a gap. 0 turns these checkpoints off. See journal/checkpoints.md.

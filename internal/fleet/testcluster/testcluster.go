@@ -21,6 +21,12 @@ import (
 // LongAdmissionTimeout keeps an overloaded test machine from refusing scripts.
 const LongAdmissionTimeout = "[agent]\nadmission_timeout = '1m'"
 
+// longScanTimeout keeps an overloaded test machine from running a program without its patched sites, such as those for TLS keys.
+const longScanTimeout = "[agent]\nscan_timeout = '1m'"
+
+// DefaultScanTimeout is for a test whose script maps a new program or library while the agent is paused.
+const DefaultScanTimeout = "[agent]\nscan_timeout = '0s'"
+
 // Cluster is a home and the nodes that run in it: store1, store2, store3 and agent.
 type Cluster struct {
 	Home   string
@@ -52,12 +58,18 @@ func Start(t testing.TB, tables ...string) *Cluster {
 	return c
 }
 
-// CreateConfig writes the configuration of a local cluster, with LongAdmissionTimeout and then the given TOML tables.
+// WithSubtest returns the same cluster, whose errors fail t. Failing a parent test from its subtest aborts the whole test binary.
+func (c *Cluster) WithSubtest(t testing.TB) *Cluster {
+	return &Cluster{Home: c.Home, Binary: c.Binary, t: t}
+}
+
+// CreateConfig writes the configuration of a local cluster, with long timeouts and then the given TOML tables.
 func (c *Cluster) CreateConfig(tables ...string) {
 	c.t.Helper()
 	_, err := cluster.LoadOrCreateLocal(c.Home)
 	c.requireNoError(err)
 	c.AppendConfig(LongAdmissionTimeout)
+	c.AppendConfig(longScanTimeout)
 	for _, table := range tables {
 		c.AppendConfig(table)
 	}

@@ -87,6 +87,8 @@ const (
 	RoleFileRange
 	// RoleExactMapping is empty, and says that the shared writable memory of an mmap has no unrecorded writer.
 	RoleExactMapping
+	// RoleUnpatchedTLS is empty, and says that a file with RoleUnscanned has sites at which its TLS would have been recorded.
+	RoleUnpatchedTLS
 
 	// RoleReference is a flag: the buffer holds a Reference to the bytes.
 	RoleReference Role = 0x80

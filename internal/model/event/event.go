@@ -39,6 +39,10 @@ const (
 	StartArgumentCount
 )
 
+// EndEarliestTime is an index into the Arguments of a KindEnd event. That argument is 0 if the process recorded its own end.
+// Otherwise the process ended between that time and Event.Time, when the agent noticed it. Releases up to 0.3.0 always wrote 0.
+const EndEarliestTime = 0
+
 // UnknownStatus is the Result of a KindEnd event whose wait status was not observed.
 const UnknownStatus = -1
 

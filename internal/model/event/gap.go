@@ -177,6 +177,9 @@ func checkMapping(e *Event) string {
 	if e.Buffers.Find(RoleUnhooked) != nil {
 		return fmt.Sprintf("any TLS plaintext, random bytes or semaphores of %q are not recorded", e.Buffers.Find(RoleFilePath))
 	}
+	if e.Buffers.Find(RoleUnpatchedTLS) != nil {
+		return fmt.Sprintf("any TLS keys or plaintext of %q are not recorded, as it was not scanned in time or could not be patched", e.Buffers.Find(RoleFilePath))
+	}
 	isSemaphore := length == SemaphoreSize && bytes.HasPrefix(e.Buffers.Find(RoleFilePath), []byte(SemaphorePathPrefix))
 	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && !isSemaphore && e.Buffers.Find(RoleExactMapping) == nil {
 		return fmt.Sprintf("mmap of %d bytes of %s", length, sharedMemoryDetail)

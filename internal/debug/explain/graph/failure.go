@@ -12,6 +12,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
@@ -23,6 +24,8 @@ type Failure struct {
 	Process string          `json:"process"`
 	Access  uint64          `json:"access"`
 	Time    time.Time       `json:"time"`
+	// EarliestTime is set if the process did not record its end, which then lies between EarliestTime and Time.
+	EarliestTime time.Time `json:"earliest_time,omitzero"`
 	// Description is how the script ended, or the chosen access in the style of strace.
 	Description string `json:"description"`
 	// Output holds the first lines of its error message.
@@ -65,6 +68,8 @@ type Trace struct {
 	ReceiveTimes map[descriptor.ID]time.Time
 	// ThreadCount counts the threads that the process created.
 	ThreadCount int
+	// EarliestEndTime is when the process last ran for certain, if it did not record its end.
+	EarliestEndTime time.Time
 }
 
 // FailedCall is a record for which IsError is true.
@@ -117,8 +122,18 @@ func (r *Reader) readTrace(ctx context.Context, id causal.AccessID) (*Trace, err
 	var output, diagnostics inspect.OutputCollector
 	const maxCleanUpCount = 12
 	laterCount := 0 // of the transfers since the last diagnostic
+	var aliveTime int64
 	err := r.VisitRecords(ctx, id.Process, func(record *inspect.Record) (bool, error) {
 		made := record.Access
+		switch e := record.Event; {
+		case made != nil:
+			aliveTime = max(aliveTime, cmp.Or(made.Exit, made.Entry).Time)
+		case e != nil && e.Kind == event.KindEnd && e.Arguments[event.EndEarliestTime] != 0:
+			clock := access.NewClock(r.Log, r.Processes[id.Process].Script)
+			found.EarliestEndTime = clock.GetWallTime(max(aliveTime, int64(e.Arguments[event.EndEarliestTime])))
+		case e != nil:
+			aliveTime = max(aliveTime, e.Time)
+		}
 		if record.Event != nil && record.Event.Call == event.CallThreadCreate && record.Event.GetErrno() == 0 {
 			found.ThreadCount++
 		}
@@ -190,7 +205,15 @@ func (r *Reader) ReadFailure(ctx context.Context, id causal.AccessID) (*Failure,
 		failure.Time, failure.Description = last.GetTime(), r.FormatRecord(last)
 	}
 	failure.Time = failure.Time.UTC()
+	if earliestTime := failure.Chain[0].EarliestEndTime; !earliestTime.IsZero() && earliestTime.Before(failure.Time) && !failure.IsChosen {
+		failure.EarliestTime = earliestTime.UTC()
+	}
 	return failure, nil
+}
+
+// MayPrecede reports whether f may have happened before other, although it was noticed later.
+func (f *Failure) MayPrecede(other *Failure) bool {
+	return !f.EarliestTime.IsZero() && f.EarliestTime.Before(other.Time)
 }
 
 // findFailedChild returns the child whose failure a process passed on, as under `set -e`, or that
