@@ -139,7 +139,7 @@ func (i *Index) VisitRecordedWaits(processIndex int, firstAccess, lastAccess uin
 			if edge.Header&indexfile.EdgeLateExitFlag != 0 {
 				wait.FirstAccess += uint64(edge.ToRequest)
 			}
-			if edge.Header.GetRule() != infer.RuleForkStart {
+			if !edge.Header.HoldsEntry() {
 				wait.FirstAccess++
 			}
 			visit(wait)

@@ -219,7 +219,7 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		edge.GateAccess, edge.IsRejected = 0, true
 	} else if isMoved {
 		edge.GateAccess = uint64(moved)
-	} else if source.Header&indexfile.EdgeToEffectFlag != 0 || edge.Rule.HoldsEntry() || edge.Rule == infer.RuleConfigured {
+	} else if source.Header&indexfile.EdgeToEffectFlag != 0 || source.Header.HoldsEntry() || edge.Rule == infer.RuleConfigured {
 		edge.GatePhase = PhaseEntry
 	}
 	return cycle

@@ -64,13 +64,15 @@ func (a *attributes) hasFinding(finding findings) bool { return a.findings&findi
 type trait uint8
 
 const (
-	traitDecrement    trait = iota + 1 // a counter with a negative delta
-	traitHasReply                      // an opaque request received something, even if its End is unknown
-	traitOnlyStrings                   // protocol.Operation.ReadsOnlyStrings
-	traitLogin                         // protocol.Operation.IsLogin
-	traitInserts                       // protocol.Operation.InsertsRow
-	traitSharedCommit                  // protocol.Operation.IsSharedCommit
-	traitUncacheable                   // protocol.Operation.IsUncacheable
+	traitDecrement       trait = iota + 1 // a counter with a negative delta
+	traitHasReply                         // an opaque request received something, even if its End is unknown
+	traitOnlyStrings                      // protocol.Operation.ReadsOnlyStrings
+	traitLogin                            // protocol.Operation.IsLogin
+	traitInserts                          // protocol.Operation.InsertsRow
+	traitSharedCommit                     // protocol.Operation.IsSharedCommit
+	traitUncacheable                      // protocol.Operation.IsUncacheable
+	traitCheck                            // an input, which precedes the Entry of its access
+	traitSupersededCheck                  // such an input, if a later one before that Entry showed a change
 )
 
 func (a *attributes) setTrait(added trait, isSet bool) {

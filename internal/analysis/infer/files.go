@@ -25,7 +25,7 @@ const (
 func (o *Operation) ConvertToShared(conflict FileConflict, key uint64) Operation {
 	converted := *o
 	converted.Key, converted.Field = key, o.Key+o.Field-key
-	converted.attributes = attributes{flags: o.flags & (flagBlocking | flagWaits | flagImmediate)}
+	converted.attributes = attributes{flags: o.flags & (flagBlocking | flagWaits | flagImmediate), tags: o.tags}
 	converted.setOperand(operandFileConflict, int64(conflict))
 	return converted
 }
@@ -41,6 +41,21 @@ func (o *Operation) PlaceFileEffect(isLock, isPartOfChange bool) {
 		o.flags |= flagWaits
 	case !o.hasFlag(flagBlocking) && (o.IsMutation() || o.Observed == digestAbsent):
 		o.flags |= flagImmediate
+	}
+}
+
+// MarkCheck says that the operation is an input, which precedes the Entry of its access. isSuperseded is traffic.FileUse.IsSuperseded.
+func (o *Operation) MarkCheck(isSuperseded bool) {
+	o.setTrait(traitCheck, true)
+	o.setTrait(traitSupersededCheck, isSuperseded)
+}
+
+// attachChecks sets the ends of an edge that are inputs. An edge to one holds the Entry that follows it. An edge from one
+// starts there too, so that it follows the previous Exit, unless the process has waited for a change before that Entry.
+func (e *Edge) attachChecks(from, to *Operation) {
+	e.IsToCheck = (to.hasTrait(traitCheck) || to.hasTrait(traitSupersededCheck)) && from.Start < to.End
+	if from.hasTrait(traitSupersededCheck) && !e.IsTimeOrdered && from.Access > 1 {
+		e.From.Access, e.From.Effect = from.Access-1, 0
 	}
 }
 

@@ -48,7 +48,12 @@ type Edge struct {
 	Assumptions Assumptions
 	// IsTimeOrdered means that the recorded times put From first. In a cycle, such an edge outlasts every likely one that rests on values.
 	IsTimeOrdered bool
+	// IsToCheck means that the target is an input, such as a stat, or the end of a stop. That has no number, so To names the access that follows it.
+	IsToCheck bool
 }
+
+// HoldsEntry reports whether an edge between two accesses ends at the Entry of its target, rather than at the Exit.
+func (e *Edge) HoldsEntry() bool { return e.IsToCheck || e.Rule.HoldsEntry() }
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.
 const NoEnd = math.MaxInt64 / 2

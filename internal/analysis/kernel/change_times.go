@@ -28,7 +28,7 @@ const (
 func (s *Scanner) addChangeTimeSignal(request *traffic.Request, source *protocol.Operation) {
 	addSignal := func(kind fileSignalKind, instant, duration int64) {
 		made := accessTime{time: instant, access: uint32(request.GetAccess())}
-		s.fileSignals.Append(s.Store, fileSignal{s.hashStatusOfPath(source.Key), made, uint32(duration / changeTimeUnit), kind})
+		s.fileSignals.Append(s.Store, s.newSignal(s.hashStatusOfPath(source.Key), made, uint32(duration/changeTimeUnit), kind))
 	}
 	switch use := &request.File; {
 	case use.StatusAge > 0 && use.StatusAge/changeTimeUnit <= math.MaxUint32:
@@ -54,7 +54,7 @@ func (p *Pass) matchChangeTimes(worker int) {
 		}
 		for _, change := range findChangesOfOtherNames(byHost[p.Processes[check.process].Script.BootID], check) {
 			edge := infer.Edge{Label: p.AddChannelLabel(traffic.FileChannelName), Rule: infer.RuleWriteRead, Confidence: infer.Guess}
-			edge.IsTimeOrdered = true
+			edge.IsTimeOrdered, edge.IsToCheck = true, true
 			p.addAccessEdge(worker, change, check.accessTime, edge)
 		}
 	}

@@ -132,11 +132,11 @@ func (m *processPass) findDeaths() {
 }
 
 // addKillEdge takes an edge that may stand for the end of a process, and orders its target after the fatal kill too.
-func (p *Pass) addKillEdge(worker int, from, to accessTime, rule infer.Rule) {
-	switch rule {
+func (p *Pass) addKillEdge(worker int, from, to accessTime, edge *infer.Edge) {
+	switch edge.Rule {
 	case infer.RuleCloseEOF, infer.RuleExitCheck, infer.RuleReleaseAcquire, infer.RuleCloseNotify:
 		if ended := p.deaths[from.process]; ended != nil && from.access == p.scans[from.process].lastEntry.access {
-			p.addEdgeIfEarlier(worker, ended.kill, to, infer.Edge{Label: p.AddChannelLabel("process"), Rule: infer.RuleKillSignal, Confidence: infer.Likely}, true)
+			p.addEdgeIfEarlier(worker, ended.kill, to, infer.Edge{Label: p.AddChannelLabel("process"), Rule: infer.RuleKillSignal, Confidence: infer.Likely, IsToCheck: edge.IsToCheck}, true)
 		}
 	default:
 	}

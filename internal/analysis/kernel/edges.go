@@ -17,7 +17,7 @@ func (p *Pass) addAccessEdge(worker int, from, to accessTime, edge infer.Edge) {
 			}
 		}
 		edge.From, edge.To = infer.Node{Process: from.process, Access: from.access}, infer.Node{Process: to.process, Access: to.access}
-		p.addKillEdge(worker, from, to, edge.Rule)
+		p.addKillEdge(worker, from, to, &edge)
 		p.AddEdge(worker, edge)
 	}
 }

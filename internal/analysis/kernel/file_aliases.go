@@ -79,11 +79,11 @@ func (p *Pass) matchSignalsOfName(worker int, signals []fileSignal) {
 		} else if ownSource, hasSource := lastSources[signal.pathHash]; signal.kind == signalLookup {
 			if pair := [2]uint32{signal.process, signal.pathHash}; followedOwnSources[pair] != ownSource {
 				followedOwnSources[pair] = ownSource
-				p.addAccessEdge(worker, ownSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Likely})
+				p.addAccessEdge(worker, ownSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Likely, IsToCheck: signal.isCheck})
 			}
 		} else if !hasSource && followedSources[signal.process] != lastSource {
 			followedSources[signal.process] = lastSource
-			p.addAccessEdge(worker, lastSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Guess})
+			p.addAccessEdge(worker, lastSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Guess, IsToCheck: signal.isCheck})
 		}
 	}
 	if isClose {

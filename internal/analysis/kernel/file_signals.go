@@ -65,6 +65,13 @@ type fileSignal struct {
 	// pathHash is that of the whole path, if the key has only the file name. For an address it is a protocol.State.
 	pathHash uint32
 	kind     fileSignalKind
+	// isCheck marks an input among the kinds that an access can have too.
+	isCheck bool
+}
+
+// newSignal returns a signal of the scanned process. Only the time of a check is not after the Entry of a target.
+func (s *Scanner) newSignal(key uint64, made accessTime, pathHash uint32, kind fileSignalKind) fileSignal {
+	return fileSignal{key, made, pathHash, kind, made.access == s.lastEntry.access && made.time <= s.lastEntry.time}
 }
 
 func (s *fileSignal) isSource() bool {
@@ -105,9 +112,8 @@ type fileEvidence struct {
 // fileScanner is the part of a Scanner that follows files.
 type fileScanner struct {
 	hasRecordLock map[uint64]bool // by inode
-	// checkedOutputs has the keys of the output files that were checked before the access checkAccess.
+	// checkedOutputs has the keys of the output files that were checked before the last Entry.
 	checkedOutputs []uint64
-	checkAccess    uint64
 	hasSentPacket  bool
 }
 
@@ -207,7 +213,7 @@ func (s *Scanner) addFileSignal(description *descriptor.Description, kind fileSi
 	} else if !s.isOutputFile[key] {
 		return
 	}
-	s.fileSignals.Append(s.Store, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind})
+	s.fileSignals.Append(s.Store, s.newSignal(key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind))
 }
 
 // addAbandonedLocks notes the locks of a process that ends without an exit.
@@ -224,12 +230,12 @@ func (s *Scanner) addNamedSignal(name string, kind fileSignalKind, instant int64
 	if kind >= signalNameChange && kind <= signalLookup {
 		key = infer.CombineHashes(key, stateName)
 	}
-	s.fileSignals.Append(s.Store, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind})
+	s.fileSignals.Append(s.Store, s.newSignal(key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind))
 }
 
 // addAddressSignal takes the state of the address that a change makes, or that a bind finds. Scripts bind one as a lock.
 func (s *Scanner) addAddressSignal(addressKey uint64, state protocol.State, kind fileSignalKind, instant int64, accessNumber uint64) {
-	s.fileSignals.Append(s.Store, fileSignal{addressKey + uint64(state), accessTime{time: instant, access: uint32(accessNumber)}, uint32(state), kind})
+	s.fileSignals.Append(s.Store, s.newSignal(addressKey+uint64(state), accessTime{time: instant, access: uint32(accessNumber)}, uint32(state), kind))
 }
 
 func (s *Scanner) addBindSignals(bound *endpoint, made *access.Access) {
@@ -287,13 +293,13 @@ func (p *Pass) matchFileSignals(worker int) {
 				followedCounts[name] = count
 			}
 			if key, isRenamed := newKeys[[2]uint64{signal.key, uint64(signal.pathHash)}]; isRenamed && signal.kind == signalClose {
-				byKey[key[0]] = append(byKey[key[0]], fileSignal{key[0], accessTime{signal.time, uint32(process), signal.access}, uint32(key[1]), signalClose})
+				byKey[key[0]] = append(byKey[key[0]], fileSignal{key[0], accessTime{signal.time, uint32(process), signal.access}, uint32(key[1]), signalClose, false})
 			}
 			if key := signal.key; hasTarget[key] && (hasSource[key] || signal.isFrequent()) {
 				if ended := p.deaths[uint32(process)]; signal.kind != signalAbandon {
-					byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.pathHash, signal.kind})
+					byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.pathHash, signal.kind, signal.isCheck})
 				} else if ended != nil && ended.kill.access != 0 {
-					byKey[key] = append(byKey[key], fileSignal{key, ended.kill, 0, signalRelease})
+					byKey[key] = append(byKey[key], fileSignal{key, ended.kill, 0, signalRelease, false})
 				}
 			}
 		}

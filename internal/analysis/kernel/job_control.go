@@ -99,7 +99,7 @@ func (m *processPass) matchStateWait(wait processMessage, kills []processMessage
 	}
 }
 
-// matchContinuations links each SIGCONT that ends a stop to the next Exit of the process.
+// matchContinuations links each SIGCONT that ends a stop to the next Entry or Exit of the process.
 func (m *processPass) matchContinuations(ctx context.Context, process uint32, kills []processMessage) error {
 	var remaining []accessTime
 	for index, kill := range kills {
@@ -107,11 +107,11 @@ func (m *processPass) matchContinuations(ctx context.Context, process uint32, ki
 			remaining = append(remaining, kill.accessTime)
 		}
 	}
-	return m.VisitExits(ctx, process, func(accessNumber uint32, exitTime int64) bool {
-		exit := accessTime{exitTime, process, accessNumber}
-		for ; len(remaining) > 0 && remaining[0].time <= exit.time; remaining = remaining[1:] {
+	return m.VisitEvents(ctx, process, func(accessNumber uint32, eventTime int64, isExit bool) bool {
+		resumed := accessTime{eventTime, process, accessNumber}
+		for ; len(remaining) > 0 && remaining[0].time <= resumed.time; remaining = remaining[1:] {
 			if !m.PrecedesGraph(remaining[0].process, remaining[0].access) {
-				m.addInferredMatch(infer.RuleContinueResume, remaining[0], exit)
+				m.addAccessEdge(0, remaining[0], resumed, infer.Edge{Label: m.label, Rule: infer.RuleContinueResume, Confidence: infer.Likely, IsToCheck: !isExit})
 			}
 		}
 		return len(remaining) > 0

@@ -107,15 +107,18 @@ func (m *listingPass) matchListing(listing accessTime, changes []processChange) 
 	hasEnded := func(process uint32) bool {
 		return m.scans[process].lifecycle.hasEnded && m.getEndTime(process) <= listing.time
 	}
+	addEdge := func(rule infer.Rule, from accessTime) {
+		m.addAccessEdge(0, from, listing, infer.Edge{Label: m.label, Rule: rule, Confidence: infer.Likely, IsToCheck: true})
+	}
 	for index, edgeCount := len(changes)-1, 0; index >= 0 && edgeCount < maxSignalSourceCount; index-- {
 		process := changes[index].process
 		_, isAwaited := m.waitTimes[process]
 		switch isOwn := m.Processes[process].Key.Script == m.Processes[listing.process].Key.Script; {
 		case changes[index].isEnd && (!isAwaited || !hasEnded(uint32(m.Processes[process].Parent)) && (!isOwn || m.waitTimes[process] > listing.time)):
-			m.addInferredMatch(infer.RuleExitCheck, m.scans[process].lastEntry, listing)
+			addEdge(infer.RuleExitCheck, m.scans[process].lastEntry)
 			edgeCount++
 		case !changes[index].isEnd && !isOwn && !hasEnded(process):
-			m.addInferredMatch(infer.RuleStartListing, m.getStart(process), listing)
+			addEdge(infer.RuleStartListing, m.getStart(process))
 			edgeCount++
 		}
 	}

@@ -24,7 +24,7 @@ type Matcher interface {
 	// Scan takes an access at its Exit, or without one at the end of its process.
 	Scan(ctx context.Context, s *Scanner, scanned *access.Access) error
 	// ScanInput takes an input. That has neither a number nor a time, so an edge
-	// from one starts at the last Entry before it, and an edge to one ends at the next Exit.
+	// from one starts at the last Entry before it, and an edge to one holds the next Entry; see infer.Edge.IsToCheck.
 	ScanInput(s *Scanner, input *event.Event)
 	// Match adds the edges that the evidence of the pass implies.
 	Match(ctx context.Context, p *Pass) error

@@ -5,7 +5,7 @@ import (
 )
 
 // nestedScripts relates the first process of a script to its launcher: a process of another script that has executed an unrecorded
-// program, such as sudo or reprise, and that has become or forked that first process.
+// program, such as sudo or reprise, and that has become that first process or an ancestor of it.
 type nestedScripts struct {
 	byLauncher map[uint32][]uint32
 	// replaced has the launcher of each first process that has the same PID.
@@ -27,6 +27,9 @@ func (m *processPass) matchNestedScripts() {
 		} else {
 			launcher, isFound = m.findLauncher(start, process.Script.ParentPID)
 		}
+		for ancestors := process.Script.AncestorPIDs; !isFound && len(ancestors) > 0; ancestors = ancestors[1:] {
+			launcher, isFound = m.findLauncher(start, ancestors[0])
+		}
 		if isFound {
 			m.nested.byLauncher[launcher] = append(m.nested.byLauncher[launcher], start.process)
 			m.addMatch(infer.RuleForkStart, m.scans[launcher].lastEntry, start, 1)
@@ -47,11 +50,22 @@ func (m *processPass) findLauncher(start accessTime, pid uint32) (launcher uint3
 	return launcher, isUnrecorded && isRunning
 }
 
-// matchNestedExits adds the edges to a wait for launcher from its scripts that have ended before it.
-func (m *processPass) matchNestedExits(launcher uint32, wait accessTime) {
-	for _, script := range m.nested.byLauncher[launcher] {
-		if scan := m.scans[script]; scan.lifecycle.hasEnded && scan.span.lastTime <= wait.time {
-			m.addMatch(infer.RuleExitWait, scan.lastEntry, wait, 1)
+// findOutermost returns the first launcher that had the PID of process, or else process.
+func (n *nestedScripts) findOutermost(process uint32) uint32 {
+	if launcher, isReplaced := n.replaced[process]; isReplaced { // which started earlier, so the recursion ends
+		return n.findOutermost(launcher)
+	}
+	return process
+}
+
+// listNestedExits returns process, and the scripts that it has launched at any depth and that have ended by endTime.
+func (m *processPass) listNestedExits(process uint32, endTime int64) []uint32 {
+	ended := []uint32{process}
+	for _, script := range m.nested.byLauncher[process] {
+		// The End of a process that a signal has ended can have a later time than the wait for it.
+		if scan := m.scans[script]; scan.lifecycle.hasEnded && (scan.span.lastTime <= endTime || m.deaths[script] != nil && m.getEndTime(script) <= endTime) {
+			ended = append(ended, m.listNestedExits(script, endTime)...)
 		}
 	}
+	return ended
 }

@@ -22,7 +22,7 @@ func (s *Scanner) addNetworkSignals(request *traffic.Request, source *protocol.O
 	}
 	use := &request.File
 	addSignal := func(inode uint64, isChange bool) {
-		signal := fileSignal{key: infer.CombineHashes(xxhash.Sum64(source.Key)+uint64(len(source.Namespace)), inode), kind: signalNetworkRead}
+		signal := fileSignal{key: infer.CombineHashes(xxhash.Sum64(source.Key)+uint64(len(source.Namespace)), inode), kind: signalNetworkRead, isCheck: use.IsCheck}
 		if signal.accessTime = (accessTime{time: request.Reply.Last.Time, access: uint32(request.GetAccess())}); isChange {
 			signal.time, signal.kind = request.Send.Last.Time, signalNetworkChange
 		}
@@ -55,7 +55,7 @@ func (p *Pass) matchNetworkSignals(worker int, signals []fileSignal) {
 		if signal := &signals[index]; signal.isSource() {
 			lastChange = signal.accessTime
 		} else if followedChanges[signal.process] != lastChange && !p.isSameHost(lastChange, signal.accessTime) {
-			followedChanges[signal.process] = lastChange
+			followedChanges[signal.process], edge.IsToCheck = lastChange, signal.isCheck
 			p.addAccessEdge(worker, lastChange, signal.accessTime, edge)
 		}
 	}

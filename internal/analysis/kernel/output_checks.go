@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/infer"
-	"reprise/internal/model/access"
 )
 
 // A stat of a file that is the output of many scripts shows the writes of all of them. Loggers make one before each write,
@@ -19,17 +18,14 @@ func (s *Scanner) addOutputCheck(device, inode uint64, instant int64, accessNumb
 	key := hashInode(s.script, device, inode)
 	if s.isOutputFile[key] && !slices.Contains(s.checkedOutputs, key) {
 		s.addStatusSignal(key, signalOutputCheck, instant, accessNumber)
-		s.checkedOutputs, s.checkAccess = append(s.checkedOutputs, key), accessNumber
+		s.checkedOutputs = append(s.checkedOutputs, key)
 	}
 }
 
 // addOutputRelays takes each Entry, before the checks that precede it.
 func (s *Scanner) addOutputRelays(entry accessTime) {
-	isCheck := func(pending *access.Access) bool { return pending.GetNumber() == s.checkAccess }
-	if !slices.ContainsFunc(s.reader.ListPending(), isCheck) { // the edges end at its Exit
-		for _, key := range s.checkedOutputs {
-			s.addStatusSignal(key, signalOutputRelay, entry.time, uint64(entry.access))
-		}
+	for _, key := range s.checkedOutputs {
+		s.addStatusSignal(key, signalOutputRelay, entry.time, uint64(entry.access))
 	}
 	s.checkedOutputs = s.checkedOutputs[:0]
 }
@@ -49,7 +45,7 @@ func (p *Pass) linkOutputChecks(worker int, signals []fileSignal, edge infer.Edg
 			sources = append(slices.DeleteFunc(sources[followedCount:], isOwn), index)
 		case signal.kind == signalOutputCheck:
 			for _, source := range sources[followedCount:] {
-				edge.Rule = infer.RuleWriteRead
+				edge.Rule, edge.IsToCheck = infer.RuleWriteRead, true
 				if signals[source].kind == signalOutputRelay {
 					edge.Rule = infer.RuleTiming
 				}

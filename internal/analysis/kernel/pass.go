@@ -21,8 +21,8 @@ type PassOptions struct {
 
 	AddEdge     func(worker int, edge infer.Edge)
 	RunParallel func(ctx context.Context, taskCount int, run func(worker, task int) error) error
-	// VisitExits passes the exits of a process that are in the graph to visit, until that returns false.
-	VisitExits func(ctx context.Context, process uint32, visit func(accessNumber uint32, exitTime int64) bool) error
+	// VisitEvents passes the entries and exits of a process that are in the graph to visit, until that returns false.
+	VisitEvents func(ctx context.Context, process uint32, visit func(accessNumber uint32, eventTime int64, isExit bool) bool) error
 	// PrecedesGraph reports whether the Entry of an access precedes every event of the graph, so that an edge from it is implied.
 	PrecedesGraph func(process, accessNumber uint32) bool
 }

@@ -42,6 +42,8 @@ type processMessage struct {
 	accessTime
 	pid    int32
 	signal int32
+	// isInput marks a check without a number. accessTime is then the Entry that follows it.
+	isInput bool
 }
 
 // lifecycle holds the accesses of one process that involve signals and children.
@@ -50,10 +52,10 @@ type lifecycle struct {
 	// waits are the accesses that learned of the end of a child.
 	waits []processMessage
 	// checks learned of the end of any process in another way, or of a group if their pid is negative.
-	// missingPID has been found absent from /proc since the last access, or is 0.
-	checks     []processMessage
-	missingPID int32
-	// listings follow a listing of /proc. hasListed says that there has been one since the last access.
+	// missingPIDs have been found absent from /proc by the inputs since the last Entry.
+	checks      []processMessage
+	missingPIDs []int32
+	// listings follow a listing of /proc. hasListed says that there has been one since the last Entry.
 	listings  []processMessage
 	hasListed bool
 	// stateWaits learned that their signal had stopped or continued a child.
@@ -79,7 +81,7 @@ type processMatcher struct{}
 
 // Scan implements Matcher.
 func (processMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access) error {
-	if !scanned.Description.IsSocket() || s.lifecycle.missingPID != 0 || s.lifecycle.hasListed {
+	if !scanned.Description.IsSocket() {
 		s.lifecycle.addAccess(s.process, scanned)
 	}
 	return nil
@@ -89,7 +91,9 @@ func (processMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access
 func (processMatcher) ScanInput(s *Scanner, input *event.Event) {
 	switch {
 	case input.GetErrno() == unix.ENOENT:
-		s.lifecycle.noteMissingPath(input.Buffers.Find(event.RolePath))
+		if pid := parseMissingPID(input.Buffers.Find(event.RolePath)); pid > 0 && !slices.Contains(s.lifecycle.missingPIDs[max(len(s.lifecycle.missingPIDs)-maxSignalSourceCount, 0):], pid) {
+			s.lifecycle.missingPIDs = append(s.lifecycle.missingPIDs, pid)
+		}
 	case input.Call == event.CallUnrecordedExec:
 		s.lifecycle.unrecordedExec = s.lastEntry.access
 	case input.Call == unix.SYS_SETPGID || input.Call == unix.SYS_SETSID:
@@ -129,38 +133,45 @@ func (l *lifecycle) addKill(message processMessage, pid, signal uint64) {
 }
 
 // addCheck keeps the first of consecutive checks of one PID.
-func (l *lifecycle) addCheck(process uint32, made *access.Access, pid int32) {
+func (l *lifecycle) addCheck(made accessTime, pid int32, isInput bool) {
 	if count := len(l.checks); (pid > 0 || pid < -1) && (count == 0 || l.checks[count-1].pid != pid) {
-		l.checks = append(l.checks, processMessage{accessTime: accessTime{made.Exit.Time, process, uint32(made.GetNumber())}, pid: pid})
+		l.checks = append(l.checks, processMessage{accessTime: made, pid: pid, isInput: isInput})
 	}
 }
 
-// noteMissingPath takes the path of a call that failed with ENOENT.
-func (l *lifecycle) noteMissingPath(path []byte) {
+// addInputChecks takes each Entry, which names the inputs since the last one.
+func (l *lifecycle) addInputChecks(entry accessTime) {
+	for _, pid := range l.missingPIDs {
+		l.addCheck(entry, pid, true)
+	}
+	if l.hasListed {
+		l.listings = append(l.listings, processMessage{accessTime: entry})
+	}
+	l.missingPIDs, l.hasListed = nil, false
+}
+
+// processEntryNames are the entries of /proc/PID that exist until the process ends.
+var processEntryNames = []string{"", ".", "stat", "statm", "status", "cmdline", "comm", "cwd", "environ", "exe", "fd", "maps", "root", "task"}
+
+// parseMissingPID takes the path of a call that failed with ENOENT, and returns the PID whose end that shows, or 0.
+func parseMissingPID(path []byte) int32 {
 	if rest, isInProc := bytes.CutPrefix(path, []byte("/proc/")); isInProc {
 		number, name, _ := strings.Cut(string(rest), "/")
-		if pid, err := strconv.ParseInt(number, 10, 32); err == nil && slices.Contains([]string{"", "stat", "status", "cmdline", "comm"}, name) {
-			l.missingPID = int32(pid)
+		if pid, err := strconv.ParseInt(number, 10, 32); err == nil && slices.Contains(processEntryNames, strings.TrimSuffix(name, "/")) {
+			return int32(pid)
 		}
 	}
+	return 0
 }
 
 func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 	entry, exit := made.Entry, made.Exit
 	message := processMessage{accessTime: accessTime{entry.Time, process, uint32(entry.Access)}}
-	if made.GetErrno() == unix.ENOENT {
-		l.noteMissingPath(entry.Buffers.Find(event.RolePath))
-	}
-	if l.missingPID != 0 && exit != nil {
-		l.addCheck(process, made, l.missingPID)
-		l.missingPID = 0
-	}
-	if l.hasListed && exit != nil {
-		l.listings, l.hasListed = append(l.listings, processMessage{accessTime: accessTime{exit.Time, process, message.access}}), false
-	}
 	switch call := entry.Call; {
+	case made.GetErrno() == unix.ENOENT:
+		l.addCheck(accessTime{exit.Time, process, message.access}, parseMissingPID(entry.Buffers.Find(event.RolePath)), false)
 	case made.GetErrno() == unix.ESRCH && (call == unix.SYS_KILL || call == unix.SYS_PIDFD_OPEN):
-		l.addCheck(process, made, int32(entry.Arguments[0]))
+		l.addCheck(accessTime{exit.Time, process, message.access}, int32(entry.Arguments[0]), false)
 	case made.GetErrno() != 0:
 	case call == unix.SYS_KILL || call == unix.SYS_TKILL || call == unix.SYS_RT_SIGQUEUEINFO:
 		l.addKill(message, entry.Arguments[0], entry.Arguments[1])
@@ -277,7 +288,9 @@ func (processMatcher) Match(ctx context.Context, p *Pass) error {
 		m.matchSignals(index)
 		for _, check := range p.scans[index].lifecycle.checks {
 			if ended, isFound := m.findProcess(check); isFound {
-				m.addMatch(infer.RuleExitCheck, m.scans[ended].lastEntry, check.accessTime, 1)
+				for _, process := range m.listNestedExits(ended, check.time) {
+					m.addAccessEdge(0, m.scans[process].lastEntry, check.accessTime, infer.Edge{Label: m.label, Rule: infer.RuleExitCheck, Confidence: infer.Recorded, IsToCheck: check.isInput})
+				}
 			} else {
 				m.matchGroupCheck(check)
 			}
@@ -342,27 +355,28 @@ func (m *processPass) isDescendant(process, ancestor int) bool {
 func (m *processPass) matchWaits(parent int) {
 	for _, wait := range m.scans[parent].lifecycle.waits {
 		child, isFound := m.findProcess(wait)
-		if launcher, isReplaced := m.nested.replaced[child]; isReplaced {
-			child = launcher
-		}
-		if !isFound || !m.isDescendant(int(child), parent) || m.isImpossible(m.scans[child].lastEntry, wait.accessTime) {
-			continue
-		}
-		m.addMatch(infer.RuleExitWait, m.scans[child].lastEntry, wait.accessTime, 1)
-		m.matchNestedExits(child, wait.accessTime)
-		// A signal that ends a process runs no handler, so only the wait shows it.
-		status := syscall.WaitStatus(m.Processes[child].WaitStatus)
-		fatal := slices.DeleteFunc(slices.Clone(m.kills[child]), func(kill processMessage) bool {
-			return !status.Signaled() || syscall.Signal(kill.signal) != status.Signal() || kill.time > wait.time
-		})
-		if ended := m.deaths[child]; ended != nil {
-			if ended.wait = cmp.Or(ended.wait, wait.accessTime); len(fatal) == 0 {
-				m.addAccessEdge(0, ended.kill, wait.accessTime, infer.Edge{Label: m.label, Rule: infer.RuleKillSignal, Confidence: infer.Likely})
+		if child = m.nested.findOutermost(child); isFound && m.isDescendant(int(child), parent) && !m.isImpossible(m.scans[child].lastEntry, wait.accessTime) {
+			for _, ended := range m.listNestedExits(child, wait.time) {
+				m.matchWait(ended, wait.accessTime)
 			}
 		}
-		for _, kill := range fatal {
-			m.addMatch(infer.RuleKillSignal, kill.accessTime, wait.accessTime, len(fatal))
+	}
+}
+
+func (m *processPass) matchWait(child uint32, wait accessTime) {
+	m.addMatch(infer.RuleExitWait, m.scans[child].lastEntry, wait, 1)
+	// A signal that ends a process runs no handler, so only the wait shows it.
+	status := syscall.WaitStatus(m.Processes[child].WaitStatus)
+	fatal := slices.DeleteFunc(slices.Clone(m.kills[child]), func(kill processMessage) bool {
+		return !status.Signaled() || syscall.Signal(kill.signal) != status.Signal() || kill.time > wait.time
+	})
+	if ended := m.deaths[child]; ended != nil {
+		if ended.wait = cmp.Or(ended.wait, wait); len(fatal) == 0 {
+			m.addAccessEdge(0, ended.kill, wait, infer.Edge{Label: m.label, Rule: infer.RuleKillSignal, Confidence: infer.Likely})
 		}
+	}
+	for _, kill := range fatal {
+		m.addMatch(infer.RuleKillSignal, kill.accessTime, wait, len(fatal))
 	}
 }
 

@@ -271,7 +271,7 @@ func (s *Scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		s.transfers.descriptions = made.AppendReadable(s.transfers.descriptions[:0], s.reader.GetTable())
 		for _, description := range s.transfers.descriptions {
 			if polled := s.getEndpoint(description); polled == nil && description.ID.Process == int32(s.process) {
-				s.lifecycle.addCheck(s.process, made, int32(s.lifecycle.descriptorPIDs[description.ID.Access]))
+				s.lifecycle.addCheck(accessTime{made.Exit.Time, s.process, uint32(made.GetNumber())}, int32(s.lifecycle.descriptorPIDs[description.ID.Access]), false)
 			} else if isTerminal(description) {
 				s.addReadyTransfer(polled, accessTime{made.Exit.Time, s.process, number})
 			} else {

@@ -209,6 +209,7 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 		d.addPlaintext(current, table)
 	case current.Kind == event.KindInput:
 		d.sessions.addInput(current)
+		d.files.inputTime = d.lastTime
 		d.files.addInput(current, table)
 		d.kernel.addInput(current, table)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:

@@ -32,6 +32,8 @@ type FileUse struct {
 	IsByName bool
 	// IsCheck is true for an input, such as a stat.
 	IsCheck bool
+	// IsSuperseded is true for a check if a later one, before the same access, showed a change.
+	IsSuperseded bool
 	// IsListing is true for a read of the entries of a directory.
 	IsListing bool
 	// MayCreate is true for an open with O_CREAT that found an empty file with one name.
@@ -63,6 +65,7 @@ type fileState struct {
 	// statusChecks has those since the last access, each with the checkCount at its last call. checkedStates has the last results by path.
 	statusChecks  map[statusCheck]checkCall
 	checkCount    int
+	inputTime     int64 // of the last timed event before the current input
 	checkedStates map[string]protocol.State
 	statuses      map[descriptor.ID]event.FileStatus // of the open files, as last seen
 	watchedPaths  map[watchID]string

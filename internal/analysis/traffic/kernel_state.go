@@ -108,7 +108,7 @@ func (d *Decoder) flushKernelUses(entered *access.Access) {
 		d.finishNetlinkChange(0)
 	}
 	for _, use := range kernel.inputUses {
-		d.emitKernelRequest(use, d.getInputSpan(kernel.inputCall, entered.Entry))
+		d.emitKernelRequest(use, getInputSpan(kernel.inputCall, d.lastTime, entered.Entry))
 	}
 	kernel.inputUses = kernel.inputUses[:0]
 }
@@ -170,7 +170,7 @@ func (d *Decoder) addRoutingError(used *access.Access) {
 // addUnrecordedCommand takes an exec that has no Exit. Its program ran unrecorded until the end of the process.
 func (d *Decoder) addUnrecordedCommand(entry *event.Event, table *descriptor.Table) {
 	use, arguments := kernelstate.ClassifyCommand(entry)
-	span := callSpan{entry.Call, entry.Thread, entry.Access, entry.Time, d.lastTime}
+	span := callSpan{entry.Call, entry.Thread, entry.Access, entry.Time, d.lastTime, false}
 	d.emitKernelRequest(kernelUse{TableUse: use, network: table.GetNetworkNamespace()}, span)
 	for _, argument := range slices.Compact(slices.Sorted(slices.Values(arguments))) {
 		name := table.ResolvePath(unix.AT_FDCWD, argument)

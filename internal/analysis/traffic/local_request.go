@@ -19,16 +19,17 @@ type callSpan struct {
 	thread             uint32
 	access             uint64
 	startTime, endTime int64
+	isInput            bool
 }
 
 // getAccessSpan takes an access that has exited.
 func getAccessSpan(exited *access.Access) callSpan {
-	return callSpan{exited.Entry.Call, exited.Entry.Thread, exited.GetNumber(), exited.Entry.Time, exited.Exit.Time}
+	return callSpan{exited.Entry.Call, exited.Entry.Thread, exited.GetNumber(), exited.Entry.Time, exited.Exit.Time, false}
 }
 
-// getInputSpan returns the span of an input, which has neither a number nor a time, from the Entry that follows it.
-func (d *Decoder) getInputSpan(call event.Call, nextEntry *event.Event) callSpan {
-	return callSpan{call, nextEntry.Thread, nextEntry.Access, d.lastTime + 1, nextEntry.Time - 1}
+// getInputSpan returns the span of an input, which has neither a number nor a time, from the time of an earlier event to the Entry that follows it.
+func getInputSpan(call event.Call, previousTime int64, nextEntry *event.Event) callSpan {
+	return callSpan{call, nextEntry.Thread, nextEntry.Access, previousTime + 1, nextEntry.Time - 1, true}
 }
 
 // emitLocalRequest takes a request that has operations, and empties it.
@@ -47,7 +48,7 @@ func (d *Decoder) emitLocalRequest(local *localRequest, channelName string, use 
 	replied.Time = span.endTime
 	request.Send, request.Reply = protocol.Message{End: 1, First: sent, Last: sent}, protocol.Message{End: 1, First: replied, Last: replied}
 	request.Outcome, local.call = protocol.OutcomeAcknowledged, span.call
-	use.Call = span.call
+	use.Call, use.IsCheck = span.call, span.isInput
 	d.request.File = use
 	d.emitRequest(local.connection, request)
 	request.Operations, request.IsBlocking, d.request.File = request.Operations[:0], false, FileUse{}

@@ -106,5 +106,5 @@ func (d *Decoder) releaseLocks(description *descriptor.Description, lastEntry *e
 		files.addRelease(description.Path, holder.mode)
 	}
 	releaseTime := max(lastEntry.Time, files.request.Reply.Last.Time+1)
-	d.emitFileRequest(callSpan{lastEntry.Call, d.thread, lastEntry.Access, releaseTime, releaseTime})
+	d.emitFileRequest(callSpan{lastEntry.Call, d.thread, lastEntry.Access, releaseTime, releaseTime, false})
 }

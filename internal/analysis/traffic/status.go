@@ -39,6 +39,7 @@ type statusCheck struct {
 type checkCall struct {
 	call          event.Call
 	ordinal       int
+	previousTime  int64 // of the last timed event before it
 	device, inode uint64
 	// changeTime is the result of getStatusChangeTime.
 	changeTime int64
@@ -143,7 +144,7 @@ func (f *fileState) keepStatusCheck(check statusCheck, last checkCall) {
 	if f.statusChecks == nil {
 		f.statusChecks, f.checkedStates = map[statusCheck]checkCall{}, map[string]protocol.State{}
 	}
-	last.ordinal, f.checkCount = f.checkCount, f.checkCount+1
+	last.ordinal, last.previousTime, f.checkCount = f.checkCount, f.inputTime, f.checkCount+1
 	f.statusChecks[check] = last
 }
 
@@ -164,7 +165,8 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 	excessCounts := map[checkClass]int{
 		{}: len(checks) - secondaryCount - maxStatusCheckCount, {isListing: true}: listingCount - maxStatusCheckCount, {isSecondary: true}: secondaryCount - maxStatusCheckCount,
 	}
-	for _, check := range checks {
+	lastChangeIndex := findLastChange(checks)
+	for index, check := range checks {
 		last, class := files.statusChecks[check], checkClass{check.isListing, check.isSecondary}
 		if excessCounts[class]--; excessCounts[class] >= 0 {
 			if d.handler.OnExcessCheck != nil {
@@ -177,7 +179,7 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 			continue // that access gets the edge
 		}
 		files.use = FileUse{
-			Device: last.device, Inode: last.inode, IsCheck: true, IsByName: isByName, IsListing: check.isListing,
+			Device: last.device, Inode: last.inode, IsSuperseded: index < lastChangeIndex, IsByName: isByName, IsListing: check.isListing,
 			IsOrderOnly: check.isOrderOnly, ShowsChange: isByName && files.updateState(check),
 		}
 		if last.changeTime != 0 && made != nil {
@@ -189,11 +191,26 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 		} else {
 			files.addOperation(protocol.KindRead, check.namespace, check.path, check.state)
 		}
-		d.emitFileRequest(d.getInputSpan(last.call, entry))
+		d.emitFileRequest(getInputSpan(last.call, last.previousTime, entry))
 	}
 	if clear(files.statusChecks); files.checkCount > maxReusedCheckCount { // each later pass would take the time of its largest size
 		files.statusChecks, files.checkCount = map[statusCheck]checkCall{}, 0
 	}
+}
+
+// findLastChange returns the index of the last of checks whose result differs from that of an earlier one, or 0.
+func findLastChange(checks []statusCheck) (changeIndex int) {
+	states := map[string]protocol.State{}
+	for index, check := range checks {
+		if check.state == protocol.StateUnknown {
+			continue
+		}
+		if previous, isKnown := states[check.path]; isKnown && previous != check.state {
+			changeIndex = index
+		}
+		states[check.path] = check.state
+	}
+	return changeIndex
 }
 
 // updateState reports whether check differs from the last one of its path.

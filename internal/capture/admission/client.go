@@ -92,6 +92,7 @@ func IdentifyScript(script *event.Script) {
 	if script.PID == 0 {
 		script.PID = uint32(os.Getpid()) // the agent compares it with the PID in its own namespace
 		script.ParentPID = uint32(os.Getppid())
+		script.AncestorPIDs = listAncestorPIDs(script.ParentPID)
 	}
 	var namespace unix.Stat_t
 	if script.NetworkNamespace == 0 {

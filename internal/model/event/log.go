@@ -44,6 +44,8 @@ type Script struct {
 	NetworkNamespace uint32 `json:"network_namespace,omitempty"`
 	// ParentPID is that of the script's first process when it started, or 0 if it is unknown.
 	ParentPID uint32 `json:"parent_pid,omitempty"`
+	// AncestorPIDs continues ParentPID with the grandparent and so on, as far as /proc showed them.
+	AncestorPIDs []uint32 `json:"ancestor_pids,omitempty"`
 	// InitPID is 0 unless PID is of a container's PID namespace. It is then the host's ID of the first process of that namespace.
 	InitPID uint32 `json:"init_pid,omitempty"`
 	// Agent names the certificates whose streams hold the script, separated by spaces. Sealing

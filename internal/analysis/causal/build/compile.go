@@ -213,7 +213,7 @@ func (c *compiler) compileProcess(process uint32, writer *programWriter, edges [
 func (w *programWriter) markLateExits(edges []indexfile.StoredEdge) {
 	for index := range edges {
 		edge := &edges[index]
-		if edge.Header.GetConfidence() != infer.Recorded || edge.Header.GetRule() == infer.RuleForkStart {
+		if edge.Header.GetConfidence() != infer.Recorded || edge.Header.HoldsEntry() {
 			continue
 		}
 		if exit := w.getExitPosition(edge.ToAccess); exit != noPosition && exit.getEnteredCount() != edge.ToAccess {

@@ -113,7 +113,7 @@ func (p *period) placeEdge(edge *infer.Edge) (flags indexfile.EdgeHeader, isOwne
 		if flags = indexfile.EdgeToEffectFlag; source != inPeriod || target != inPeriod { // most edges need no look-up
 			gate = to.locateReply(edge.To.Effect)
 		}
-	} else if !edge.Rule.HoldsEntry() {
+	} else if !edge.HoldsEntry() {
 		target = to.locateExit(edge.To.Access)
 		gate = target
 	}

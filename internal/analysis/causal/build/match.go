@@ -21,7 +21,7 @@ func (b *builder) newKernelStage() kernel.Stage {
 
 func (b *builder) matchRecordedEdges(ctx context.Context) (err error) {
 	options := kernel.PassOptions{
-		Stage: b.newKernelStage(), Clocks: b.clocks, EndTime: infer.NoEnd, VisitExits: b.readExits,
+		Stage: b.newKernelStage(), Clocks: b.clocks, EndTime: infer.NoEnd, VisitEvents: b.readEvents,
 		AddEdge:       func(workerIndex int, edge infer.Edge) { b.addEdge(&b.workers[workerIndex], &edge) },
 		PrecedesGraph: func(_, _ uint32) bool { return false },
 		RunParallel: func(ctx context.Context, taskCount int, run func(workerIndex, task int) error) error {
@@ -29,7 +29,7 @@ func (b *builder) matchRecordedEdges(ctx context.Context) (err error) {
 		},
 	}
 	if p := b.period; p != nil {
-		options.ScanIndexes, options.EndTime, options.VisitExits = p.numbers, p.endTime, p.visitExits
+		options.ScanIndexes, options.EndTime, options.VisitEvents = p.numbers, p.endTime, p.visitEvents
 		options.PrecedesGraph = func(process, accessNumber uint32) bool {
 			return p.extents[process].locateEntry(accessNumber) == beforePeriod
 		}
@@ -38,27 +38,27 @@ func (b *builder) matchRecordedEdges(ctx context.Context) (err error) {
 	return err
 }
 
-func (p *period) visitExits(_ context.Context, process uint32, visit func(accessNumber uint32, exitTime int64) bool) error {
+func (p *period) visitEvents(_ context.Context, process uint32, visit func(accessNumber uint32, eventTime int64, isExit bool) bool) error {
 	for _, current := range p.getFollowed(int(process)).marks {
-		if current.isExit && !visit(current.access, current.time) {
+		if !visit(current.access, current.time, current.isExit) {
 			break
 		}
 	}
 	return nil
 }
 
-// readExits reads a process again, since the scan of a whole recording keeps no times.
-func (b *builder) readExits(ctx context.Context, process uint32, visit func(accessNumber uint32, exitTime int64) bool) error {
+// readEvents reads a process again, since the scan of a whole recording keeps no times.
+func (b *builder) readEvents(ctx context.Context, process uint32, visit func(accessNumber uint32, eventTime int64, isExit bool) bool) error {
 	reader, err := b.source.OpenTransient(ctx, int(process))
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	for {
-		current, exited, err := reader.ReadEvent()
+		current, made, err := reader.ReadEvent()
 		if errors.Is(err, io.EOF) {
 			return nil
-		} else if err != nil || exited != nil && current.Kind == event.KindExit && !visit(uint32(current.Access), current.Time) {
+		} else if err != nil || made != nil && !visit(uint32(current.Access), current.Time, current.Kind == event.KindExit) {
 			return err
 		}
 	}

@@ -52,7 +52,7 @@ func (p *period) noteOvertaking(edge *infer.Edge) {
 	if edge.To.Access < to.firstAccess || edge.To.Access > to.lastAccess || edge.Rule == infer.RuleStaleRead {
 		return
 	}
-	start, isTargetNearby := to.times[mark{access: edge.To.Access, isExit: edge.To.Effect == 0 && !edge.Rule.HoldsEntry()}]
+	start, isTargetNearby := to.times[mark{access: edge.To.Access, isExit: edge.To.Effect == 0 && !edge.HoldsEntry()}]
 	end, isSourceNearby := from.nearby.times[mark{access: edge.From.Access}]
 	if !isSourceNearby && from.locateEntry(edge.From.Access) == afterPeriod {
 		end, isSourceNearby = math.MaxInt64, true

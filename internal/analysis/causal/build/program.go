@@ -14,7 +14,7 @@ type stepKind uint8
 
 // The kinds of step. Those at an Entry come in this order, and so do those at an Exit.
 const (
-	// stepWaitEntry holds the Entry for an edge. Unless it is a fork, the sweep may drop it.
+	// stepWaitEntry holds the Entry for an edge. If the edge ends at an effect, the sweep may move its gate.
 	stepWaitEntry stepKind = iota
 	// stepSave makes the Entry available to count edges.
 	stepSave
@@ -219,19 +219,15 @@ func (w *programWriter) addEdge(edge *indexfile.StoredEdge, ordinal uint32) {
 			flags |= stepHasExit
 		}
 	}
-	if isToEffect || rule.HoldsEntry() || rule == infer.RuleConfigured {
+	if isToEffect || edge.Header.HoldsEntry() || rule == infer.RuleConfigured {
 		wait := w.addStep(stepWaitEntry, edge.ToAccess)
 		wait.setWait(edge, ordinal, flags)
 		wait.operand = edge.GetToEffect()
 		w.cuts.addWait(wait)
 	}
-	if !isToEffect && !rule.HoldsEntry() {
+	if !isToEffect && !edge.Header.HoldsEntry() {
 		if wait := w.addExitStep(stepWaitExit, edge.ToAccess); wait != nil {
 			wait.setWait(edge, ordinal, flags)
-		} else if rule == infer.RuleWriteRead || rule == infer.RuleTiming { // it ends at a check before exit_group
-			wait = w.addStep(stepWaitEntry, edge.ToAccess)
-			wait.setWait(edge, ordinal, flags)
-			w.cuts.addWait(wait)
 		}
 	}
 }
@@ -254,7 +250,9 @@ func (w *programWriter) addReplyEdge(edge *indexfile.StoredEdge, ordinal uint32)
 func (s *step) setWait(edge *indexfile.StoredEdge, ordinal uint32, flags stepFlags) {
 	s.process, s.sourceAccess, s.node = edge.FromProcess, edge.FromAccess, getNodeKey(edge.FromAccess, edge.GetFromEffect())
 	s.count, s.confidence, s.flags = ordinal, edge.Header.GetConfidence(), flags
-	if edge.Header&indexfile.EdgeTimeOrderedFlag != 0 {
+	// The source of an edge to a check was entered before the Entry that the edge holds. Only a guess between accesses can span hosts.
+	isBeforeCheck := edge.Header&indexfile.EdgeToCheckFlag != 0 && (s.confidence > infer.Guess || edge.Header&indexfile.EdgeToEffectFlag != 0)
+	if edge.Header&indexfile.EdgeTimeOrderedFlag != 0 || isBeforeCheck {
 		s.flags |= stepTimeOrdered
 	}
 }

@@ -252,6 +252,9 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	if connection.Channel.IsFile {
 		isChange := func(other protocol.Operation) bool { return other.Kind.IsMutation() }
 		operation.PlaceFileEffect(len(source.Namespace) > 0, slices.ContainsFunc(request.Operations, isChange))
+		if request.File.IsCheck {
+			operation.MarkCheck(request.File.IsSuperseded)
+		}
 	}
 	if s.hasWideRead && source.Kind == protocol.KindRead && !source.IsWide() {
 		operation.MarkListed()

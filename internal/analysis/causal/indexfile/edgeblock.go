@@ -47,7 +47,11 @@ const (
 	// EdgeLateExitFlag marks a recorded edge of a period if further entries precede the Exit of its target. ToRequest counts them.
 	EdgeLateExitFlag    EdgeHeader = 1 << 19
 	EdgeTimeOrderedFlag EdgeHeader = 1 << 20
+	EdgeToCheckFlag     EdgeHeader = 1 << 21
 )
+
+// HoldsEntry is infer.Edge.HoldsEntry.
+func (h EdgeHeader) HoldsEntry() bool { return h&EdgeToCheckFlag != 0 || h.GetRule().HoldsEntry() }
 
 // GetRule returns the rule that added the edge.
 func (h EdgeHeader) GetRule() infer.Rule { return infer.Rule(h % (1 << confidenceShift)) }
@@ -85,6 +89,9 @@ func (e *StoredEdge) SetEdge(edge *infer.Edge, labelNumber uint32, flags EdgeHea
 	header |= EdgeHeader(edge.Assumptions) << assumptionsShift
 	if edge.IsTimeOrdered {
 		header |= EdgeTimeOrderedFlag
+	}
+	if edge.IsToCheck {
+		header |= EdgeToCheckFlag
 	}
 	if edge.IsNearGap {
 		header |= EdgeNearGapFlag
