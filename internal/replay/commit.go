@@ -252,7 +252,15 @@ func (c *committer) commitProcess(p *process) {
 
 // applyOutcome shows an event whose gates are open.
 func (p *process) applyOutcome(e *event.Event, result *outcome) error {
-	if result != nil {
+	switch id := (causal.AccessID{Process: p.index, Number: e.Access}); result {
+	case nil:
+	case writeEntryOutcome:
+		p.output.beginWrite(id)
+	case failedWriteOutcome:
+		if err := p.output.cancelWrites(id); err != nil {
+			return err
+		}
+	default:
 		if result.divergence != nil {
 			return result.divergence
 		}

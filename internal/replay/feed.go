@@ -152,6 +152,7 @@ func (p *process) haltAtGap(gap event.Gap) bool {
 	}
 	p.state, p.gap = StateAtGap, gap
 	p.setOutputTime(math.MaxInt64)
+	p.abandonWrites()
 	return true
 }
 

@@ -24,6 +24,7 @@ type outputMerger struct {
 	err       error
 
 	arrivalCount uint64
+	openWrites   []openWrite                              // by arrival
 	isOrdered    func(before, after causal.AccessID) bool // Options.IsOrdered
 }
 
@@ -106,7 +107,7 @@ func (o *scriptOutput) removeProcess(removed *process) error {
 	o.mutex.Lock()
 	o.processes = slices.DeleteFunc(o.processes, func(other *process) bool { return other == removed })
 	o.mutex.Unlock()
-	return o.flush()
+	return o.cancelWrites(causal.AccessID{Process: removed.index})
 }
 
 func (o *scriptOutput) addChunk(chunk outputChunk) error {
@@ -137,10 +138,13 @@ func (o *scriptOutput) queueChunk(chunk outputChunk) {
 
 func (o *scriptOutput) insertChunk(chunk outputChunk, notice WriteNotice) {
 	index, _ := slices.BinarySearchFunc(o.pending, chunk.time+1, func(other pendingChunk, time int64) int { return cmp.Compare(other.time, time) })
-	o.arrivalCount++
-	added := pendingChunk{chunk, notice.CommonTime, notice.ClockError, notice.Host, o.arrivalCount, o.arrivalCount}
+	arrival := o.takeArrival(chunk.getAccessID())
+	added := pendingChunk{chunk, notice.CommonTime, notice.ClockError, notice.Host, arrival, arrival}
 	if index < len(o.pending) {
-		added.rank = o.pending[index].rank
+		added.rank = min(arrival, o.pending[index].rank)
+	}
+	for earlier := index - 1; earlier >= 0 && o.pending[earlier].rank > arrival; earlier-- {
+		o.pending[earlier].rank = arrival
 	}
 	o.setPending(slices.Insert(o.pending, index, added))
 }
@@ -155,7 +159,7 @@ func (o *scriptOutput) flush() error {
 		if o.options.ForwardOutput == nil { // otherwise the receiver orders the scripts
 			earliest = o.selectEarliest()
 		}
-		if !earliest.writeNext() {
+		if o.options.ForwardOutput == nil && earliest.followsOpenWrite() || !earliest.writeNext() {
 			break
 		}
 	}
@@ -268,7 +272,7 @@ func (m *outputMerger) releaseScripts() {
 
 func (o *scriptOutput) flushAll() error {
 	o.mutex.Lock()
-	o.processes = nil
+	o.removeProcesses()
 	o.mutex.Unlock()
 	return o.flush()
 }

@@ -1,6 +1,9 @@
 package replay
 
-import "reprise/internal/model/descriptor"
+import (
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/descriptor"
+)
 
 // WriteNotice describes a write that has been verified, and whose output may still wait for another process of its script.
 type WriteNotice struct {
@@ -38,6 +41,17 @@ func (q *OutputQueue) getScript(scriptIndex int) *queuedScript {
 	return q.scripts[scriptIndex]
 }
 
+// AddOpenWrite gives a write its turn, before any event that its Entry allows.
+func (q *OutputQueue) AddOpenWrite(notice OpenWriteNotice) error {
+	id := causal.AccessID{Process: int(notice.Process), Number: uint64(notice.Access)}
+	if notice.IsCancelled {
+		q.merger.takeArrival(id)
+		return q.writeReleased()
+	}
+	q.getScript(int(notice.Script)).addOpenWrite(id)
+	return nil
+}
+
 // AddNotice takes the writes in an order that honors the gates.
 func (q *OutputQueue) AddNotice(notice WriteNotice) {
 	q.getScript(int(notice.Script)).insertChunk(outputChunk{time: notice.Time, process: int(notice.Process), access: uint64(notice.Access)}, notice)
@@ -55,7 +69,7 @@ func (q *OutputQueue) AddOutput(scriptIndex int, stream descriptor.Stream, conte
 func (q *OutputQueue) writeReleased() error {
 	for len(q.merger.waiting) > 0 {
 		script := q.scripts[q.merger.selectEarliest().scriptIndex]
-		if len(script.released) == 0 {
+		if len(script.released) == 0 || script.followsOpenWrite() {
 			break
 		}
 		next := script.released[0]
@@ -70,6 +84,7 @@ func (q *OutputQueue) writeReleased() error {
 
 // FlushOutput drops the notices whose output has not arrived, and writes the rest.
 func (q *OutputQueue) FlushOutput() error {
+	q.merger.openWrites = nil
 	for _, script := range q.scripts {
 		script.setPending(script.pending[:len(script.released)])
 	}

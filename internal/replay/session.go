@@ -109,6 +109,8 @@ type Options struct {
 	ForwardDivergence func(*Divergence) error
 	// ForwardNotice receives each write before Observe receives its Exit, for an OutputQueue.
 	ForwardNotice func(WriteNotice)
+	// ForwardOpenWrite likewise receives each write before Observe receives its Entry.
+	ForwardOpenWrite func(OpenWriteNotice)
 }
 
 // Output is what one access wrote to a standard stream of the script whose first process is Script.

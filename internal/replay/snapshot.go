@@ -222,6 +222,7 @@ func (s *Session) ListPassedGates(processIndex int) []plan.Gate {
 
 // copyState copies all but the list of live processes, which it clears.
 func (o *scriptOutput) copyState(source *scriptOutput) {
-	o.processes, o.endTimes, o.overlapCount = nil, source.endTimes, source.overlapCount
+	o.removeProcesses()
+	o.endTimes, o.overlapCount = source.endTimes, source.overlapCount
 	o.setPending(slices.Clone(source.pending))
 }

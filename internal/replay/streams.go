@@ -61,16 +61,18 @@ func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
 	return event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: detail}, true
 }
 
-func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
+func (p *process) beginOutput(entry *event.Event, isReplaced bool) *outcome {
 	if entry.Call.GetSpec().Flags&event.FlagSend == 0 && !entry.Call.IsKernelTransfer() {
-		return
+		return nil
 	}
 	if entry.Call == unix.SYS_SENDMSG && slices.ContainsFunc(descriptor.ListPassed(entry), func(number int) bool { return p.table.Get(number).GetOutput() != descriptor.NoStream }) {
 		p.outputLimits.HasPassedStream = true
 	}
 	if stream := p.table.Get(entry.GetTargetDescriptor()).GetOutput(); stream != descriptor.NoStream && !isReplaced {
 		p.streamWrites = append(p.streamWrites, streamWrite{entry.Access, entry.Time, stream})
+		return writeEntryOutcome
 	}
+	return nil
 }
 
 // endOutput returns the recorded payload, which has been verified to be what the script wrote, or nil.
@@ -82,7 +84,7 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 	stream := p.streamWrites[index].stream
 	p.streamWrites = slices.Delete(p.streamWrites, index, index+1)
 	if exit.Result <= 0 {
-		return nil
+		return failedWriteOutcome
 	}
 	if exit.HasChangedSource() || entry.Call == unix.SYS_VMSPLICE { // the pipe refers to memory that any store may change
 		p.outputLimits.HasChangedSource = true

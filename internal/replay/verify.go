@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/model/event"
 )
 
@@ -166,12 +167,12 @@ func (p *process) acceptEvent(verified *check) error {
 	switch e.Kind {
 	case event.KindEntry:
 		*entry = *e
-		p.beginOutput(e, verified.kind == checkSkipped)
+		result = p.beginOutput(e, verified.kind == checkSkipped)
 		p.table.ApplyEntry(e)
 	case event.KindExit:
 		if gap, isGap := p.findOutputGap(entry, e); isGap {
 			p.state, p.gap, p.checks = StateAtGap, gap, checkQueue{}
-			return nil
+			return p.output.cancelWrites(causal.AccessID{Process: p.index, Number: e.Access})
 		}
 		result = p.endOutput(entry, e)
 		p.table.ApplyExit(entry, e)

@@ -136,7 +136,7 @@ func (a *attempt) startWorker(ctx context.Context, ordinal int) error {
 	local := &a.options.Replay
 	spec := jobSpec{
 		Recording: a.options.RecordingID, Ordinal: ordinal, Selected: a.workers[ordinal].share, MessageInterval: a.messageInterval,
-		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil, ReportsNotices: true, SendsStartRounds: true,
+		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil, ReportsNotices: true, ReportsOpenWrites: true, SendsStartRounds: true,
 		TerminatesLines: local.TerminatesLines,
 	}
 	for _, remote := range a.workers {
@@ -216,6 +216,8 @@ func (a *attempt) handleRecord(ordinal int, merged *record) error {
 	case process >= len(a.ordinals) || a.ordinals[process] != ordinal || merged.kind == recordHeldOutput && local.WriteOutput == nil:
 	case merged.kind == recordWriteNotice:
 		return a.addNotice(process, merged.content)
+	case merged.kind == recordOpenWrite:
+		return a.addOpenWrite(process, merged.content)
 	case a.committer != nil:
 		return a.committer.addRecord(merged)
 	case isEvent && local.Observe != nil:
@@ -242,6 +244,18 @@ func (a *attempt) addNotice(process int, content []byte) error {
 	} else {
 		a.output.AddNotice(notice)
 	}
+	return nil
+}
+
+func (a *attempt) addOpenWrite(process int, content []byte) error {
+	var notice replay.OpenWriteNotice
+	if _, err := binary.Decode(content, binary.LittleEndian, &notice); err != nil {
+		return fmt.Errorf("decode an open write of process %d: %w", process, err)
+	}
+	if a.committer == nil {
+		return a.output.AddOpenWrite(notice)
+	}
+	a.committer.addOpenWrite(process, notice)
 	return nil
 }
 

@@ -61,6 +61,8 @@ type committedProcess struct {
 	outputs []replay.Output
 	// notices are those of the writes whose Exit is not committed.
 	notices []replay.WriteNotice
+	// openWrites are those of the writes whose Entry is not committed.
+	openWrites []replay.OpenWriteNotice
 	// For the first process of a script, endNotices are those of the line feeds that complete its output, which have the
 	// access 0. They wait for unfinishedCount processes to enter their last accesses.
 	endNotices      []replay.WriteNotice
@@ -96,6 +98,13 @@ func (c *epochCommitter) addNotice(process int, notice replay.WriteNotice) {
 	} else {
 		script := &c.processes[target.script]
 		script.endNotices = append(script.endNotices, notice)
+	}
+}
+
+func (c *epochCommitter) addOpenWrite(process int, notice replay.OpenWriteNotice) {
+	c.processes[process].openWrites = append(c.processes[process].openWrites, notice)
+	if notice.IsCancelled { // no further record need follow
+		c.ready = append(c.ready, process)
 	}
 }
 
@@ -152,6 +161,11 @@ func (c *epochCommitter) commitAvailable() error {
 		previousCount := current.enteredCount
 		if err := c.commitProcess(process, current); err != nil {
 			return err
+		}
+		for ; len(current.openWrites) > 0 && current.openWrites[0].Access <= current.enteredCount; current.openWrites = current.openWrites[1:] {
+			if err := c.output.AddOpenWrite(current.openWrites[0]); err != nil {
+				return err
+			}
 		}
 		for ; len(current.notices) > 0 && current.hasExited(uint64(current.notices[0].Access)); current.notices = current.notices[1:] {
 			c.output.AddNotice(current.notices[0])

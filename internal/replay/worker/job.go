@@ -120,6 +120,12 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 			j.report.addRecord(record{kind: recordWriteNotice, subject: notice.Process, content: content})
 		}
 	}
+	if j.spec.ReportsOpenWrites {
+		options.ForwardOpenWrite = func(notice replay.OpenWriteNotice) {
+			content, _ := binary.Append(nil, binary.LittleEndian, notice) // it has a fixed size
+			j.report.addRecord(record{kind: recordOpenWrite, subject: notice.Process, content: content})
+		}
+	}
 	if options.TerminatesLines = j.spec.TerminatesLines; j.spec.RunsAhead {
 		j.ranges.configure(&options, j.spec.ReportsOutput)
 		return options
