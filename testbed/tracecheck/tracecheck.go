@@ -3,7 +3,7 @@
 //
 // Every edge that is not rejected, and every path of edges whose inner processes are not in
 // the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
-// it names, which alone counts for a request that overtook an earlier one of its own process.
+// it names, which alone counts if the source was entered only because the target had exited; see overtaking.go.
 // Scripts must be replayed to their end.
 //
 // A process enters its accesses in the order of their numbers, but with threads they can exit in any order. A path
@@ -72,13 +72,20 @@ type process struct {
 	name string
 	// lineNumbers is empty if the process is not traced, and orderLines if the second trace lacks it.
 	lineNumbers, orderLines accessLines
-	// edges end in this process. Those between two traced processes are checked at once and not kept.
-	edges []edge
+	// edges end in this process. Those between two traced processes are checked at once, and kept in directEdges.
+	edges, directEdges []edge
 	// latestLines has, for each evaluated edge, the last traced entry with a path to it or to an earlier edge.
 	latestLines []uint32
 }
 
 type edge struct{ fromProcess, fromAccess, toAccess uint32 }
+
+// gatedEdge has a gateAccess of 0 if it names no gate.
+type gatedEdge struct {
+	edge
+	toProcess, gateAccess uint32
+	isExitGate            bool
+}
 
 // getPosition returns a number that orders the entries and exits of the process.
 func (p *process) getPosition(access uint32, isExit bool) uint32 {
@@ -92,6 +99,8 @@ type checker struct {
 	Verdict
 	indexes   map[string]uint32
 	processes []*process
+	// lateEdges do not claim to hold the exit of their targets.
+	lateEdges []gatedEdge
 
 	orderLineCount uint32
 }
@@ -112,6 +121,7 @@ func CheckTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, erro
 	if err := forEachLine(edges, c.addEdge); err != nil {
 		return Verdict{}, fmt.Errorf("edges: %w", err)
 	}
+	c.addLateEdges()
 	err := c.checkPaths()
 	return c.Verdict, err
 }
@@ -218,29 +228,37 @@ func (c *checker) addEdge(line []byte) error {
 	}
 	fromIndex, fromAccess, fromErr := c.parseAccess(findField(line, `"from":"`))
 	toIndex, toAccess, toErr := c.parseAccess(findField(line, `"to":"`))
-	from, to := c.processes[fromIndex], c.processes[toIndex]
 	c.EdgeCount++
-	gate, gateAccess, gateErr := findField(line, `"gate":"`), toAccess, error(nil)
-	if len(gate) > 0 {
-		_, gateAccess, gateErr = c.parseAccess(gate)
+	added, gateErr := gatedEdge{edge: edge{fromIndex, fromAccess, toAccess}, toProcess: toIndex}, error(nil)
+	if gate := findField(line, `"gate":"`); len(gate) > 0 {
+		_, added.gateAccess, gateErr = c.parseAccess(gate)
+		added.isExitGate = string(findField(line, `"gate_phase":"`)) == "exit"
 	}
-	if hasOvertaken := fromIndex == toIndex && fromAccess > toAccess; hasOvertaken {
-		toAccess = gateAccess
-	}
-	if len(from.lineNumbers) == 0 || len(to.lineNumbers) == 0 {
-		if len(to.orderLines) > 0 && to.getPosition(toAccess, true) == missingLine { // no path would continue from it
-			c.addViolation("the second trace lacks the exit of %s:%d", to.name, toAccess)
-		}
-		to.edges = append(to.edges, edge{fromIndex, fromAccess, toAccess})
-		return cmp.Or(fromErr, toErr, gateErr)
-	}
-	c.DirectCount++
-	fromLine := from.lineNumbers.findLine(fromAccess, false)
-	c.requireOrder(fromLine, to, toAccess, true)
-	if len(gate) > 0 {
-		c.requireOrder(fromLine, to, gateAccess, string(findField(line, `"gate_phase":"`)) == "exit")
+	if origin := string(findField(line, `"origin":"`)); added.gateAccess > toAccess && origin != "recorded" || added.gateAccess == 0 && origin == "inferred" {
+		c.lateEdges = append(c.lateEdges, added)
+	} else {
+		c.checkEdge(added)
 	}
 	return cmp.Or(fromErr, toErr, gateErr)
+}
+
+// checkEdge compares an edge between two traced processes, and keeps any other for checkPaths.
+func (c *checker) checkEdge(checked gatedEdge) {
+	from, to := c.processes[checked.fromProcess], c.processes[checked.toProcess]
+	if len(from.lineNumbers) == 0 || len(to.lineNumbers) == 0 {
+		if len(to.orderLines) > 0 && to.getPosition(checked.toAccess, true) == missingLine { // no path would continue from it
+			c.addViolation("the second trace lacks the exit of %s:%d", to.name, checked.toAccess)
+		}
+		to.edges = append(to.edges, checked.edge)
+		return
+	}
+	c.DirectCount++
+	to.directEdges = append(to.directEdges, checked.edge)
+	fromLine := from.lineNumbers.findLine(checked.fromAccess, false)
+	c.requireOrder(fromLine, to, checked.toAccess, true)
+	if checked.gateAccess != 0 {
+		c.requireOrder(fromLine, to, checked.gateAccess, checked.isExitGate)
+	}
 }
 
 // findLatestLine returns the last traced entry with a path to the start of an edge, if that is known yet.

@@ -71,3 +71,25 @@ func TestCheckTraceFollowsThreads(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOvertakenSendMayExitBeforeItsEdge(t *testing.T) {
+	const late = `{"from":"b:2","to":"a:1","origin":"inferred","gate":"a:3","gate_phase":"exit"}`
+	const crossed = late + "\n" + `{"from":"a:2","to":"b:1","origin":"inferred","gate":"b:1","gate_phase":"entry"}`
+	const gated = "a:1 a:1. a:2 a:2. a:3 b:1 b:1. b:2 b:2. a:3."
+	for name, test := range map[string]struct {
+		trace, edges           string
+		expectedViolationCount int
+	}{
+		"crossed requests":   {gated, crossed, 0},
+		"early reply":        {"a:1 a:1. a:2 a:2. a:3 a:3. b:1 b:1. b:2 b:2.", crossed, 2},
+		"needless late gate": {gated, late, 1},
+		"missing gate":       {gated, `{"from":"b:2","to":"a:1","origin":"inferred"}`, 1},
+		"recorded edges":     {gated, strings.ReplaceAll(crossed, "inferred", "recorded"), 1},
+		"neither is traced":  {"c:1 c:1.", crossed, 0},
+	} {
+		verdict, err := CheckTrace(formatTrace(test.trace), strings.NewReader(test.edges))
+		if err != nil || verdict.ViolationCount != test.expectedViolationCount {
+			t.Errorf("%s: got %+v and %v, expected %d violations", name, verdict, err, test.expectedViolationCount)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 """Records a workload on an emulated fleet, and checks the recordings against what the scripts did."""
 import argparse
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -48,12 +49,20 @@ def parse_options() -> argparse.Namespace:
 
 def run_in_namespaces() -> int:
     """Runs this command again in new namespaces. The end of the PID namespace terminates every node and service."""
-    with tempfile.TemporaryDirectory(prefix="workload") as directory:
-        os.chmod(directory, 0o755)
-        unshare = ["unshare", "--net", "--mount", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc"]
-        # The shell is process 1, which reaps orphans.
-        command = [*unshare, "bash", "-c", '"$@"; exit', "bash", sys.executable, "-m", __package__, *sys.argv[1:]]
-        return subprocess.call(command, env={**os.environ, DIRECTORY_VARIABLE: directory})
+    directory = tempfile.mkdtemp(prefix="workload")
+    os.chmod(directory, 0o755)
+    unshare = ["unshare", "--net", "--mount", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    # The shell is process 1, which reaps orphans.
+    command = [*unshare, "bash", "-c", '"$@"; exit', "bash", sys.executable, "-m", __package__, *sys.argv[1:]]
+    status = 0
+    try:
+        status = subprocess.call(command, env={**os.environ, DIRECTORY_VARIABLE: directory})
+    finally:
+        if status:
+            print(f"The stores, outputs and traces of the failed run remain in {directory}", file=sys.stderr)
+        else:
+            shutil.rmtree(directory)
+    return status
 
 
 def run_workload(fleet: Fleet, options: argparse.Namespace) -> int:

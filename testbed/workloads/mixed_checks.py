@@ -77,7 +77,8 @@ def check_traces(fleet: Fleet, names: list[str], report: Report) -> None:
         result = subprocess.run(["bash", "-o", "pipefail", "-c", command], env=fleet.get_environment("admin"),
                                 cwd=fleet.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         report.add_result(result.returncode == 0, f"trace of {label}: {result.stdout.strip()[:500]}")
-    fleet.run_shell("rm -f threaded.trace subset.trace")
+    if not report.violation_count:
+        fleet.run_shell("rm -f threaded.trace subset.trace")
 
 
 def check_run(fleet: Fleet, exit_statuses: dict[str, int], report: Report) -> None:
@@ -90,3 +91,5 @@ def check_run(fleet: Fleet, exit_statuses: dict[str, int], report: Report) -> No
     check_traces(fleet, list(exit_statuses), report)
     statuses = [row["status"] for row in fleet.read_rows("verify", RUN)]
     report.add_result(statuses == ["identical"] * len(fleet.stores), f"verify: {statuses}")
+    if report.violation_count:  # the stores end with the fleet, and every command reads an export
+        fleet.run_reprise("export", RUN, "-o", str(fleet.directory / f"{RUN}.reprise"))
