@@ -183,7 +183,6 @@
 #define OUTPUT_FREE 0x0
 #define OUTPUT_HELD 0x1
 #define OUTPUT_CONTENDED 0x2
-#define RELAY_COUNT 0x40
 #define RING_FILE_SIZE 0x8001000
 #define DESCRIPTOR_STREAM 0x6
 #define NO_PROGRAM 0xffffffff
@@ -254,7 +253,6 @@
 #define MAX_DESCRIBED_DESCRIPTOR_COUNT 0x4000
 #define LOW_DESCRIPTOR_LIMIT 0x10
 #define MAX_SHIM_SIZE 0x40000
-#define RELAY_TIMEOUT 0x77359400
 #define UNMOUNT_RETRY_COUNT 0x19
 #define UNMOUNT_RETRY_INTERVAL 0x989680
 #define MIN_LARGE_FILE_SIZE 0x100000
@@ -342,6 +340,7 @@
 #define THREAD_BREAKPOINT_SCRATCH 216
 #define PARAMETER_PREFIX "REPRISE_SHIM="
 #define CHILD_FLAG "--child"
+#define SUDO_SUFFIX "/sudo"
 #define USER_CHANGER_SUFFIX "/runuser"
 #define SHIM_FILE_NAME "reprise-shim"
 #define OWN_BUILD_PATH "path\treprise/cmd/reprise\n"
@@ -385,9 +384,11 @@ struct output_stream {
 _Static_assert(sizeof(struct output_stream) == 24, "layout differs from Go");
 
 struct launcher {
-  uint8_t path[256];
-  uint8_t linked_run[255];
-  uint8_t may_relay;
+  uint8_t path[232];
+  uint64_t inode;
+  int64_t modification_time;
+  int64_t check_timeout;
+  uint8_t linked_run[256];
 };
 _Static_assert(sizeof(struct launcher) == 512, "layout differs from Go");
 
@@ -1556,7 +1557,6 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   long execute_masked_wait(struct record_thread *, uint64_t); \
   long execute_clone(struct record_thread *, struct call *); \
   long execute_thread_setting(struct record_thread *, struct call *); \
-  long execute_child_wait(struct record_thread *, struct call *); \
   void exit_thread(struct record_thread *, uint64_t); \
   void exit_process(struct record_thread *, uint64_t); \
   long get_reported_result(struct record_thread *, struct call *); \
@@ -1585,7 +1585,6 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 58: /* vfork */ if (HAS_FEATURE(0x0)) { return execute_clone(thread, call); } break; \
   case 59: /* execve */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
   case 60: /* exit */ if (HAS_FEATURE(0x0)) { exit_thread(thread, call->arguments[0]); } break; \
-  case 61: /* wait4 */ if (HAS_FEATURE(0x0)) { return execute_child_wait(thread, call); } break; \
   case 72: /* fcntl */ if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 6) { detect_sqlite_lock(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 37) { detect_sqlite_lock(thread, call); } break; \
   case 82: /* rename */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, AT_FDCWD, call->arguments[0]); } if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, AT_FDCWD, call->arguments[1]); } break; \
   case 87: /* unlink */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, AT_FDCWD, call->arguments[0]); } break; \
@@ -1605,7 +1604,6 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 218: /* set_tid_address */ if (HAS_FEATURE(0x0)) { return execute_thread_setting(thread, call); } break; \
   case 228: /* clock_gettime */ if (HAS_FEATURE(0x0)) { return execute_clock(thread, call); } break; \
   case 231: /* exit_group */ if (HAS_FEATURE(0x0)) { exit_process(thread, call->arguments[0]); } break; \
-  case 247: /* waitid */ if (HAS_FEATURE(0x0)) { return execute_child_wait(thread, call); } break; \
   case 257: /* openat */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
   case 262: /* newfstatat */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
   case 263: /* unlinkat */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, call->arguments[0], call->arguments[1]); } break; \

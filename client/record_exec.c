@@ -14,9 +14,10 @@ struct exec_plan {
   char lines[MAX_INTERPRETER_DEPTH + 1][MAX_LINE_SIZE + 1];
   const char *arguments[2 * MAX_INTERPRETER_DEPTH +
                         3]; // what "#!" lines put in place of argv[0], last first
-  int count, gap_errno, obstacle;
+  int count, gap_errno;
   int number; // of the script's call, since a seccomp filter may kill the process at the other one
-  bool is_trapped; // a filter has raised SIGSYS at the probe, which stands for the script's call
+  bool is_trapped;  // a filter has raised SIGSYS at the probe, which stands for the script's call
+  bool is_linkable; // the program is sudo or runuser, and the kernel can load it
 };
 
 static long report_gap(struct exec_plan *plan, long error) {
@@ -67,12 +68,12 @@ static bool gains_privileges(int descriptor) {
 
 // Returns 0 if the shim can enter the program, and otherwise a shim.Obstacle.
 int find_obstacle(int descriptor, struct program *program) {
-  if (gains_privileges(descriptor))
-    return OBSTACLE_PRIVILEGES;
   if (!read_program(descriptor, program))
     return OBSTACLE_FORMAT;
   if (program->interpreter[0] && INVOKE(SYS_access, program->interpreter, R_OK | X_OK))
     return OBSTACLE_LOADER;
+  if (gains_privileges(descriptor))
+    return OBSTACLE_PRIVILEGES;
   FOR_EACH_SEGMENT (segment, program, PT_LOAD)
     if (segment->p_flags & PF_W && program->header.e_type == ET_EXEC &&
         is_reprise(descriptor, segment))
@@ -133,12 +134,15 @@ static long open_program(const char *path, struct exec_plan *plan) {
       return report_gap(plan, descriptor);
     long size = INVOKE(SYS_pread64, descriptor, line, MAX_LINE_SIZE, 0);
     line[size < 0 ? 0 : size] = 0;
-    if (descriptor < 0 || (*ring->launcher.path && has_suffix(path, USER_CHANGER_SUFFIX)))
-      plan->obstacle = OBSTACLE_PRIVILEGES;
-    else
-      plan->obstacle =
-          has_prefix(line, "#!") ? OBSTACLE_FORMAT : find_obstacle(descriptor, &program);
-    if (!plan->obstacle && !(*program.interpreter && is_exec_denied(program.interpreter, plan)))
+    int obstacle = descriptor < 0           ? OBSTACLE_PRIVILEGES
+                   : has_prefix(line, "#!") ? OBSTACLE_FORMAT
+                                            : find_obstacle(descriptor, &program);
+    bool changes_user = has_suffix(path, USER_CHANGER_SUFFIX);
+    if (!obstacle && changes_user)
+      obstacle = OBSTACLE_PRIVILEGES;
+    plan->is_linkable = obstacle == OBSTACLE_PRIVILEGES && !depth &&
+                        (changes_user || has_suffix(path, SUDO_SUFFIX));
+    if (!obstacle && !(*program.interpreter && is_exec_denied(program.interpreter, plan)))
       return descriptor;
     INVOKE(SYS_close, descriptor);
     const char *interpreter, *argument;
@@ -245,13 +249,21 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   return result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(plan, result);
 }
 
-// The launcher starts to record the output of a privileged program, and then becomes that program.
+// Another release at the same path might not know CHILD_FLAG.
+static bool is_launcher_current(void) {
+  struct stat status;
+  return *ring->launcher.path && !INVOKE(SYS_stat, ring->launcher.path, &status) &&
+         status.st_ino == ring->launcher.inode &&
+         TO_NANOSECONDS(status.st_mtim) == ring->launcher.modification_time;
+}
+
+// With recording.link_sudo, the launcher links the command of sudo and then becomes sudo.
 static void execute_launcher(struct record_thread *thread, const char *path,
                              const uint64_t *arguments) {
   const char *prefix[] = {(char *)ring->launcher.path, "record", CHILD_FLAG, (char *)ring->path,
                           path};
   size_t size = (count_strings((const char **)arguments[1]) + 1) * sizeof path;
-  if (**prefix && reserve_scratch(thread, sizeof prefix + size) &&
+  if (reserve_scratch(thread, sizeof prefix + size) &&
       copy_checked(thread->scratch + sizeof prefix, (void *)arguments[1], size) >= 0)
     invoke_exec(thread, SYS_execve,
                 ARGUMENTS(*prefix, memcpy(thread->scratch, prefix, sizeof prefix), arguments[2]));
@@ -264,7 +276,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   const char *path = (const char *)arguments[0];
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
-  plan.count = plan.gap_errno = plan.obstacle = plan.is_trapped = 0;
+  plan.count = plan.gap_errno = plan.is_linkable = plan.is_trapped = 0;
   plan.number = call->number;
   if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH &&
       read_descriptor_path(call->arguments[0], descriptor_path) > 0)
@@ -290,7 +302,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   if (result != NOT_RECORDABLE || plan.is_trapped)
     return plan.is_trapped ? plan.number : result;
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
-  if (plan.obstacle == OBSTACLE_PRIVILEGES && IS_PERMITTED(HELPERS) && !has_foreign_root)
+  if (plan.is_linkable && IS_PERMITTED(HELPERS) && !has_foreign_root && is_launcher_current())
     execute_launcher(thread, path, arguments);
   return invoke_exec(thread, call->number, call->arguments);
 }

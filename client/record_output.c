@@ -41,15 +41,3 @@ long execute_write(struct record_thread *thread, struct call *call) {
              ? invoke_write(thread, call)
              : write_output(thread, call, invoke_write);
 }
-
-// What a child has written must reach the streams before its parent continues. See package relay.
-OUT_OF_LINE long execute_child_wait(struct record_thread *thread, struct call *call) {
-  long result = invoke_call(thread);
-  long child =
-      call->number == SYS_waitid ? (long)READ_FIELD(siginfo_t, call->arguments[2], si_pid) : result;
-  for (struct relay *relay = ring->relays; child > 0 && relay < ring->relays + RELAY_COUNT; relay++)
-    if (LOAD(relay->program_pid) == child)
-      while (INVOKE(SYS_futex, relay, FUTEX_WAIT, child, &TIMESPEC(RELAY_TIMEOUT)) == -EINTR)
-        continue;
-  return result;
-}

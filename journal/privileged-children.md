@@ -2,6 +2,8 @@
 
 **Problem.** The shim cannot enter a setuid program, and another user must not get the script's ring. A script with one `sudo` step replayed without that step's output.
 
+**Outcome.** The output is not recorded. One release relayed it, and [that was undone](bugs/relay-hides-write-error.md). The next two sections describe that relay.
+
 ## Output
 
 Only the last option was built; the others were rejected on paper.
@@ -36,7 +38,7 @@ The relay was the only reader of the pipes. Killing it raised `SIGPIPE` in the p
 | The agent restarts the relay | `killall reprise` ends both. Not built |
 | **For each stream a shell waits for the relay's end, and becomes `cat`. A kernel timer sends the relay `SIGCONT`** | Chosen. Bytes that the relay has read and not written are still lost. 100 runs of `sudo true` took 1.72 to 1.86 s instead of 1.54 to 1.83 s |
 
-Only a wait for the program makes the script wait for the relay, so another write can overtake it: `script-overtakes-relayed-output`.
+Only a wait for the program makes the script wait for the relay, so another write can overtake it.
 
 ## Commands
 
@@ -50,4 +52,4 @@ Without edges, `echo a; sudo echo b; echo c` replayed as a, c, b. A script now r
 
 Not built: linking `su -c`.
 
-Tests: `internal/capture/relay`, `TestSudoInsideScriptReplays`.
+Tests: `TestSudoInsideScriptReplays`.

@@ -28,7 +28,7 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 	const exclusion = "exclude = ['id']"
 	for name, test := range map[string]struct {
 		policy, caller, rules, step, output string
-		isLinked, isAbsent                  bool
+		isLinked                            bool
 	}{
 		"sudo":           {caller: "nobody", rules: anyCommand, step: step, output: "daemon\n"},
 		"runuser":        {caller: "root", rules: anyCommand, step: rootStep, output: "daemon\n"},
@@ -40,8 +40,16 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 		"noexec":         {policy: link, caller: "nobody", rules: anyCommand + ", NOEXEC: /usr/bin/env", step: "! sudo env id -un"},
 		"command-defaults": {policy: link, caller: "nobody", rules: anyCommand + "\nDefaults!/usr/bin/sh umask=077",
 			step: "sudo sh -c umask", output: "0077\n"},
-		"denied-command": {policy: link, caller: "nobody", rules: anyCommand + ", !/usr/bin/id", step: "! " + step},
-		"excluded":       {policy: link + exclusion, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n", isAbsent: true},
+		"denied-command":          {policy: link, caller: "nobody", rules: anyCommand + ", !/usr/bin/id", step: "! " + step},
+		"excluded":                {policy: link + exclusion, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n"},
+		"password-tag":            {policy: link, caller: "nobody", rules: anyCommand + ", PASSWD: /usr/bin/id", step: "! sudo -n id -un"},
+		"password-rule":           {policy: link, caller: "nobody", rules: anyCommand + "\nnobody ALL=(ALL) /usr/bin/id", step: "! sudo -n id -un"},
+		"password-except-reprise": {policy: link, caller: "nobody", rules: "ALL, NOPASSWD: /usr/local/bin/reprise-binary", step: "! sudo -n id -un"},
+		"environment":             {policy: link, caller: "nobody", rules: anyCommand + "\nnobody ALL=(ALL) NOPASSWD: /usr/bin/id", step: "! sudo -E id -un"},
+		"traced":                  {policy: link, caller: "nobody", rules: anyCommand + "\nDefaults log_subcmds", step: step, output: "daemon\n"},
+		"reprise-as-argument":     {policy: link, caller: "nobody", rules: anyCommand, step: "sudo -u daemon env -u reprise id -un", output: "daemon\n", isLinked: true},
+		"replaced-binary":         {policy: link, caller: "root", rules: anyCommand, step: "install /bin/false /usr/local/bin/reprise-binary; " + step, output: "daemon\n"},
+		"invalid-format":          {policy: link, caller: "root", rules: anyCommand, step: "echo : >/opt/sudo; chmod 4755 /opt/sudo; /opt/sudo id"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,17 +60,13 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 			if recorded := testcluster.RequireOutput(t, command); recorded != test.output+"0\n" {
 				t.Fatalf("the output is %q, expected %q and the status 0", recorded, test.output)
 			}
-			expected := test.output + "0\n"
 			if test.isLinked {
 				if linked := home.RequireSuccess("replay", "case", "-p", "id"); linked != test.output {
 					t.Errorf("the linked script replays %q, expected %q", linked, test.output)
 				}
 			}
-			if test.isLinked || test.isAbsent {
-				expected = "0\n"
-			}
-			if replayed := home.RequireSuccess("replay", "case", "-p", "main"); replayed != expected {
-				t.Errorf("the script replays %q, expected %q", replayed, expected)
+			if replayed := home.RequireSuccess("replay", "case", "-p", "main"); replayed != "0\n" {
+				t.Errorf("the script replays %q, expected only the status 0", replayed)
 			}
 			if whole := home.RequireSuccess("replay", "case"); strings.Contains(whole, "[id]") != test.isLinked {
 				t.Errorf("the run replays %q, expected a linked script: %t", whole, test.isLinked)

@@ -92,11 +92,11 @@ func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	if reason, call := findForbiddenCall(); call != "" {
 		execWithoutRuntime(stack, reason, call)
 	}
-	// A relay must leave tasks for the script, also while it is a zombie.
-	const runtimeThreadCount, relayTaskCount = 5, 24
+	// The checks that link a command of sudo must leave tasks for the script.
+	const runtimeThreadCount, linkTaskCount = 5, 24
 	threadCount := runtimeThreadCount
 	if stack.getArgument(2) == ChildFlag {
-		threadCount = relayTaskCount
+		threadCount = linkTaskCount
 	}
 	if !canStartThreads(threadCount) {
 		execWithoutRuntime(stack, "the process limit (ulimit -u or pids.max)", tooLow)
@@ -163,7 +163,7 @@ var nicePath, niceAdjustment, endOfOptions = []byte("/usr/bin/nice\x00"), []byte
 // env replaces nice if a filter forbids setpriority. It would take a command with "=" in its name for a variable.
 var envPath = []byte("/usr/bin/env\x00")
 
-// ChildFlag starts `reprise record --child RING PATH ARGV...`, which the shim executes in place of a privileged program.
+// ChildFlag starts `reprise record --child RING PATH ARGV...`, which the shim executes in place of sudo or runuser to link its command.
 const ChildFlag = "--child"
 
 const childPathIndex = 4

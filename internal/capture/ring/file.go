@@ -16,7 +16,7 @@ import (
 
 // Parameters are the fields of Header that set the shim's policy.
 type Parameters struct {
-	// HasHiddenFiles makes the shim send its mapped files as in a container. It still relays the output of privileged programs.
+	// HasHiddenFiles makes the shim send its mapped files as in a container. It still links the commands of sudo.
 	HasHiddenFiles             bool
 	ChunkLimit                 int
 	MaxStall                   time.Duration

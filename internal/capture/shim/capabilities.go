@@ -53,8 +53,8 @@ var optionalCalls = map[event.Call]Capabilities{
 	unix.SYS_STATX: CapabilityQueries, unix.SYS_GETCWD: CapabilityQueries, unix.SYS_GETPPID: CapabilityQueries,
 	unix.SYS_MREMAP: CapabilityRemapping, unix.SYS_EVENTFD: CapabilityLimits, unix.SYS_CLOSE_RANGE: CapabilityLimits | CapabilityHelpers,
 	unix.SYS_SENDMSG: CapabilityAgent, unix.SYS_PPOLL: CapabilityAgent | CapabilityHelpers, unix.SYS_SENDFILE: CapabilityHelpers,
-	unix.SYS_PIPE2: CapabilityHelpers, unix.SYS_PIDFD_OPEN: CapabilityHelpers, unix.SYS_SOCKETPAIR: CapabilityHelpers,
-	unix.SYS_SETSID: CapabilityHelpers, unix.SYS_DUP3: CapabilityHelpers, unix.SYS_EXECVEAT: CapabilityExecveat,
+	unix.SYS_PIPE2: CapabilityHelpers, unix.SYS_PIDFD_OPEN: CapabilityHelpers, unix.SYS_PIDFD_SEND_SIGNAL: CapabilityHelpers,
+	unix.SYS_WAITID: CapabilityHelpers, unix.SYS_DUP3: CapabilityHelpers, unix.SYS_EXECVEAT: CapabilityExecveat,
 }
 
 // requiredCalls are the other calls of the shim that the Go runtime and record may not have made before it starts.

@@ -41,7 +41,7 @@ const ThreadsVariable = "REPRISE_THREADS"
 type Restrictions struct {
 	Exclusion []ring.AutomatonState
 	Denied    Capabilities
-	// Launcher is nil if nothing of a privileged program may be recorded.
+	// Launcher is nil unless the commands of sudo are linked.
 	Launcher *ring.Launcher
 }
 

@@ -1,25 +1,25 @@
 package record
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/base/cmdline"
 	"reprise/internal/capture/launch"
+	"reprise/internal/capture/ring"
 )
 
-// linkTimeout bounds all checks that precede one command.
-const linkTimeout = 2 * time.Second
-
-// commandSetting matches what the listing of `sudo -l` says about single commands. It would not apply to a linked one.
-var commandSetting = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`Defaults!|(?:EXEC|INTERCEPT|LOG_INPUT|LOG_OUTPUT|MAIL):|\b(?:CHROOT|CWD|TIMEOUT|ROLE|TYPE|APPARMOR_PROFILE)=`)
-})
+// defaultCheckTimeout applies if ring.Launcher has no CheckTimeout.
+const defaultCheckTimeout = 2 * time.Second
 
 // findUserCommand returns the index of the command in the arguments of sudo or `runuser -u`. It returns 0 for any other program,
 // and for options with which a check could prompt, or would not stand for the command.
@@ -50,51 +50,72 @@ func findUserCommand(program string, argv []string) int {
 	return 0
 }
 
-// linkCommand returns argv with recordCommand before the command of sudo or runuser, or nil if run is empty or the host forbids that.
-// sudo itself decides: it must list both commands as permitted, and must run recordCommand without a password.
-func linkCommand(path string, argv, recordCommand []string, run, ringDirectory string) []string {
-	index := findUserCommand(filepath.Base(path), argv)
-	if run == "" || index == 0 || startsReprise(argv) {
+// startsRecord reports whether command is `reprise record` already, possibly behind wrappers.
+func startsRecord(command []string) bool {
+	file := cmdline.FindScript(command).File
+	index := slices.Index(command, file)
+	isReprise := filepath.Base(file) == "reprise" || filepath.Base(file) == filepath.Base(os.Args[0])
+	return isReprise && index >= 0 && slices.Index(command[index:], CommandName) == 1
+}
+
+// linkCommand returns argv with `reprise record` before the command of sudo or runuser, or nil if the launcher has no run or the host forbids that.
+// sudo itself decides: it must list both commands as permitted, and must run `reprise record` without a password.
+func linkCommand(path string, argv []string, launcher *ring.Launcher, ringDirectory string) []string {
+	run, index := unix.ByteSliceToString(launcher.LinkedRun[:]), findUserCommand(filepath.Base(path), argv)
+	if run == "" || index == 0 || startsRecord(argv[index:]) {
 		return nil
 	}
-	options, command := slices.Clone(argv[1:index]), argv[index:]
+	options, command, recordCommand := slices.Clone(argv[1:index]), argv[index:], []string{os.Args[0], CommandName}
 	if argv[index-1] != "--" {
 		options = append(options, "--")
 	}
 	linked := slices.Concat(options, recordCommand, []string{"--run", run, "--"}, command)
-	checks := [][]string{slices.Concat(options, recordCommand, []string{checkFlag, ringDirectory})}
+	agentCheck := slices.Concat(options, recordCommand, []string{checkFlag, ringDirectory})
+	checks := []linkCheck{{arguments: agentCheck}}
 	if filepath.Base(path) == "sudo" { // a listing precedes the attempt, whose denial sudo would report as an incident
 		list := []string{"-n", "-l"}
-		checks = [][]string{
-			list, slices.Concat(list, linked), slices.Concat(list, options, command),
-			slices.Concat(list, checks[0]), slices.Concat(list[:1], checks[0]),
+		keepsEnvironment := slices.ContainsFunc(options, func(option string) bool { return option == "-E" || strings.HasPrefix(option, "--preserve-env") })
+		checks = []linkCheck{
+			{list, func(listing string) bool { return isLinkHarmless(listing, keepsEnvironment) }},
+			{arguments: slices.Concat(list, linked)}, {arguments: slices.Concat(list, options, command)},
+			{arguments: slices.Concat(list, agentCheck)}, {arguments: slices.Concat(list[:1], agentCheck)},
 		}
 	} else if _, err := launch.FindExecutable(command[0]); err != nil {
 		return nil // runuser reports that in its own words
 	}
-	if !runChecks(path, checks) {
+	if !runChecks(path, checks, cmp.Or(time.Duration(launcher.CheckTimeout), defaultCheckTimeout)) {
 		return nil
 	}
 	return slices.Concat(argv[:1], linked)
 }
 
-// runChecks reports whether path succeeds with each list of arguments, and prints no commandSetting.
-// It does not wait for one that the caller may not kill.
-func runChecks(path string, checks [][]string) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), linkTimeout)
+// linkCheck is a call of sudo or runuser that must succeed.
+type linkCheck struct {
+	arguments     []string
+	acceptsOutput func(string) bool // nil accepts any
+}
+
+// runChecks reports whether path passes all checks within timeout. It does not wait for one that the caller may not kill.
+func runChecks(path string, checks []linkCheck, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	path, _ = filepath.Abs(path) // an empty one fails
 	result := make(chan bool, 1)
 	go func() {
-		result <- !slices.ContainsFunc(checks, func(arguments []string) bool {
-			output, err := exec.CommandContext(ctx, path, arguments...).Output()
-			return err != nil || commandSetting().Match(output)
+		result <- !slices.ContainsFunc(checks, func(check linkCheck) bool {
+			command := exec.CommandContext(ctx, path, check.arguments...)
+			command.Env = append(os.Environ(), "LC_ALL=C") // sudo translates the headings of its listing
+			output, err := command.Output()
+			return err != nil || check.acceptsOutput != nil && !check.acceptsOutput(string(output))
 		})
 	}()
+	isPermitted := false
 	select {
-	case isPermitted := <-result:
-		return isPermitted
+	case isPermitted = <-result:
 	case <-ctx.Done():
-		return false
 	}
+	if !isPermitted && ctx.Err() != nil {
+		launch.ReportRefusal(fmt.Sprintf("the command of %s runs unrecorded: the checks of link_sudo exceeded admission_timeout (%v)", path, timeout))
+	}
+	return isPermitted
 }

@@ -1,45 +1,38 @@
 package record
 
-// The shim executes `reprise record --child RING PATH ARGV...` in place of a privileged program (client/record_exec.c).
+// The shim executes `reprise record --child RING PATH ARGV...` in place of sudo or runuser (client/record_exec.c).
 
 import (
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/launch"
-	"reprise/internal/capture/relay"
 	"reprise/internal/capture/ring"
 	"reprise/internal/fleet/config"
 )
 
-// The first arguments with which record starts itself.
-const (
-	relayFlag = "--relay"
-	checkFlag = "--check-agent"
-)
+// checkFlag starts the command that shows whether the target user of sudo reaches the same agent.
+const checkFlag = "--check-agent"
 
-// describeLauncher returns nil if the shim is to execute privileged programs itself.
-// Such a program may start an excluded script, so a policy with exclusions permits no relay.
-func describeLauncher(policy *config.Policy, run string) *ring.Launcher {
-	launcher := &ring.Launcher{}
-	if !policy.MayExcludeChildren() && os.Getpid() != 1 { // process 1 would adopt the relay, and its exit would kill it
-		launcher.MayRelay = 1
-	}
-	if policy.LinkSudo {
-		copy(launcher.LinkedRun[:], run)
-	}
-	path, err := os.Executable()
-	if err != nil || len(path) >= len(launcher.Path) || launcher.MayRelay == 0 && !policy.LinkSudo {
+// describeLauncher returns nil if the shim is to execute sudo and runuser itself.
+func describeLauncher(configuration *config.Config, run string) *ring.Launcher {
+	if !configuration.Recording.LinkSudo {
 		return nil
 	}
+	var status unix.Stat_t
+	launcher := &ring.Launcher{CheckTimeout: int64(configuration.Agent.AdmissionTimeout.Duration)}
+	path, err := os.Executable()
+	if err != nil || len(path) >= len(launcher.Path) || unix.Stat("/proc/self/exe", &status) != nil {
+		return nil
+	}
+	launcher.Inode, launcher.ModificationTime = status.Ino, status.Mtim.Nano()
 	copy(launcher.Path[:], path)
+	copy(launcher.LinkedRun[:], run)
 	return launcher
 }
 
@@ -49,8 +42,6 @@ func runInternalCommand(flag string, arguments []string) {
 	switch {
 	case flag == launch.ChildFlag && len(arguments) >= 2:
 		err = execPrivileged(arguments[0], arguments[1], arguments[2:])
-	case flag == relayFlag && len(arguments) == 1:
-		err = relay.Run(arguments[0])
 	case flag == checkFlag && len(arguments) == 1:
 		err = checkAgent(arguments[0])
 	default:
@@ -63,23 +54,14 @@ func runInternalCommand(flag string, arguments []string) {
 	os.Exit(0)
 }
 
-// execPrivileged returns only if the program cannot be executed. Without a relay the replay reports that its output is absent.
+// execPrivileged returns only if the program cannot be executed.
 func execPrivileged(ringPath, path string, argv []string) error {
 	if mapping, err := ring.Map(ringPath); err == nil {
-		launcher, ownCommand := &mapping.GetHeader().Launcher, []string{os.Args[0], CommandName}
-		linked := linkCommand(path, argv, ownCommand, unix.ByteSliceToString(launcher.LinkedRun[:]), filepath.Dir(ringPath))
-		if linked != nil {
-			argv = linked
-		} else if launcher.MayRelay != 0 && !startsReprise(argv) {
-			_ = relay.Start(ringPath, slices.Concat(ownCommand, []string{relayFlag}))
+		if linked := linkCommand(path, argv, &mapping.GetHeader().Launcher, filepath.Dir(ringPath)); linked != nil {
+			_ = launch.Exec(path, linked) // the added arguments may exceed ARG_MAX
 		}
 	}
 	return fmt.Errorf("execute %s: %w", path, launch.Exec(path, argv))
-}
-
-// startsReprise reports whether argv may start another script, which records its own output.
-func startsReprise(argv []string) bool {
-	return slices.ContainsFunc(argv, func(argument string) bool { return filepath.Base(argument) == filepath.Base(os.Args[0]) })
 }
 
 // checkAgent returns nil if the caller's configuration leads to the agent of ringDirectory, and that admits scripts.
@@ -91,7 +73,7 @@ func checkAgent(ringDirectory string) error {
 	if filepath.Clean(configuration.Agent.RingDirectory) != ringDirectory {
 		return fmt.Errorf("the configuration has the ring directory %s, expected %s", configuration.Agent.RingDirectory, ringDirectory)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), configuration.Agent.AdmissionTimeout.Duration)
 	defer cancel()
 	return admission.CheckAgent(ctx, configuration.Agent.SocketPath)
 }

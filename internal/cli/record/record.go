@@ -186,12 +186,12 @@ func (f *Flags) checkPrograms(argv []string) error {
 	return nil
 }
 
-func findRestrictions(policy *config.Policy, run string) (restrictions shim.Restrictions, err error) {
-	restrictions.Exclusion, err = ring.CompileAutomaton(policy.BuildExclusionExpression())
+func findRestrictions(configuration *config.Config, run string) (restrictions shim.Restrictions, err error) {
+	restrictions.Exclusion, err = ring.CompileAutomaton(configuration.Recording.BuildExclusionExpression())
 	if err != nil {
 		return restrictions, fmt.Errorf("recording.exclude is too long: %w", err)
 	}
-	restrictions.Launcher = describeLauncher(policy, run)
+	restrictions.Launcher = describeLauncher(configuration, run)
 	restrictions.Denied, err = shim.FindDeniedCapabilities()
 	return restrictions, err
 }
@@ -215,7 +215,7 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	var image *os.File
 	var restrictions shim.Restrictions
 	var imageError, programError, restrictionError error
-	preparation.Go(func() { restrictions, restrictionError = findRestrictions(&configuration.Recording, script.Run) })
+	preparation.Go(func() { restrictions, restrictionError = findRestrictions(configuration, script.Run) })
 	preparation.Go(func() { image, imageError = shim.RecordImage.Open() })
 	preparation.Go(func() { programError = f.checkPrograms(script.Argv) })
 	startTime := time.Now()

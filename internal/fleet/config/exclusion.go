@@ -1,7 +1,6 @@
 package config
 
 import (
-	"slices"
 	"strings"
 
 	"reprise/internal/base/cmdline"
@@ -58,11 +57,6 @@ func (p *Policy) BuildExclusionExpression() string {
 		string(QueryLibrary)+join(cmdline.LibraryExpression, cmdline.VariableFileExpression),
 		string(QueryExtension)+cmdline.BuildScriptFileExpression(),
 	) + string(rune(QueryEnd))
-}
-
-// MayExcludeChildren reports whether Exclude could select a descendant of a script that it does not select.
-func (p *Policy) MayExcludeChildren() bool {
-	return slices.ContainsFunc(p.Exclude, func(selector Selector) bool { return selector.field != "host" })
 }
 
 // isPath reports whether s selects a name that contains a slash, which no name does.

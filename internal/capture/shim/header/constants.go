@@ -200,7 +200,6 @@ var constants = []constant{
 	{"OUTPUT_FREE", ring.OutputFree},
 	{"OUTPUT_HELD", ring.OutputHeld},
 	{"OUTPUT_CONTENDED", ring.OutputContended},
-	{"RELAY_COUNT", ring.RelayCount},
 	{"RING_FILE_SIZE", ring.FileSize},
 	{"DESCRIPTOR_STREAM", uint64(encodeBits(descriptorFlags{Stdout: true, Stderr: true}))},
 	{"NO_PROGRAM", shim.NoProgram},

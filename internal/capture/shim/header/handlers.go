@@ -116,7 +116,6 @@ var handlers = []handler{
 
 	{function: "execute_clone", calls: []event.Call{unix.SYS_CLONE, event.CallThreadCreate, unix.SYS_FORK, unix.SYS_VFORK}},
 	{function: "execute_thread_setting", calls: []event.Call{unix.SYS_SET_TID_ADDRESS, unix.SYS_SET_ROBUST_LIST}},
-	{function: "execute_child_wait", calls: []event.Call{unix.SYS_WAIT4, unix.SYS_WAITID}},
 	{function: "exit_thread", calls: []event.Call{unix.SYS_EXIT}, isPrologue: true, operands: []operand{argument0}},
 	{function: "exit_process", calls: []event.Call{unix.SYS_EXIT_GROUP}, isPrologue: true, operands: []operand{argument0}},
 

@@ -19,6 +19,7 @@ const stubSize, maxStubCount = 32, 2048
 var texts = []struct{ name, value string }{
 	{"PARAMETER_PREFIX", shim.ParameterPrefix},
 	{"CHILD_FLAG", launch.ChildFlag},
+	{"SUDO_SUFFIX", "/sudo"},
 	{"USER_CHANGER_SUFFIX", "/runuser"}, // of a program that is not setuid, and whose child could not open the ring
 	{"SHIM_FILE_NAME", shim.FileName},
 	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
@@ -75,7 +76,6 @@ var limits = []constant{
 	{"MAX_DESCRIBED_DESCRIPTOR_COUNT", 16 << 10},
 	{"LOW_DESCRIPTOR_LIMIT", 16},
 	{"MAX_SHIM_SIZE", 256 << 10},
-	{"RELAY_TIMEOUT", uint64(2 * time.Second)}, // for the output of a child that has ended
 	{"UNMOUNT_RETRY_COUNT", 25},
 	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
 

@@ -1,0 +1,39 @@
+package ring
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+// Launcher is the program that the shim executes in place of sudo or runuser. A zero byte ends each string.
+type Launcher struct {
+	// Path is empty if the shim executes those programs itself. It also does once the file has another Inode or ModificationTime.
+	Path             [232]byte
+	Inode            uint64
+	ModificationTime int64
+	// CheckTimeout bounds the checks that precede one command, in nanoseconds. It is 0 in the ring of an earlier release.
+	CheckTimeout int64
+	// LinkedRun is the run in which to record their commands, or empty.
+	LinkedRun [256]byte
+}
+
+// SetLauncher writes launcher to the open ring file.
+func SetLauncher(ringDescriptor int, launcher *Launcher) error {
+	var features event.Features
+	_, err := unix.Pread(ringDescriptor, getBytes(&features), int64(unsafe.Offsetof(Header{}.Features)))
+	if err == nil && features.Has(event.FeatureRelayedOutput) { // the header of an older agent lacks the field
+		_, err = unix.Pwrite(ringDescriptor, getBytes(launcher), int64(unsafe.Offsetof(Header{}.Launcher)))
+	}
+	if err != nil {
+		return fmt.Errorf("write the launcher to the ring: %w", err)
+	}
+	return nil
+}
+
+func getBytes[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
