@@ -393,7 +393,7 @@ func (c *Catalog) matchesPeers(ctx context.Context, status *RunStatus, patterns 
 			return false, err
 		}
 		defer opened.close()
-		return slices.ContainsFunc(opened.manifest.Peers, isMatch), nil
+		return slices.ContainsFunc(opened.manifest.listPeers(), isMatch), nil
 	}
 	manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording))
 	if errors.Is(err, quorum.ErrNotFound) { // it has expired or been superseded since the listing, and may have matched
@@ -401,7 +401,7 @@ func (c *Catalog) matchesPeers(ctx context.Context, status *RunStatus, patterns 
 	} else if err != nil {
 		return false, fmt.Errorf("run %q: %w", status.Name, err)
 	}
-	return slices.ContainsFunc(manifest.Peers, isMatch), nil
+	return slices.ContainsFunc(manifest.listPeers(), isMatch), nil
 }
 
 // MatchPeer reports whether peer matches an element of Filter.Peers.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/model/resource"
 	"reprise/internal/recording/pack"
@@ -40,8 +41,10 @@ const (
 
 const (
 	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps, NearbyStarts and UseSpan.
-	// Version 4 has HasLegacyStreams.
-	summaryVersion = 4
+	// Version 4 has HasLegacyStreams. Version 5 has inherited peers, and resource.Any after a gap.
+	summaryVersion = 5
+	// minCompleteVersion is the first summaryVersion with all fields.
+	minCompleteVersion = 4
 	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
 	maxSummaryRunCount = 16
 	// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
@@ -87,7 +90,7 @@ type Summary struct {
 	Hosts        []string `json:"hosts"`
 	// Labels are the distinct KEY=VALUE of all scripts.
 	Labels []string `json:"labels,omitempty"`
-	// Peers are the first of the PeerCount elements of Manifest.Peers.
+	// Peers are the first of the PeerCount elements of Manifest.listPeers.
 	Peers     []string `json:"peers,omitempty"`
 	PeerCount int      `json:"peer_count,omitempty"`
 
@@ -157,7 +160,7 @@ func (m *sealedManifest) computeMemberSummary() Summary {
 // IsTruncated reports whether the manifest may have more peers, resources or failures than the summary.
 func (s *Summary) IsTruncated() bool {
 	return len(s.Peers) < s.PeerCount || len(s.Resources) < s.ResourceCount || len(s.Failures) == maxFailureCount ||
-		len(s.NearbyStarts) == maxFailureCount || len(s.Failures) > 0 && s.Version < summaryVersion
+		len(s.NearbyStarts) == maxFailureCount || len(s.Failures) > 0 && s.Version < minCompleteVersion
 }
 
 // computeSummary returns the summary that is saved, whose size is bounded.
@@ -172,11 +175,11 @@ func (m *sealedManifest) computeSummary() Summary {
 
 // computeFullSummary returns a summary with all peers and failures.
 func (m *sealedManifest) computeFullSummary() Summary {
-	processes := m.listProcesses()
+	processes, peers := m.listProcesses(), m.listPeers()
 	summary := Summary{
 		Recording: Hash(m.id), Runs: m.Runs, Input: hashInput(m.Streams), ScriptCount: len(m.Scripts), ProcessCount: len(processes),
 		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, RunningCount: m.countGaps(event.GapStillRunning),
-		Peers: m.Peers, PeerCount: len(m.Peers), Version: summaryVersion,
+		Peers: peers, PeerCount: len(peers), Version: summaryVersion,
 	}
 	summary.IsRunning = summary.RunningCount > 0
 	lastTime := int64(0)
@@ -188,7 +191,9 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	summary.EndTime = time.Unix(0, lastTime).UTC()
 	summary.StartTime = summary.EndTime
 	hosts, labels := map[string]bool{}, map[string]bool{}
-	summary.Resources = slices.Clone(m.Resources)
+	if summary.Resources = slices.Clone(m.Resources); m.hasDroppedEvents() {
+		summary.Resources = append(summary.Resources, resource.Any)
+	}
 	for _, script := range m.Scripts {
 		summary.Resources = append(summary.Resources, resource.ListInheritedUses(&script)...)
 		if !script.StartTime.IsZero() && script.StartTime.Before(summary.StartTime) {
@@ -234,6 +239,28 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		m.addKeptStarts(&summary)
 	}
 	return summary
+}
+
+// listPeers returns Peers and those of the connections that the scripts have inherited, sorted.
+func (m *Manifest) listPeers() []string {
+	peers := slices.Clone(m.Peers)
+	for _, script := range m.Scripts {
+		for _, inherited := range script.Descriptors {
+			if address := descriptor.ParseAddress(inherited.RemoteAddress); !address.IsZero() {
+				peers = append(peers, address.String())
+			}
+		}
+	}
+	slices.Sort(peers)
+	return slices.Compact(peers)
+}
+
+// hasDroppedEvents reports whether a script has made calls that are not saved, in which it may have used anything.
+func (m *Manifest) hasDroppedEvents() bool {
+	isDropped := func(gap GapEntry) bool {
+		return gap.Kind == event.GapOverflow || gap.Kind == event.GapDataLoss && gap.AccessCount > 0
+	}
+	return slices.ContainsFunc(m.Processes, func(process ProcessEntry) bool { return slices.ContainsFunc(process.Gaps, isDropped) })
 }
 
 func (m *Manifest) computeSimilarScriptSpan() (span time.Duration) {

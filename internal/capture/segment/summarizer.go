@@ -43,6 +43,9 @@ func (s *summarizer) addEvent(e *event.Event) {
 		if e.Call == event.CallUnrecordedExec {
 			s.addExec(Exec{EventIndex: e.Index, Phase: ExecUnrecorded})
 		}
+		if e.Call == event.CallDescriptorState {
+			s.addDescriptorState(e)
+		}
 		if gap, isGap := event.FindGap(e, summary.NextAccessCount); isGap {
 			s.addGap(e, gap)
 		}
@@ -66,6 +69,15 @@ func (s *summarizer) addEntry(e *event.Event) {
 				s.addPeer(address)
 			}
 		}
+	}
+}
+
+// addDescriptorState adds the peer of a connection whose connect or accept is in a gap.
+func (s *summarizer) addDescriptorState(e *event.Event) {
+	if isAccepted := e.Arguments[3] != 0; isAccepted {
+		s.addPeer(e.Buffers.Find(event.RoleLocalAddress))
+	} else {
+		s.addPeer(e.Buffers.Find(event.RoleRemoteAddress))
 	}
 }
 

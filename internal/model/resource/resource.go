@@ -37,7 +37,7 @@ const (
 	// flagsRedirection is a write through an inherited descriptor. Two of those do not conflict, since many scripts log to one file.
 	flagsRedirection = flagWrite | flagListing
 
-	// Any stands for more than MaxCount uses.
+	// Any stands for uses that are unknown, or more than MaxCount.
 	Any Use = 0
 	// MaxCount bounds the uses that are listed for a stream or a recording.
 	MaxCount = 8192
@@ -174,6 +174,7 @@ func appendPathUses(uses []Use, name string, flags Use) []Use {
 }
 
 func appendUses(uses []Use, e *event.Event) []Use {
+	uses = appendSignalUses(uses, e)
 	if use, isCounted := findObjectUse(e); isCounted {
 		return append(uses, use)
 	}
@@ -182,7 +183,7 @@ func appendUses(uses []Use, e *event.Event) []Use {
 			uses = appendPathUses(uses, string(listed.Name), getFlags(e, listed.Effect))
 		}
 	}
-	if e.Call.IsExec() && slices.Contains(privilegedPrograms, path.Base(string(e.Buffers.Find(event.RolePath)))) {
+	if isPrivilegedExec(e) {
 		tables, _ := kernelstate.ClassifyCommand(e)
 		return appendTableUses(uses, tables)
 	}
@@ -191,6 +192,10 @@ func appendUses(uses []Use, e *event.Event) []Use {
 
 // privilegedPrograms are not recorded, so only their command lines show which tables they use.
 var privilegedPrograms = []string{"sudo", "su", "doas", "mount", "umount", "fusermount", "fusermount3"}
+
+func isPrivilegedExec(e *event.Event) bool {
+	return e.Call.IsExec() && slices.Contains(privilegedPrograms, path.Base(string(e.Buffers.Find(event.RolePath))))
+}
 
 // ListUses returns the uses of an Entry or an Input. A call that fails counts too, since a race may be why it did.
 func ListUses(e *event.Event) iter.Seq[Use] {
@@ -204,7 +209,7 @@ func ListUses(e *event.Event) iter.Seq[Use] {
 	}
 }
 
-// ListInheritedUses returns the uses of the files that a script starts with, as after a shell's redirection, and of its working directory.
+// ListInheritedUses returns the uses of the files and bound addresses that a script starts with, as after a shell's redirection, and of its working directory.
 func ListInheritedUses(script *event.Script) (uses []Use) {
 	if use, isCounted := newFileUse(script.WorkingDirectory, 0); isCounted {
 		uses = append(uses, use)
@@ -214,7 +219,11 @@ func ListInheritedUses(script *event.Script) (uses []Use) {
 		if inherited.Descriptor == unix.Stdin {
 			flags = 0
 		}
-		if use, isCounted := newFileUse(inherited.Path, flags); isCounted && inherited.Mode&unix.S_IFMT == unix.S_IFREG {
+		fileType := inherited.Mode & unix.S_IFMT
+		if use, isCounted := newFileUse(inherited.Path, flags); isCounted && (fileType == unix.S_IFREG || fileType == unix.S_IFIFO && path.IsAbs(inherited.Path)) {
+			uses = append(uses, use)
+		}
+		if use, isCounted := newAddressUse(descriptor.ParseAddress(inherited.LocalAddress), flagsRedirection); isCounted { // as with socket activation
 			uses = append(uses, use)
 		}
 	}

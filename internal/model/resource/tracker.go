@@ -47,16 +47,19 @@ func (t *Tracker) HasNetlinkSocket() bool { return len(t.netlinkProtocols) > 0 }
 
 // ApplyEvent takes the next event of the process, and passes its uses to addUse, with those of ListUses.
 func (t *Tracker) ApplyEvent(e *event.Event, addUse func(Use)) {
-	switch {
-	case e.Kind == event.KindExit:
+	if t.pid != 0 && mayBeKilled(e) { // listing every process would exceed MaxCount
+		addUse(newProcessUse(t.pid, 0))
+		addUse(unrecordedSignal)
+	}
+	switch e.Kind {
+	case event.KindExit:
 		t.applyExit(e)
 		for _, use := range appendTableUses(nil, classifyError(e)) {
 			addUse(use)
 		}
-	case t.pid != 0 && mayBeKilled(e): // listing every process would exceed MaxCount
-		addUse(newProcessUse(t.pid, 0))
-	case e.Kind == event.KindEntry || e.Kind == event.KindInput:
+	case event.KindEntry, event.KindInput:
 		t.applyCall(e, addUse)
+	default:
 	}
 }
 
@@ -68,17 +71,6 @@ func classifyError(exit *event.Event) event.TableUse {
 	default:
 		return event.TableUse{}
 	}
-}
-
-// mayBeKilled reports whether e shows a signal that another run may have sent.
-func mayBeKilled(e *event.Event) bool {
-	signal := unix.WaitStatus(e.Result).Signal()
-	if e.Kind == event.KindEntry && e.Call == event.CallSignal {
-		signal = unix.Signal(e.Arguments[0])
-	} else if e.Kind != event.KindEnd {
-		return false
-	}
-	return e.Result == event.UnknownStatus || signal > 0 && signal != unix.SIGCHLD && signal != unix.SIGPIPE
 }
 
 func (t *Tracker) applyCall(e *event.Event, addUse func(Use)) {

@@ -19,7 +19,9 @@ import (
 
 const (
 	dnsPort = 53
-	// weakKey is shared by the entries that match only through a parent directory, a socket's file name or a host. They rank last.
+	// localKeyPrefix and a port are the key of a service on the default loopback address.
+	localKeyPrefix = "127.0.0.1:"
+	// weakKey is shared by the entries that match only through a parent directory, a socket's file name, a host or unknown uses. They rank last.
 	weakKey = "weak"
 )
 
@@ -30,6 +32,8 @@ var systemSockets = []string{"/dev/log", "/var/run/nscd/", "/run/nscd/", "/run/s
 type Footprint struct {
 	peerKeys  map[string]bool
 	resources resource.Set
+	// hasUses says that resources is not empty, and hasUnknownUses that it stands for resource.Any too.
+	hasUses, hasUnknownUses bool
 }
 
 // NewFootprint returns the footprint of summary.
@@ -39,12 +43,13 @@ func NewFootprint(summary *recording.Summary) Footprint {
 		peerKeys[getPeerKey(peer)], peerKeys[getSocketNameKey(peer)] = true, true
 	}
 	delete(peerKeys, "")
-	return Footprint{peerKeys, resource.NewSet(listUses(summary))}
+	uses, hasUnknownUses := listUses(summary)
+	return Footprint{peerKeys, resource.NewSet(uses), len(uses) > 0, hasUnknownUses}
 }
 
 // NewUnknownFootprint returns a footprint that shares a key with every summary that has any.
 func NewUnknownFootprint() Footprint {
-	return Footprint{resources: resource.NewSet([]resource.Use{resource.Any})}
+	return Footprint{hasUnknownUses: true}
 }
 
 // getPeerKey returns what two runs must have in common to share a peer, or "" if it does not count. A device
@@ -58,12 +63,28 @@ func getPeerKey(peer string) string {
 	case err != nil:
 		return peer
 	case address.Addr() == netip.IPv6Loopback(), address.Addr().Unmap().IsUnspecified():
-		return fmt.Sprint("127.0.0.1:", address.Port())
+		return fmt.Sprint(localKeyPrefix, address.Port())
 	case address.Addr().Unmap().IsLoopback():
 		return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()).String()
 	default:
 		return address.Addr().Unmap().String()
 	}
+}
+
+// listPeerPatterns returns the elements of recording.Filter.Peers that select peers and all others with the same key.
+func listPeerPatterns(peers []string) []string {
+	patterns := slices.Clone(peers)
+	for _, peer := range peers {
+		key := getPeerKey(peer)
+		if port, isLocal := strings.CutPrefix(key, localKeyPrefix); isLocal {
+			patterns = append(patterns, "[::1]:"+port, "[::]:"+port, "0.0.0.0:"+port)
+		}
+		if key != "" {
+			patterns = append(patterns, key)
+		}
+	}
+	slices.Sort(patterns)
+	return slices.Compact(patterns)
 }
 
 // getSocketNameKey returns a key that all paths of one Unix socket have in common, or "" for another peer.
@@ -75,14 +96,17 @@ func getSocketNameKey(peer string) string {
 }
 
 // listUses returns the resources of a run, with the bound addresses that its peers stand for.
-func listUses(summary *recording.Summary) []resource.Use {
-	uses := resource.ResolveRelativePaths(summary.Resources)
+func listUses(summary *recording.Summary) (uses []resource.Use, hasUnknownUses bool) {
+	if uses = summary.Resources; len(uses) > 0 && uses[0] == resource.Any { // it sorts first
+		uses, hasUnknownUses = uses[1:], true
+	}
+	uses = resource.ResolveRelativePaths(uses)
 	for _, peer := range summary.Peers {
 		if use, isCounted := resource.NewPeerUse(peer); isCounted {
 			uses = append(uses, use)
 		}
 	}
-	return uses
+	return uses, hasUnknownUses
 }
 
 // ListSharedKeys returns a key for each peer and resource through which the scripts of summary may have raced with those of f.
@@ -92,7 +116,7 @@ func (f Footprint) ListSharedKeys(summary *recording.Summary) (keys []string) {
 			keys = append(keys, key)
 		}
 	}
-	uses := listUses(summary)
+	uses, hasUnknownUses := listUses(summary)
 	for _, use := range uses {
 		if f.resources.Conflicts(use) {
 			keys = append(keys, fmt.Sprint(use.GetName()))
@@ -100,6 +124,9 @@ func (f Footprint) ListSharedKeys(summary *recording.Summary) (keys []string) {
 	}
 	if len(keys) > 0 {
 		return keys
+	}
+	if f.hasUnknownUses && (hasUnknownUses || len(uses) > 0) || hasUnknownUses && f.hasUses {
+		return []string{weakKey}
 	}
 	hasSameSocketName := func(peer string) bool { return f.peerKeys[getSocketNameKey(peer)] }
 	if slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) || slices.ContainsFunc(summary.Peers, hasSameSocketName) {

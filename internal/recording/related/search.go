@@ -79,7 +79,7 @@ func FindRuns(ctx context.Context, catalog *recording.Catalog, search Search) (R
 func (s *Search) listFilters() []recording.Filter {
 	filters := []recording.Filter{{OnlyFailed: true}}
 	if len(s.Peers) > 0 {
-		filters = append(filters, recording.Filter{Peers: s.Peers})
+		filters = append(filters, recording.Filter{Peers: listPeerPatterns(s.Peers)})
 	}
 	if s.Host != "" {
 		filters = append(filters, recording.Filter{HostPattern: s.Host})

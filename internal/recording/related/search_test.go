@@ -3,6 +3,7 @@ package related
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,4 +97,17 @@ func TestSearchOfTheStoresSaysWhatItMayHaveMissed(t *testing.T) {
 	cluster.StopStore(1)
 	requireResult(t, "of one store", findRuns(options),
 		Result{Runs: []string{"overflow", "writer"}, Omissions: []Omission{OmissionUnrecorded, OmissionUnverified}})
+}
+
+func TestSearchSelectsEachPeerThatRetentionTakesForTheSame(t *testing.T) {
+	peers := []string{device, "10.1.0.1:830", "10.1.0.2:22", "127.0.0.1:6379", "[::1]:6379", "0.0.0.0:6379", "127.0.0.1:5432", "127.0.0.2:6379", "[fd00::1]:22", "[fd00::1]:830"}
+	for _, searched := range peers {
+		patterns := (&Search{Peers: []string{searched}}).listFilters()[1].Peers
+		for _, peer := range peers {
+			isSelected := slices.ContainsFunc(patterns, func(pattern string) bool { return recording.MatchPeer(pattern, peer) })
+			if expected := getPeerKey(peer) == getPeerKey(searched); isSelected != expected {
+				t.Errorf("whether a search for %s selects %s is %t, expected %t", searched, peer, isSelected, expected)
+			}
+		}
+	}
 }

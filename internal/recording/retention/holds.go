@@ -6,6 +6,7 @@ package retention
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -62,16 +63,23 @@ func (m *Maintainer) saveHolds(ctx context.Context, current *index, failures []*
 		}
 	}
 	names := slices.Sorted(maps.Keys(failuresByNeighbor))
-	err := parallel.RunWithLimit(ctx, len(names), runConcurrency, func(ctx context.Context, index int) (err error) {
+	err := parallel.RunWithLimit(ctx, len(names), runConcurrency, func(ctx context.Context, index int) error {
 		name := names[index]
-		if holds := listMissingHolds(current.findEntry(name), failuresByNeighbor[name]); len(holds) > 0 {
-			_, err = m.catalog.SaveHolds(ctx, name, holds)
+		holds := listMissingHolds(current.findEntry(name), failuresByNeighbor[name])
+		if len(holds) == 0 {
+			return nil
+		}
+		isConfirmed, err := m.catalog.SaveHolds(ctx, name, holds)
+		if err == nil && !isConfirmed { // the next pass selects again
+			return fmt.Errorf("hold run %q: %w", name, quorum.ErrRunChanged)
 		}
 		return err
 	})
-	// Only an expiry helps full stores, and no listing has promised what they cannot save.
-	if err != nil && m.client.CheckWritable(ctx) == nil {
-		return err
+	if err != nil {
+		// Only an expiry helps full stores, and no listing has promised what they cannot save.
+		if m.client.CheckWritable(ctx) == nil || !m.client.AreAllGroupsFull() {
+			return err
+		}
 	}
 	for _, f := range failures {
 		f.areHoldsSaved.Store(true)

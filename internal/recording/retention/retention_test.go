@@ -18,13 +18,17 @@ import (
 func TestOnlyRunsThatAreKnownToHaveSucceededExpire(t *testing.T) {
 	f := startFixture(t)
 	catalog := f.newCatalog()
+	// It precedes the failures by all clocks, or it would be their neighbor.
+	overflowed := eventtest.NewLog().AddScript("gap", "10.0.0.1").AddGap(event.GapOverflow, 1).ExitProcess(0)
+	overflowed.Script.StartTime = eventtest.StartTime.Add(-time.Hour)
+	stream := &recordingtest.StreamBuilder{Name: "first", Time: recordingtest.EndTime.Add(-time.Hour)}
+	f.SaveStream("overflow", stream.AddScript(overflowed).AddEvents(overflowed, 0, len(overflowed.Events), 1))
+	f.advanceClocks(10 * time.Minute)
 	for _, run := range []string{"passed", "pinned", "unpinned", "marked", "cron-passed"} {
 		f.saveScript(run, "job", 0, 0)
 	}
 	f.saveScript("cron-failed", "job", 1, 0)
-	for _, kind := range []event.GapKind{event.GapOverflow, event.GapDataLoss} {
-		f.SaveStream(kind.String(), recordingtest.NewStream("first", eventtest.NewLog().AddScript("gap", "10.0.0.1").AddGap(kind, 1).ExitProcess(0)))
-	}
+	f.SaveStream("data_loss", recordingtest.NewStream("first", eventtest.NewLog().AddScript("gap", "10.0.0.1").AddGap(event.GapDataLoss, 1).ExitProcess(0)))
 	f.SaveStream("preempted", recordingtest.NewStream("first", eventtest.NewLog().AddScript("java", "10.0.0.1").AddInput(event.CallPreempt, 0, nil).ExitProcess(0)))
 	f.SaveStream("lost", recordingtest.NewStream("first", eventtest.NewLog().AddScript("lost", "10.0.0.1")))
 	_, err := catalog.CombineRuns(f.ctx, "incident", recording.Filter{RunPattern: "cron-*"})

@@ -26,6 +26,11 @@ func (g *group) isFull() bool {
 	return fullCount >= 2
 }
 
+// AreAllGroupsFull reports whether two stores of each group refused new data in their latest answer to GetStatus. A store that failed to answer is not full.
+func (c *Client) AreAllGroupsFull() bool {
+	return slices.ContainsFunc(c.listGroupsWithRoom(), (*group).isFull)
+}
+
 // isRoomKnown reports whether two stores have given the same answer on whether they are full, after startTime.
 func (g *group) isRoomKnown(startTime time.Time) bool {
 	counts := map[bool]int{}

@@ -1,0 +1,66 @@
+package retention
+
+import (
+	"net/netip"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/storerpc"
+)
+
+func encodeSocketAddress(text string) []byte {
+	address := netip.MustParseAddrPort(text)
+	sockaddr := append([]byte{unix.AF_INET, 0, byte(address.Port() >> 8), byte(address.Port())}, address.Addr().AsSlice()...)
+	return append(sockaddr, make([]byte, 8)...)
+}
+
+func TestPeerWithoutARecordedConnectRelatesRuns(t *testing.T) {
+	f := startFixture(t)
+	inheriting := eventtest.NewLog().AddScript("job", "10.0.0.1")
+	inheriting.Script.Descriptors = []event.Inherited{{Descriptor: 3, Mode: unix.S_IFSOCK, RemoteAddress: encodeSocketAddress("10.0.0.8:6379")}}
+	state := event.Buffers(nil).Append(event.RoleRemoteAddress, encodeSocketAddress("10.0.0.9:6379"))
+	resumed := eventtest.NewLog().AddScript("job", "10.0.0.1").AddInput(event.CallDescriptorState, 0, state, 3)
+	f.SaveStream("inheriting", recordingtest.NewStream("first", inheriting.ExitProcess(1)))
+	f.SaveStream("resumed", recordingtest.NewStream("first", resumed.ExitProcess(1)))
+	f.saveScript("writer8", "job", 0, 0, "10.0.0.8:6379")
+	f.saveScript("writer9", "job", 0, 0, "10.0.0.9:6379")
+	f.saveScript("unrelated", "job", 0, 0, "10.0.0.7:22")
+	expected := []string{"inheriting", "resumed", "writer8", "writer9"}
+	requireEqual(t, "runs with the peers", f.listRunNames(f.newCatalog(), recording.Filter{Peers: []string{":6379"}}), expected)
+	f.expireRuns()
+	f.requireRuns(expected...)
+}
+
+func TestRunWithAnOverflowMayHaveUsedAnything(t *testing.T) {
+	for name, exitCode := range map[string]int{"it has passed": 0, "it has failed": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			script := eventtest.NewLog().AddScript("job", "10.0.0.1").AddGap(event.GapOverflow, 10)
+			f.SaveStream("overflowed", recordingtest.NewStream("first", script.ExitProcess(exitCode)))
+			f.saveScript("other", "job", 1-exitCode, 0, "10.0.0.9:6379")
+			f.expireRuns()
+			f.requireRuns("other", "overflowed")
+		})
+	}
+}
+
+func TestNoRankedRunExpiresWhileHoldsCannotBeSaved(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
+	f.saveScript("neighbor", "job", 0, 0, "10.0.0.9:6379")
+	f.runMaintenance()
+	f.isRequestDropped.Store(new(func(string, *storerpc.Request) bool { return true }))
+	maintainer := f.maintainers[0]
+	current := maintainer.index.Load()
+	requireError(t, maintainer.saveRelatedHolds(f.ctx, current, current.findEntry("neighbor")), "no quorum")
+	f.isRequestDropped.Store(nil)
+	requireNoError(t, maintainer.saveRelatedHolds(f.ctx, current, current.findEntry("neighbor")))
+	run, err := f.client.GetRun(f.ctx, "neighbor")
+	requireNoError(t, err)
+	requireEqual(t, "number of hold records", len(recording.ListHoldRecords(run)), 1)
+}
