@@ -258,6 +258,7 @@
 #define MIN_LARGE_FILE_SIZE 0x100000
 #define MIN_FILE_RANGE_SIZE 0x200
 #define FILE_RING_PERCENT 0x5f
+#define FILE_END_RING_PERCENT 0x63
 #define OMITTED_FILE_RING_PERCENT 0xa
 #define SENT_SOURCE_COUNT 0x8
 #define PROBED_WORD_COUNT 0x10
@@ -442,8 +443,10 @@ struct ring_header {
   uint32_t saved_reference_count;
   uint32_t exclusion_state_count;
   uint32_t omitted_inode;
+  uint32_t sent_file_count;
+  uint32_t max_sent_file_count;
 };
-_Static_assert(sizeof(struct ring_header) == 3792, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 3800, "layout differs from Go");
 
 struct automaton_state {
   uint16_t first;

@@ -205,6 +205,7 @@ void serve_checkpoint_request(struct record_thread *thread);
 long connect_to_agent(void);
 long ask_agent(const int *descriptors, size_t count, void *request, size_t size, int64_t limit);
 long request_scan(int descriptor);
+long open_path_handle(int descriptor);
 bool send_to_agent(int descriptor, char request, bool was_sent);
 
 // record_sites.c
@@ -214,7 +215,7 @@ void add_sites(struct thread *thread, const struct call *call, const struct stat
 
 // record_removal.c
 void add_reference(const struct stat *status);
-bool send_mapped_file(int descriptor, struct stat status);
+bool send_mapped_file(struct process *process, int descriptor, struct stat status, bool is_data);
 
 // record_mappings.c
 extern int mapping_count;

@@ -151,7 +151,14 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   size_t size = (uint64_t)status.st_size > offset
                     ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset)
                     : 0;
-  int actions = decide_mapping(((struct record_thread *)thread)->process, call, size);
+  struct process *process = ((struct record_thread *)thread)->process;
+  int actions = decide_mapping(process, call, size);
+  bool is_data = auxiliary_start && (call->arguments[2] & (PROT_READ | PROT_EXEC)) == PROT_READ &&
+                 !(flags & (MAP_DENYWRITE | MAP_FIXED));
+  // The agent's open would break a write lease, and its signal would kill the script.
+  if (is_data && IS_PERMITTED(QUERIES) &&
+      INVOKE(SYS_fcntl, call->arguments[4], F_GETLEASE) == F_WRLCK)
+    actions = (actions & ~ACTION_SEND_FILE) | ACTION_INLINE_CONTENT;
   if (length == SEMAPHORE_SIZE && has_prefix(last_path, SEMAPHORE_PATH_PREFIX))
     actions &= ~ACTION_WATCH;
   bool is_view = actions & ACTION_CREATE_VIEW && create_view(call, &status, last_path);
@@ -161,7 +168,8 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
   else if (actions & ACTION_WATCH && watch_mapping(thread, call, &status, size, actions))
     actions |= ACTION_INLINE_CONTENT;
-  else if (actions & ACTION_SEND_FILE && send_mapped_file(call->arguments[4], status))
+  else if (actions & ACTION_SEND_FILE &&
+           send_mapped_file(process, call->arguments[4], status, is_data))
     write_buffer(thread, ROLE_SENT_FILE, NULL, 0);
   else if (actions & ACTION_INLINE_CONTENT)
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);

@@ -25,18 +25,36 @@ void add_reference(const struct stat *status) {
           get_reference_tag(status));
 }
 
+// Returns a descriptor with O_PATH that the agent can open as this user, or an error.
+static long open_readable_handle(int descriptor) {
+  struct stat status;
+  uint32_t user = INVOKE(SYS_geteuid, 0);
+  return ring->max_sent_file_count &&
+                 identify_descriptor(descriptor, &status) == DESCRIPTOR_LOCAL &&
+                 status.st_mode & (status.st_uid == user ? S_IRUSR : S_IROTH)
+             ? open_path_handle(descriptor)
+             : -EACCES;
+}
+
 // Returns whether the agent has a file that it cannot open. An entry in the table of sites shows
-// that it can use the descriptor, which FUSE may forbid.
-bool send_mapped_file(int descriptor, struct stat status) {
+// that it can use the descriptor, which FUSE may forbid. That descriptor prolongs its locks, so for
+// data it is sent only if there is no handle, and the ring has no room for the content.
+bool send_mapped_file(struct process *process, int descriptor, struct stat status, bool is_data) {
+  if (!HAS_FEATURE(FEATURE_SENT_FILES) || !IS_PERMITTED(AGENT))
+    return false;
+  long handle = is_data ? open_readable_handle(descriptor) : -1;
   bool is_usable =
-      HAS_FEATURE(FEATURE_SENT_FILES) && IS_PERMITTED(AGENT) && request_entry(descriptor, &status);
+      handle >= 0 || (!(is_data && has_ring_room(process, status.st_size, CACHE_RING_PERCENT)) &&
+                      request_entry(descriptor, &status));
   // The tag differs from that of a reference by path, and of an earlier file with this inode.
   status.st_dev = ~(status.st_dev + status.st_ctim.tv_nsec);
-  if (!is_usable ||
-      !send_to_agent(descriptor, REQUEST_KEEP_MAPPED, find_unsaved_reference(&status)))
-    return false;
-  add_reference(&status);
-  return true;
+  bool is_sent = is_usable && send_to_agent(handle < 0 ? descriptor : handle, REQUEST_KEEP_MAPPED,
+                                            find_unsaved_reference(&status));
+  if (handle >= 0)
+    INVOKE(SYS_close, handle);
+  if (is_sent)
+    add_reference(&status);
+  return is_sent;
 }
 
 struct copier {

@@ -65,11 +65,25 @@ long request_scan(int descriptor) {
   return result;
 }
 
-// Does not wait. was_sent says that the agent of the kept connection has the file, if it still
-// runs.
+// Returns a descriptor with O_PATH for the same file, or an error. Unlike a duplicate it prolongs
+// no flock or lease while it waits for the agent, and closing it releases no POSIX lock.
+long open_path_handle(int descriptor) {
+  long handle =
+      INVOKE(SYS_open, format_descriptor_link((char[32]){}, descriptor), O_PATH | O_CLOEXEC);
+  return handle >= 0 || !IS_PERMITTED(UNFILTERED)
+             ? handle
+             : INVOKE(SYS_open_tree, descriptor, "", AT_EMPTY_PATH | O_CLOEXEC);
+}
+
+// Does not wait. was_sent says that an agent has the file, if it still runs. The kept connection
+// shows that, and so do the descriptors that it has yet to receive.
 bool send_to_agent(int descriptor, char request, bool was_sent) {
   int server = get_kept_connection();
-  return (was_sent && server >= 0 && !wait_for_close(server, TIMESPEC(0))) ||
-         send_request(server, &descriptor, 1, &request, 1) > 0 ||
-         ask_agent(&descriptor, 1, &request, 1, 0) >= 0;
+  uint32_t count = LOAD(ring->sent_file_count), limit = LOAD(ring->max_sent_file_count) ?: ~0u;
+  if (was_sent && (count >= limit / 4 || (server >= 0 && !wait_for_close(server, TIMESPEC(0)))))
+    return true;
+  bool is_sent = count < limit && (send_request(server, &descriptor, 1, &request, 1) > 0 ||
+                                   ask_agent(&descriptor, 1, &request, 1, 0) >= 0);
+  ADD(ring->sent_file_count, is_sent);
+  return is_sent;
 }

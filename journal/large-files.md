@@ -56,3 +56,9 @@ A send that starts while a checksum's payloads still fill the ring overflows und
 - `cp` and `dd` of 400 MiB, at 0.6 to 0.9 GB/s, have 2 to 6 gaps. Their writes still pass through the ring.
 - New bytes cost the agent about 10 ms of CPU for each MiB, far from the speed of memory. The profile is flat: TLS to three stores 25%, compression 15%, the spool 15%, the drain loop 12%, hashing 8%.
 - Ciphertext is saved for each run, in its stream and again in its pack. A digest would suffice for replay, but the SSH decoder would lose every later command of a shared connection.
+
+## Blocks from the reads
+
+Taking every block from the file saved bytes that no script had read, opened files that the ring made needless, and released events whose blocks were not durable.
+Blocks are now [made of the reads](bugs/export-subset-holds-unread-bytes.md) and [synced](bugs/nearly-full-spool-drops-file-blocks.md), which replaces the third and fourth rule above.
+The payloads also stay up to 99% of the ring if the rest of the file fits. A file that exceeds the ring and is then overwritten has no other copy, unless the script waits.

@@ -29,12 +29,16 @@ while (command := sys.stdin.readline().strip()) != "quit":
     os.write(1, b"done\n")
 `
 
-func (d *daemon) stopAfterCheckpoint() {
+func (d *daemon) waitForCheckpoint() {
 	testcluster.WaitUntil(d.t, "the daemon has a checkpoint", func() bool {
 		d.sendRequests("work", 1)
 		time.Sleep(100 * time.Millisecond)
 		return d.hasMetric("reprise_agent_checkpoints_total 1")
 	})
+}
+
+func (d *daemon) stopAfterCheckpoint() {
+	d.waitForCheckpoint()
 	d.sendRequests("work", 3)
 	d.stop()
 }
@@ -84,18 +88,40 @@ func TestCheckpointsBeforeAGapAreSaved(t *testing.T) {
 	}
 }
 
-func TestNextAgentTakesTheCheckpointAfterAGap(t *testing.T) {
-	t.Parallel()
-	d := startScript(t, wrappedDaemonScript, "plain", `max_checkpoint_delay = "1s"`)
-	d.causeOverflow()
-	testcluster.WaitUntil(t, "the gap is saved", func() bool {
+func (d *daemon) waitUntilGapIsSaved() {
+	testcluster.WaitUntil(d.t, "the gap is saved", func() bool {
 		d.sendRequests("work", 1)
 		return strings.Contains(d.cluster.RunCommand("ps", "poller").Stdout, "overflow")
 	})
-	if d.hasMetric("reprise_agent_checkpoints_total 1") {
-		t.Skip("the machine stalled until the first agent had taken the checkpoint")
-	}
+}
+
+func TestNextAgentTakesTheCheckpointAfterAGap(t *testing.T) {
+	t.Parallel()
+	d := startScript(t, wrappedDaemonScript, "plain", `max_checkpoint_delay = "1us"`) // so the first agent takes none
+	d.causeOverflow()
+	d.waitUntilGapIsSaved()
 	d.cluster.StopNode("agent")
+	d.cluster.AppendConfig("[agent]\nmax_checkpoint_delay = \"1s\"")
+	d.cluster.StartNodes()
+	d.stopAfterCheckpoint()
+	d.requireReplay("poller", "now", 0, 3, len(d.answers))
+}
+
+func TestNextAgentRepeatsACheckpointThatWasNotDurable(t *testing.T) {
+	t.Parallel()
+	d := startScript(t, wrappedDaemonScript, "plain", `max_checkpoint_delay = "1s"`)
+	d.causeOverflow()
+	d.waitUntilGapIsSaved()
+	d.cluster.KillNode("store1")
+	d.cluster.KillNode("store2")
+	if err := os.Rename(d.cluster.LoadConfig().Agent.SpoolDirectory, d.cluster.Home+"/unusable-spool"); err != nil {
+		t.Fatal(err)
+	}
+	d.waitForCheckpoint()
+	d.cluster.KillNode("agent")
+	if err := os.Rename(d.cluster.Home+"/unusable-spool", d.cluster.LoadConfig().Agent.SpoolDirectory); err != nil {
+		t.Fatal(err)
+	}
 	d.cluster.StartNodes()
 	d.stopAfterCheckpoint()
 	d.requireReplay("poller", "now", 0, 3, len(d.answers))

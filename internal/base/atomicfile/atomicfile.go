@@ -45,13 +45,8 @@ func WriteWith(path string, mode fs.FileMode, write func(*os.File) error) error 
 
 // WriteUnsynced is WriteFile for a cache: it is atomic for readers, but a crash may leave any content.
 func WriteUnsynced(path string, content []byte, mode fs.FileMode) error {
-	return WriteUnsyncedFrom(path, bytes.NewReader(content), mode)
-}
-
-// WriteUnsyncedFrom is WriteUnsynced for content that need not fit in memory.
-func WriteUnsyncedFrom(path string, content io.Reader, mode fs.FileMode) error {
 	return replaceFile(path, mode, func(file *os.File) error {
-		_, err := io.Copy(file, content)
+		_, err := file.Write(content)
 		return err
 	})
 }

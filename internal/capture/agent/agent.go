@@ -117,7 +117,6 @@ type Agent struct {
 	contents       *contentCache
 	blocks         blockCache
 	mappedFiles    map[mappedFileKey]*mappedFile
-	prefetchCount  int // of the blocks that are being read
 	transcoder     segment.Transcoder
 	flushRequests  []*flushRequest
 	pass           uint64

@@ -32,15 +32,23 @@ type blob struct {
 	changeTime unix.Timespec // of a mapped file when it was hashed
 	spoolPath  string
 	isHashOnly bool
-	// A block of a large file has a location, also beside content or spoolPath. isCopyLost means that spoolPath failed verify.
+	// A block whose bytes were not in the ring has a location. In a spool file of 0.3.0, any block has one
+	// beside an unsynced spoolPath, and isCopyLost means that this failed verify.
 	location   *blockLocation
 	isCopyLost atomic.Bool
+	// readUnitCount is how far any upload has read the blob, in units of progressUnitSize.
+	readUnitCount atomic.Int64
 	// firstAttempt is closed once some run has tried to save the blob.
 	firstAttempt atomic.Pointer[chan struct{}]
 }
 
 func (b *blob) isOnlyInFile() bool {
 	return b.location != nil && b.content == nil && (b.spoolPath == "" || b.isCopyLost.Load())
+}
+
+// isSaferThan reports whether b has a copy of content that other would lose with a change of its file.
+func (b *blob) isSaferThan(other *blob) bool {
+	return !b.isOnlyInFile() && !b.isHashOnly && (other.isOnlyInFile() || other.isHashOnly)
 }
 
 func (b *blob) open() (io.ReadCloser, error) {
@@ -142,25 +150,48 @@ func (u *uploader) saveBlobsWithRetry(ctx context.Context, run, owner string, bl
 func (u *uploader) trySaveBlobs(ctx context.Context, run, owner string, blobs []*blob) error {
 	sources := make([]quorum.Blob, len(blobs))
 	for index, b := range blobs {
-		sources[index] = quorum.Blob{Hash: quorum.Hash(b.hash), Open: b.open}
-		if b.location != nil {
-			sources[index].Open = func() (io.ReadCloser, error) { return u.openSourceBlob(b) }
-		}
+		sources[index] = quorum.Blob{Hash: quorum.Hash(b.hash), Open: func() (io.ReadCloser, error) { return u.openForUpload(b) }}
 	}
 	return u.stores.SaveBlobs(ctx, run, owner, sources)
 }
 
-// openSourceBlob paces the uploads of large files while a script is reading or sending one. Its events need
-// the processors first, since they fill a ring within a second, whereas the blocks can wait in their file.
-func (u *uploader) openSourceBlob(b *blob) (io.ReadCloser, error) {
+// openForUpload paces the uploads of blocks while a script is reading or sending a large file. Its events need the
+// processors first, since they fill a ring within a second, whereas the blocks can wait in the spool or in their file.
+func (u *uploader) openForUpload(b *blob) (io.ReadCloser, error) {
 	const interval = 10 * time.Millisecond
-	u.pacingMutex.Lock()
-	if u.hasAnyTransfer.Load() {
-		time.Sleep(interval)
+	if b.size == fileBlockSize {
+		u.pacingMutex.Lock()
+		if u.hasAnyTransfer.Load() {
+			time.Sleep(interval)
+		}
+		u.pacingMutex.Unlock()
 	}
-	u.pacingMutex.Unlock()
-	b.location.firstOpen.Do(func() { u.openedBlockCount.Add(1) })
-	return b.open()
+	content, err := b.open()
+	if err != nil {
+		return nil, err
+	}
+	return &progressReader{ReadCloser: content, blob: b, progressCount: &u.progressCount}, nil
+}
+
+const progressUnitSize = 64 << 10
+
+// progressReader makes an upload count as progress of a flush. On a busy host or a slow link, that of one program takes
+// longer than a command waits for an agent without progress. A retry counts only beyond the earlier attempts.
+type progressReader struct {
+	io.ReadCloser
+	blob          *blob
+	progressCount *atomic.Int64
+	offset        int64
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	size, err := r.ReadCloser.Read(buffer)
+	r.offset += int64(size)
+	previous, current := r.blob.readUnitCount.Load(), (r.offset+progressUnitSize-1)/progressUnitSize
+	if current > previous && r.blob.readUnitCount.CompareAndSwap(previous, current) {
+		r.progressCount.Add(1)
+	}
+	return size, err
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,8 +30,11 @@ const (
 	// checkpointCalmTime must pass without a gap before the first attempt. It doubles with each further one.
 	checkpointCalmTime        = time.Second
 	maxCheckpointAttemptCount = 6
-	// minCheckpointInterval bounds the checkpoints of one process, and checkpointSpacing those of the host.
+	// minCheckpointInterval bounds the checkpoints of one process.
 	minCheckpointInterval = 10 * time.Second
+	// An attempt counts against the host's maxActiveAttemptCount until its fork is saved. After checkpointSpacing
+	// its process may be idle, so it no longer counts, and another process may take the ring's request.
+	maxActiveAttemptCount = 4
 	checkpointSpacing     = 250 * time.Millisecond
 
 	// These estimate how long a fork holds up a process. Time in which it waits for a core adds to that.
@@ -41,6 +45,7 @@ const (
 type checkpointState struct {
 	// dueTime is that of the next attempt, or zero.
 	dueTime, savedTime time.Time
+	requestTime        time.Time
 	attemptCount       int
 	token              uint64 // of the attempt in progress, or 0
 	blob               *blob  // that waits for its event
@@ -68,9 +73,10 @@ func (s *checkpointState) isCallExpected(now time.Time) bool {
 
 // checkpointTaker is the state that the processes of a host share.
 type checkpointTaker struct {
-	requestTime time.Time // owned by the drain loop
+	active []*checkpointState // owned by the drain loop
 	// mutex is held while a fork is saved, so that the agent's memory has one checkpoint at a time.
-	mutex sync.Mutex
+	mutex     sync.Mutex
+	forkCount atomic.Int64 // of the forks that hold or await mutex
 }
 
 // applyCheckpointEvent handles the events that concern checkpoints.
@@ -82,9 +88,12 @@ func (a *Agent) applyCheckpointEvent(p *process, e *event.Event) {
 		e.Buffers = event.Buffers(nil).Append(event.RoleFileContent|event.RoleReference, state.blob.hash[:])
 		a.chargeScriptQuota(p.script, int64(state.blob.size))
 		a.metrics.checkpoints.Inc()
-		*state = checkpointState{savedTime: time.Now()}
-		p.script.reader.SetCheckpointDue(p.source.Number, false)
+		*state = checkpointState{savedTime: time.Now(), isResumed: true}
+		p.script.run.batch.checkpointed = append(p.script.run.batch.checkpointed, p) // it stays due in the ring until it is durable
 	} else if e.Kind == event.KindEnd {
+		if !state.dueTime.IsZero() {
+			a.abandonCheckpoint(p, errors.New("it has ended first"))
+		}
 		p.script.reader.SetCheckpointDue(p.source.Number, false)
 	} else if e.Kind == event.KindGap && a.options.MaxCheckpointDelay > 0 {
 		if gap, _ := event.FindGap(e, 0); gap.Kind == event.GapOverflow {
@@ -128,16 +137,22 @@ func (a *Agent) requestCheckpoint(p *process) {
 	state.token, state.isDisplaced = 0, false
 	if state.blob == nil {
 		if err := a.checkCheckpointAttempt(p); err != nil {
-			a.logger.Warn("a process gets no checkpoint after its gap, so what follows cannot be replayed", "run", p.script.Script.Run, "script", p.script.Script.Name, "pid", p.watchedPID, "reason", err)
-			state.dueTime = time.Time{}
+			a.abandonCheckpoint(p, err)
 			return
 		}
 		var token [8]byte
 		rand.Read(token[:])
 		state.token, state.attemptCount = binary.LittleEndian.Uint64(token[:])|1, max(0, state.attemptCount)+1
+		a.checkpoints.active = append(a.checkpoints.active, state)
 	}
-	state.dueTime, a.checkpoints.requestTime = now.Add(checkpointCalmTime<<state.attemptCount), now
+	state.dueTime, state.requestTime = now.Add(checkpointCalmTime<<state.attemptCount), now
 	reader.RequestCheckpoint(p.source.Number, state.token)
+}
+
+func (a *Agent) abandonCheckpoint(p *process, reason error) {
+	a.logger.Warn("a process gets no checkpoint after its gap, so what follows cannot be replayed",
+		"run", p.script.Script.Run, "script", p.script.Script.Name, "pid", p.source.PID, "reason", reason)
+	p.checkpoint.dueTime = time.Time{}
 }
 
 // mayRequestCheckpoint prefers a process that is about to make a call. requested is the one that has the ring's request, or 0.
@@ -148,14 +163,15 @@ func (a *Agent) mayRequestCheckpoint(p *process, requested uint32, now time.Time
 		return false
 	}
 	for _, other := range p.script.processes {
-		if other.source.Number == requested && other.checkpoint.isCallExpected(now) {
+		if other.source.Number == requested &&
+			(other.checkpoint.isCallExpected(now) || !isExpected && now.Sub(other.checkpoint.requestTime) < checkpointSpacing) {
 			return false
 		}
 	}
-	if requested != 0 && isExpected || requested == 0 && state.blob != nil {
-		return true
-	}
-	return now.Sub(a.checkpoints.requestTime) >= checkpointSpacing
+	a.checkpoints.active = slices.DeleteFunc(a.checkpoints.active, func(other *checkpointState) bool {
+		return other.token == 0 || other.blob != nil || other.isDisplaced || now.Sub(other.requestTime) >= checkpointSpacing
+	})
+	return state.blob != nil || len(a.checkpoints.active) < maxActiveAttemptCount
 }
 
 // checkCheckpointAttempt returns the reason why a fork could harm the process, or is of no use.
@@ -203,9 +219,14 @@ func (a *Agent) saveCheckpoint(message []byte, files []*os.File) error {
 	case owner = <-owners:
 	case <-a.stopped:
 	}
-	if owner == nil || !a.checkpoints.mutex.TryLock() {
-		return errors.New("the token is unknown, or another checkpoint is being saved")
+	if owner == nil {
+		return errors.New("the token is unknown")
 	}
+	defer a.checkpoints.forkCount.Add(-1)
+	if a.checkpoints.forkCount.Add(1) > maxActiveAttemptCount { // each occupies one of its user's slots for scans
+		return errors.New("too many other checkpoints are being saved")
+	}
+	a.checkpoints.mutex.Lock()
 	defer a.checkpoints.mutex.Unlock()
 	defer time.AfterFunc(checkpoint.Timeout, func() { _ = files[1].Close() }).Stop() // which ends the reading
 	saved, err := fork.SaveProcess(&owner.script.Script, owner.source.Number, a.options.RingDirectory)

@@ -23,7 +23,7 @@ func TestProcessThatIsAboutToPollGetsTheCheckpointRequest(t *testing.T) {
 	if a.mayRequestCheckpoint(siblings[1], 1, now) {
 		t.Error("process 2 displaces the request of process 1, which is about to poll")
 	}
-	if a.checkpoints.requestTime = now; !a.mayRequestCheckpoint(siblings[0], 2, now) {
+	if siblings[1].checkpoint.requestTime = now; !a.mayRequestCheckpoint(siblings[0], 2, now) {
 		t.Error("process 1 is about to poll, and does not displace the request of process 2")
 	}
 }

@@ -36,6 +36,10 @@ func (c *fileCache) addSentFile(sent *os.File, uid uint32) error {
 		return nil // the lookup reports it
 	}
 	file, err := reopenSentFile(sent)
+	if errors.Is(err, unix.EBADF) { // it has O_PATH, which shows no permission
+		const overflowGID = 65534
+		file, err = runAs(credentials{UID: uid, GID: overflowGID}, func() (*os.File, error) { return openHandle(int(sent.Fd()), sent.Name()) })
+	}
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,7 @@ func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
 func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 	sources := s.reader.ListProcesses()
 	s.visitedPass = a.pass
+	s.reader.ResetSentFileCount()
 	a.reportCounters(s)
 	for _, source := range sources {
 		p := s.processes[source]
@@ -62,7 +63,7 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 		hasBacklog = a.drainProcess(p) || hasBacklog
 	}
 	a.advanceReferences(s)
-	s.endIdleTransfer()
+	a.endIdleTransfer(s)
 	if len(sources) == 0 && !s.hasUnsavedCounters {
 		a.removeScript(s)
 	}
@@ -122,11 +123,12 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 		initialSize = p.encoder.GetSize()
 	}
 	// A small record can stand for a large read, so the batch is a limit too.
+	// Events that were read early do not count, and end at the next read whose blocks are not hashed.
 	for p.source.ReadSize-initialReadSize < maxSize && len(s.run.batch.blobs) < maxBatchBlobCount &&
 		(p.encoder == nil || p.encoder.GetSize()-initialSize < maxBatchSize) {
 		e := p.heldEvent
 		if e == nil {
-			if e = p.source.ReadEvent(); e == nil {
+			if e = p.takeEvent(); e == nil {
 				isDrained = true
 				break
 			}
@@ -144,7 +146,8 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 		p.encoder.Append(e)
 		s.run.batch.addEvent(e)
 		p.markReapedChild(e)
-		if !p.code.hasDescriptors() && !p.encoder.Tracker.HasNetlinkSocket() && !s.transfer.isActive() {
+		p.drainedPass = max(p.drainedPass, p.lookahead.current.drainedPass)
+		if len(p.lookahead.queue) == 0 && !p.code.hasDescriptors() && !p.encoder.Tracker.HasNetlinkSocket() && !s.transfer.isActive() {
 			a.transcodeRecords(p)
 		}
 	}

@@ -2,20 +2,18 @@ package agent
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"cmp"
 	"encoding/binary"
-	"errors"
 	"io"
-	"os"
 	"slices"
-	"sync"
 
 	"reprise/internal/model/event"
 )
 
 const (
-	// A large file is saved as one blob for each fileBlockSize bytes, so every reader of it in the fleet names the same blobs.
-	fileBlockSize = 1 << 20
+	// Blocks are aligned, so readers of a file in the fleet name the same blobs. The small ones are for a script that reads only a part of
+	// a large one, or not within maxBlockWait. What fills no small block either is divided as it was read, and under minBlockBlobSize is a literal.
+	fileBlockSize, smallBlockSize, minBlockBlobSize = 1 << 20, 64 << 10, 8 << 10
 	// cachedBlockCount bounds how far the reads of all scripts may be ahead of the payloads that repeat their bytes.
 	cachedBlockCount = 64
 	// The word at each multiple of anchorSpacing in a cached block is in a hash table.
@@ -23,26 +21,49 @@ const (
 	minMatchSize                        = 256
 )
 
-// fileBlock is a block of a fileSource, as it was when the agent read it.
+// fileBlock is a range of a large file, all of which one script has read.
 type fileBlock struct {
-	source sourceKey
-	index  int64
-	// The two blobs have the same hash. inMemory is for events whose bytes were in the ring, so that no later change of the file loses them.
-	inMemory, inFile *blob
+	offset, size int64
+	owner        *transferState
+	content      []byte // nil in the early blocks of a very large read
+	blob         *blob  // nil for a literal
+}
+
+func (b *fileBlock) getEnd() int64 { return b.offset + b.size }
+
+// planBlocks divides the range of the adjacent reads of series, from the offset start on. It stops at a block that further reads
+// would enlarge, if mayBeContinued holds for the read in which that starts.
+func planBlocks(series []fileRead, start int64, mayBeContinued func(fileRead) bool) (blocks []*fileBlock) {
+	end := series[len(series)-1].getEnd()
+	for _, read := range series {
+		for start < read.getEnd() {
+			size := min(read.getEnd()-start, smallBlockSize-start%smallBlockSize)
+			for _, alignedSize := range []int64{smallBlockSize, fileBlockSize} {
+				switch {
+				case start%alignedSize != 0:
+				case start+alignedSize <= end:
+					size = alignedSize
+				case mayBeContinued(read):
+					return blocks
+				}
+			}
+			blocks, start = append(blocks, &fileBlock{offset: start, size: size}), start+size
+		}
+	}
+	return blocks
 }
 
 // blockLocation is where the content of a blob is in a large file. An upload verifies the hash.
 type blockLocation struct {
-	Path      []byte      `json:"path"`
-	Offset    int64       `json:"offset"`
-	Size      int         `json:"size"`
-	Reader    credentials `json:"reader"`
-	handle    *os.File    // see fileSource
-	firstOpen sync.Once
+	Path   []byte      `json:"path"`
+	Offset int64       `json:"offset"`
+	Size   int         `json:"size"`
+	Reader credentials `json:"reader"`
+	source *fileSource // nil in the spool file of an earlier agent
 }
 
 func (l *blockLocation) open() (io.ReadCloser, error) {
-	file, err := (&fileSource{path: string(l.Path), handle: l.handle}).open(l.Reader)
+	file, err := cmp.Or(l.source, &fileSource{path: string(l.Path)}).open(l.Reader)
 	if err != nil {
 		return nil, err
 	}
@@ -50,27 +71,6 @@ func (l *blockLocation) open() (io.ReadCloser, error) {
 		io.Reader
 		io.Closer
 	}{io.NewSectionReader(file, l.Offset, int64(l.Size)), file}, nil
-}
-
-func readBlock(source *fileSource, reader credentials, file *os.File, index int64) (*fileBlock, error) {
-	content := make([]byte, fileBlockSize)
-	size, err := file.ReadAt(content, index*fileBlockSize)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	location := &blockLocation{Path: []byte(source.path), Offset: index * fileBlockSize, Size: size, Reader: reader, handle: source.handle}
-	hash := event.Hash(sha256.Sum256(content[:size]))
-	return &fileBlock{source: source.key, index: index,
-		inMemory: &blob{hash: hash, size: size, content: content[:size], location: location},
-		inFile:   &blob{hash: hash, size: size, location: location}}, nil
-}
-
-// getBlob depends on the script, since several share the block; see transferState.omittedSources.
-func (b *fileBlock) getBlob(hasFilledRing bool) *blob {
-	if hasFilledRing {
-		return b.inFile
-	}
-	return b.inMemory
 }
 
 // anchor is a word of the block that was in a slot. It may be outdated.
@@ -88,16 +88,6 @@ type blockCache struct {
 	anchors  *[1 << anchorBits]anchor // nil while the cache is empty
 }
 
-func (c *blockCache) findBlock(source sourceKey, index int64) *fileBlock {
-	for age := range cachedBlockCount {
-		block := c.slots[(c.nextSlot+cachedBlockCount-1-age)%cachedBlockCount]
-		if block != nil && block.index == index && block.source == source {
-			return block
-		}
-	}
-	return nil
-}
-
 func (c *blockCache) getAnchor(word []byte) (entry *anchor, tag uint16) {
 	const multiplier = 0x9e3779b97f4a7c15
 	hash := binary.LittleEndian.Uint64(word) * multiplier
@@ -109,7 +99,7 @@ func (c *blockCache) addBlock(block *fileBlock) {
 		c.anchors = new([1 << anchorBits]anchor)
 	}
 	// Of equal words the first stays, from which a run of padding matches furthest.
-	content := block.inMemory.content
+	content := block.content
 	for offset := (len(content) - wordSize) &^ (anchorSpacing - 1); offset >= 0; offset -= anchorSpacing {
 		entry, tag := c.getAnchor(content[offset:])
 		*entry = anchor{tag, uint16((c.nextSlot*fileBlockSize + offset) / anchorSpacing)}
@@ -139,17 +129,17 @@ func (c *blockCache) matchPayload(payload []byte, transfer *transferState) (refe
 		}
 		distance := int(found.position) * anchorSpacing
 		block, offset := c.slots[distance/fileBlockSize], distance%fileBlockSize
-		if block == nil || offset > block.inMemory.size || !slices.Contains(transfer.sources, block.source) {
+		if block == nil || offset > len(block.content) || block.owner != transfer {
 			continue
 		}
-		start, content := position, block.inMemory.content
+		start, content := position, block.content
 		for start > 0 && offset > 0 && payload[start-1] == content[offset-1] {
 			start, offset = start-1, offset-1
 		}
 		if size := measureCommonPrefix(payload[start:], content[offset:]); size >= minMatchSize {
-			extent := event.Extent{Blob: block.inFile.hash, Offset: uint32(offset), Size: uint32(size)}
+			extent := event.Extent{Blob: block.blob.hash, Offset: uint32(offset), Size: uint32(size)}
 			reference = reference.AppendPiece(payload[:start], extent)
-			blobs = append(blobs, block.getBlob(slices.Contains(transfer.omittedSources, block.source)))
+			blobs = append(blobs, block.blob)
 			payload, position = payload[start+size:], -1
 		}
 	}

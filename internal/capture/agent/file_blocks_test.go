@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,24 +23,24 @@ func TestPayloadMatchesOnlyBlocksOfItsOwnSources(t *testing.T) {
 	content, random := make([]byte, 3*fileBlockSize), rand.New(rand.NewPCG(1, 2))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content[:5*fileBlockSize/2]) // padding follows
 	var cache blockCache
-	blobs, source := blobMap{}, sourceKey{uid: 1}
+	blobs, transfer := blobMap{}, new(transferState)
 	for index := range 3 {
 		saved := &blob{hash: event.Hash{byte(index)}, size: fileBlockSize, content: content[index*fileBlockSize:][:fileBlockSize]}
 		blobs[saved.hash] = saved.content
-		cache.addBlock(&fileBlock{source: source, index: int64(index), inMemory: saved, inFile: saved})
+		cache.addBlock(&fileBlock{owner: transfer, content: saved.content, blob: saved})
 	}
 	for range 300 {
 		const size = 30000
 		part := content[random.IntN(len(content)-2*size):]
 		payload := slices.Concat([]byte("header"), part[:size], []byte("frame"), part[size:2*size], []byte("trailer"))
-		reference, _ := cache.matchPayload(payload, &transferState{sources: []sourceKey{source}})
+		reference, _ := cache.matchPayload(payload, transfer)
 		resolved, err := (&event.Resolver{Log: blobs}).ReadReference(t.Context(), reference)
 		if err != nil || !bytes.Equal(resolved, payload) || len(reference) > len(payload)/10 {
 			t.Fatalf("a reference of %d bytes gives %d bytes and error %v, expected the %d of the payload",
 				len(reference), len(resolved), err, len(payload))
 		}
-		if foreign, _ := cache.matchPayload(payload, &transferState{sources: []sourceKey{{uid: 2}}}); foreign != nil {
-			t.Fatal("a payload refers to the block of another user")
+		if foreign, _ := cache.matchPayload(payload, new(transferState)); foreign != nil {
+			t.Fatal("a payload refers to the block of another script")
 		}
 	}
 }
@@ -57,7 +58,9 @@ func TestSourceNeedsReadPermission(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer handle.Close()
-	source, err := new(sourceTable).newSource(handle, sourceKey{uid: 1234})
+	var table sourceTable
+	table.mounts.updateIfDue(time.Now())
+	source, err := table.newSource(handle, sourceKey{uid: 1234})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,82 +2,65 @@ package agent
 
 // This file saves the reads of large files by content. client/record_file_ranges.c is the other end.
 //
-// A sequential read becomes a reference to the file's blocks, once they are found to have the bytes of its payload or, if the shim
-// has omitted that, its checksum. Otherwise the read keeps its payload, or becomes a gap.
+// Sequential reads become references to blocks, which are made of their payloads. The agent opens the file only for a payload
+// that the shim has omitted, and that read becomes a gap unless the bytes have its checksum.
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"os"
-	"slices"
 	"time"
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
 )
 
-// minSequentialSize is the length of a series of adjacent reads from which whole blocks are saved.
-const minSequentialSize = 128 << 10
-
-var errChangedFile, errUncachedBlock = errors.New("it changed before it was saved"), errors.New("the block is not cached")
+const (
+	// minSequentialSize is the length of a series of adjacent reads from which blocks are saved.
+	minSequentialSize = 128 << 10
+	// maxBlockWait is how long after a read the agent waits for those that would complete its block.
+	maxBlockWait = 50 * time.Millisecond
+	// Up to maxPrefetchCount processes at a time have prefetchSize further bytes hashed in parallel.
+	maxPrefetchCount, prefetchSize = 4, 3 * fileBlockSize
+	// The search for adjacent reads examines maxPeekedCount events, with lookaheadRatio bytes of buffers for each byte of the file.
+	// A script that sends the file has each byte in up to three events of a process.
+	maxPeekedCount, lookaheadRatio = 1 << 14, 4
+	// maxJoinedReadSize is the size of the largest read that is processed with an earlier one.
+	maxJoinedReadSize = 8 << 20
+)
 
 // fileRead is the Exit of a read with a ring.FileRange.
 type fileRead struct {
 	ring.FileRange
-	source       sourceKey
-	size         int64
-	payload      []byte // nil if the shim has omitted it
-	isSequential bool
-	// hasFilledRing means that source is one of the script's omittedSources.
-	hasFilledRing bool
+	source  sourceKey
+	size    int64
+	payload []byte // nil if the shim has omitted it
+	time    int64
+	exit    *queuedEvent // only for the drain loop
 }
 
-// savedRead has a payload, a reference with its blobs, or an error. It has none of them after a timeout.
+// savedRead has the payload of one read, the blocks of a series, or an error. It has none of them after a timeout.
 type savedRead struct {
-	payload   []byte
-	reference event.Reference
-	blobs     []*blob
-	newBlocks []*fileBlock // the last of those that were read from the file
-	err       error
+	payload []byte
+	blocks  []*fileBlock
+	err     error
 }
 
-// pendingRead is the read of a held event.
+// pendingRead is a series of adjacent reads, which starts with that of the held event.
 type pendingRead struct {
-	fileRead
+	series []fileRead
 	*heldTask[savedRead]
 }
 
-// referenceFileRead replaces the FileRange of e. It returns false, and leaves e as it is, while the file is being read.
-func (a *Agent) referenceFileRead(p *process, e *event.Event, location ring.FileRange, rest event.Buffers) (isReady bool) {
-	if pending := p.pendingRead; pending != nil {
-		if pending.isDone {
-			p.pendingRead = nil
-			a.applySavedRead(p, e, rest, pending.fileRead, pending.result)
-		}
-		return pending.isDone
+func (p *process) parseFileRead(exit *queuedEvent) (read fileRead, exists bool) {
+	location, rest, exists := ring.CutFileRange(&exit.Event)
+	if !exists {
+		return fileRead{}, false
 	}
-	s := p.script
-	read := fileRead{FileRange: location, source: sourceKey{s.Credentials.UID, location.Device, location.Inode},
-		size: e.Result, payload: rest.Find(event.RolePayload)}
-	read.isSequential = s.transfer.addRead(p, read)
-	if read.payload == nil || s.reader.HasOmittedInode(location.Inode) {
-		s.transfer.omittedSources, s.transfer.readTime = addRecent(s.transfer.omittedSources, read.source), time.Now()
-	}
-	read.hasFilledRing = slices.Contains(s.transfer.omittedSources, read.source)
-	saved := savedRead{err: errors.New("its position is unknown")}
-	if read.isValid() && (read.isSequential || read.payload == nil) {
-		saved = read.composeReference(func(index int64) (*fileBlock, error) { return a.findCachedBlock(read, index) })
-		if saved.err != nil {
-			read.payload = bytes.Clone(read.payload) // the task may outlast its timeout
-			p.pendingRead = &pendingRead{read, startHeldTask(a, p, func() savedRead { return a.loadRead(read, s) })}
-			return false
-		}
-	}
-	a.applySavedRead(p, e, rest, read, saved)
-	return true
+	return fileRead{FileRange: location, source: sourceKey{p.script.Credentials.UID, location.Device, location.Inode},
+		size: exit.Result, payload: rest.Find(event.RolePayload), time: exit.Time, exit: exit}, true
 }
 
 // isValid checks values that a script may have overwritten in its ring.
@@ -86,149 +69,163 @@ func (r fileRead) isValid() bool {
 		(r.payload == nil || int64(len(r.payload)) == r.size)
 }
 
-func (a *Agent) findCachedBlock(read fileRead, index int64) (*fileBlock, error) {
-	if block := a.blocks.findBlock(read.source, index); block != nil && read.isSequential {
-		return block, nil
+func (r fileRead) getEnd() int64 { return r.Offset + r.size }
+
+// getCoveredEnd returns the offset up to which r has blocks.
+func (r fileRead) getCoveredEnd() int64 {
+	if blocks := r.exit.blocks; len(blocks) != 0 {
+		return blocks[len(blocks)-1].getEnd()
 	}
-	return nil, errUncachedBlock
+	return r.Offset
 }
 
-// composeReference fails unless the blocks have the bytes that the script read.
-func (r fileRead) composeReference(getBlock func(index int64) (*fileBlock, error)) (saved savedRead) {
-	checksum, unaligned := uint64(ring.ChecksumSeed), make([]byte, 0, wordSize)
-	for position, end := r.Offset, r.Offset+r.size; position < end; {
-		block, err := getBlock(position / fileBlockSize)
+// referenceFileRead replaces the FileRange of the current event of p. It returns false, and leaves the event as it is, until its blocks exist.
+func (a *Agent) referenceFileRead(p *process) (isReady bool) {
+	read, _ := p.parseFileRead(&p.lookahead.current)
+	saved := savedRead{err: errors.New("its position is unknown")}
+	if pending := p.pendingRead; pending != nil {
+		if !pending.isDone {
+			return false
+		}
+		p.pendingRead, saved = nil, pending.result
+		a.assignBlocks(p.script, pending.series, saved.blocks)
+	} else if read.isValid() {
+		isSequential := p.lookahead.isWaiting || p.script.transfer.addRead(p, read)
+		switch {
+		case read.getCoveredEnd() >= read.getEnd():
+		case isSequential:
+			a.startSeries(p)
+			return false
+		case read.payload == nil:
+			s := p.script
+			p.pendingRead = &pendingRead{heldTask: startHeldTask(a, p, func() savedRead { return a.loadPayload(s, read) })}
+			return false
+		}
+	}
+	a.applySavedRead(p, read, saved)
+	return true
+}
+
+// startSeries starts to hash the blocks of the current read of p and of those that follow it, unless it is to wait for more.
+func (a *Agent) startSeries(p *process) {
+	p.lookahead.detachCurrent() // the task may outlast its timeout
+	first, _ := p.parseFileRead(&p.lookahead.current)
+	extraSize := int64(0)
+	if a.sources.seriesCount.Load() < maxPrefetchCount {
+		extraSize = prefetchSize
+	}
+	series, isAtLimit := a.listAdjacentReads(p, first, extraSize)
+	now := ring.GetMonotonicTime()
+	mayWait := !a.isAwaited() && !p.source.HasEnded() && p.checkpoint.dueTime.IsZero()
+	blocks := planBlocks(series, first.getCoveredEnd(), func(read fileRead) bool {
+		if isAtLimit {
+			return read.exit != first.exit
+		}
+		return mayWait && time.Duration(now-read.time).Abs() < maxBlockWait
+	})
+	if p.lookahead.isWaiting = len(blocks) == 0 || blocks[len(blocks)-1].getEnd() < first.getEnd(); p.lookahead.isWaiting {
+		return
+	}
+	s := p.script
+	a.sources.seriesCount.Add(1)
+	p.pendingRead = &pendingRead{series, startHeldTask(a, p, func() savedRead {
+		defer a.sources.seriesCount.Add(-1)
+		err := a.fillBlocks(s, series, blocks)
+		if err != nil && len(series) > 1 { // the first read may be intact
+			blocks = planBlocks(series[:1], blocks[0].offset, func(fileRead) bool { return false })
+			err = a.fillBlocks(s, series[:1], blocks)
+		}
 		if err != nil {
 			return savedRead{err: err}
 		}
-		offset := position % fileBlockSize
-		size := min(end-position, fileBlockSize-offset)
-		if offset+size > int64(block.inMemory.size) {
-			return savedRead{err: errChangedFile}
-		}
-		content := block.inMemory.content[offset : offset+size]
-		if r.payload == nil {
-			checksum, unaligned = addToChecksum(checksum, unaligned, content)
-		} else if !bytes.HasPrefix(r.payload[position-r.Offset:], content) {
-			return savedRead{err: errChangedFile}
-		}
-		saved.reference = saved.reference.AppendPiece(nil, event.Extent{Blob: block.inFile.hash, Offset: uint32(offset), Size: uint32(size)})
-		saved.blobs, position = append(saved.blobs, block.getBlob(r.hasFilledRing)), position+size
-	}
-	if r.payload == nil && ring.UpdateChecksum(checksum, unaligned) != r.Checksum {
-		return savedRead{err: errChangedFile}
-	}
-	return saved
+		return savedRead{blocks: blocks}
+	})}
 }
 
-// addToChecksum adds the whole words of unaligned and content, and returns the bytes that remain.
-func addToChecksum(checksum uint64, unaligned, content []byte) (_ uint64, remainder []byte) {
-	size := min(wordSize-len(unaligned), len(content))
-	unaligned, content = append(unaligned, content[:size]...), content[size:]
-	if len(unaligned) < wordSize {
-		return checksum, unaligned
-	}
-	size = len(content) &^ (wordSize - 1)
-	checksum = ring.UpdateChecksum(ring.UpdateChecksum(checksum, unaligned), content[:size])
-	return checksum, append(unaligned[:0], content[size:]...)
-}
-
-// loadRead runs outside the drain loop.
-func (a *Agent) loadRead(read fileRead, s *script) savedRead {
-	var source *fileSource
-	waitForSentFile(func() bool {
-		source = a.sources.findSource(read.source)
-		return source != nil || read.payload != nil || s.transfer.hasLostSource.Load()
-	})
-	if source == nil {
-		s.transfer.hasLostSource.CompareAndSwap(false, read.payload == nil)
-		return savedRead{err: errors.New("it is on a temporary mount, or its descriptor did not reach this agent")}
-	}
-	file, err := source.open(s.Credentials)
-	saved := savedRead{err: err}
-	if err == nil {
-		defer file.Close()
-		saved = read.loadFromFile(source, s.Credentials, file)
-	}
-	if saved.err != nil {
-		saved.err = fmt.Errorf("%q: %w", source.path, saved.err)
-	}
-	return saved
-}
-
-func (r fileRead) loadFromFile(source *fileSource, reader credentials, file *os.File) savedRead {
-	if !r.isSequential {
-		payload := make([]byte, r.size)
-		if _, err := file.ReadAt(payload, r.Offset); err != nil || ring.UpdateChecksum(ring.ChecksumSeed, payload) != r.Checksum {
-			return savedRead{err: errChangedFile}
+// listAdjacentReads returns first and the reads of p that continue it, up to extraSize bytes beyond its last block.
+// isAtLimit is false if the ring has no further event of p.
+func (a *Agent) listAdjacentReads(p *process, first fileRead, extraSize int64) (series []fileRead, isAtLimit bool) {
+	series = []fileRead{first}
+	end, remainingSize := first.getEnd(), lookaheadRatio*(fileBlockSize+extraSize)
+	maxEnd := (end+fileBlockSize-1)/fileBlockSize*fileBlockSize + extraSize
+	for index := 0; end < maxEnd && remainingSize > 0 && index < maxPeekedCount; index++ {
+		next := a.peekEvent(p, index)
+		if next == nil {
+			return series, false
 		}
-		return savedRead{payload: payload}
-	}
-	var blocks []*fileBlock
-	saved := r.composeReference(func(index int64) (*fileBlock, error) {
-		block, err := readBlock(source, reader, file, index)
-		if len(blocks) == cachedBlockCount/2 {
-			blocks[0], blocks = nil, blocks[1:]
+		remainingSize -= int64(len(next.Buffers))
+		read, exists := p.parseFileRead(next)
+		if !exists || read.source != first.source || read.Offset != end {
+			continue
 		}
-		blocks = append(blocks, block)
-		return block, err
-	})
-	if saved.err == nil {
-		saved.newBlocks = blocks
+		if !read.isValid() || read.size > maxJoinedReadSize || next.blocks != nil {
+			break
+		}
+		series, end = append(series, read), read.getEnd()
 	}
-	return saved
+	return series, true
 }
 
-// applySavedRead gives e its final form. rest are its buffers after the FileRange.
-func (a *Agent) applySavedRead(p *process, e *event.Event, rest event.Buffers, read fileRead, saved savedRead) {
-	s := p.script
-	for _, block := range saved.newBlocks {
-		a.blocks.addBlock(block)
+// assignBlocks gives each read of series those of blocks that overlap it.
+func (a *Agent) assignBlocks(s *script, series []fileRead, blocks []*fileBlock) {
+	for _, block := range blocks {
+		for len(series) != 0 && series[0].getEnd() <= block.offset {
+			series = series[1:]
+		}
+		for _, read := range series {
+			if read.Offset >= block.getEnd() {
+				break
+			}
+			read.exit.blocks = append(read.exit.blocks, block)
+		}
+		if block.owner = &s.transfer; block.blob != nil && block.content != nil {
+			a.blocks.addBlock(block)
+		}
 	}
+}
+
+// applySavedRead gives the event of read its final form.
+func (a *Agent) applySavedRead(p *process, read fileRead, saved savedRead) {
+	s, e := p.script, &read.exit.Event
 	if read.payload == nil && read.isValid() {
+		s.transfer.hasOmittedRead, s.transfer.readTime = true, time.Now()
 		a.chargeScriptQuota(s, read.size)
 	}
 	switch {
-	case saved.reference != nil:
-		s.run.addBlockBlobs(saved.blobs)
-		a.prefetchBlock(read, s)
-		e.Buffers = event.Buffers(nil).Append(event.RolePayload|event.RoleReference, saved.reference)
+	case read.isValid() && read.getCoveredEnd() >= read.getEnd():
+		e.Buffers = read.composeBuffers(s.run)
+		return
 	case saved.payload != nil:
 		e.Buffers = event.Buffers(nil).Append(event.RolePayload, saved.payload)
+		return
 	case read.payload != nil:
-		e.Buffers = rest
-	default:
-		detail := fmt.Sprintf("the bytes that %v read from a large file are lost: %v", e.Call, cmp.Or(saved.err, os.ErrDeadlineExceeded))
-		*e = replaceByGap(e, p.source.GetPosition().AccessCount, event.GapDataLoss, detail)
+		_, e.Buffers, _ = ring.CutFileRange(e)
+		return
 	}
-	if read.isSequential && saved.reference == nil {
-		s.transfer.restartSeries(read) // so that a changing file is not hashed for each read
-	}
+	s.transfer.restartSeries(read) // so that a changed file is not hashed for each read
+	detail := fmt.Sprintf("the bytes that %v read from a large file are lost: %v", e.Call, cmp.Or(saved.err, os.ErrDeadlineExceeded))
+	*e = replaceByGap(e, p.getAccessCount(), event.GapDataLoss, detail)
 }
 
-// prefetchBlock hashes a later block while the drain loop is busy with the one that read has entered.
-func (a *Agent) prefetchBlock(read fileRead, s *script) {
-	const distance, maxConcurrentCount = 4, 8
-	index := (read.Offset + read.size) / fileBlockSize
-	if index == read.Offset/fileBlockSize || a.prefetchCount == maxConcurrentCount ||
-		a.blocks.findBlock(read.source, index+distance) != nil {
-		return
-	}
-	source := a.sources.findSource(read.source)
-	if source == nil {
-		return
-	}
-	a.prefetchCount++
-	go func() {
-		var block *fileBlock
-		if file, err := source.open(s.Credentials); err == nil {
-			block, _ = readBlock(source, s.Credentials, file, index+distance) // a read of the block reports a failure
-			_ = file.Close()
+// composeBuffers returns the payload of a read that its blocks cover, and adds their blobs to the batch of owner.
+func (r fileRead) composeBuffers(owner *run) event.Buffers {
+	var reference event.Reference
+	var literal []byte
+	for _, block := range r.exit.blocks {
+		start, end := max(r.Offset, block.offset)-block.offset, min(r.getEnd(), block.getEnd())-block.offset
+		if block.blob == nil {
+			literal = append(literal, block.content[start:end]...)
+			continue
 		}
-		a.submitTask(func() {
-			if a.prefetchCount--; block != nil && block.inMemory.size > 0 {
-				a.blocks.addBlock(block)
-			}
-		})
-	}()
+		owner.addBlockBlob(block.blob)
+		reference = reference.AppendPiece(literal, event.Extent{Blob: block.blob.hash, Offset: uint32(start), Size: uint32(end - start)})
+		literal = nil
+	}
+	if reference == nil {
+		return event.Buffers(nil).Append(event.RolePayload, literal)
+	}
+	if literal != nil {
+		reference = reference.AppendLastPiece(literal)
+	}
+	return event.Buffers(nil).Append(event.RolePayload|event.RoleReference, reference)
 }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,11 +15,12 @@ import (
 
 const (
 	maxSourceCount = 4096
-	// An idle source is removed once no ring can have an unread range in it, or else after maxSourceIdleTime.
-	minSourceIdleTime, maxSourceIdleTime = 3 * time.Second, 10 * time.Minute
+	// The shim sends a file again if it omits a read over a second later. A source that was not sent for minSourceIdleTime
+	// becomes inactive once no ring can have an unread range in it. Its path is kept for maxSourceIdleTime.
+	minSourceIdleTime, maxSourceIdleTime = time.Second, 10 * time.Minute
 )
 
-// dataDirectories are on mounts that no script unmounts.
+// dataDirectories are on mounts that no script unmounts, unless it has mounted them.
 var dataDirectories = []string{"/", "/usr", "/var", "/var/tmp", "/tmp", "/home", "/opt", "/srv"}
 
 var errTemporaryMount = errors.New("the file is on a mount that the script may unmount")
@@ -29,48 +30,74 @@ type sourceKey struct {
 	device, inode uint64
 }
 
-// fileSource is a large file that the scripts of one user read.
+// fileSource is a large file of which the scripts of one user have read more than their rings hold.
 type fileSource struct {
 	key  sourceKey
 	path string
 	// handle has O_PATH, and outlives a deletion. It would keep a mount busy, so it is nil if a script might unmount that and path is valid.
-	handle *os.File
+	// It also keeps the space of a deleted file, so it is closed with the last reference.
+	handle atomic.Pointer[os.File]
+	// referenceCount counts the unsaved batches that need the file, and sourceTable.active.
+	referenceCount atomic.Int64
 	// The mutex of sourceTable guards these.
 	sentTime time.Time
 	idlePass uint64 // in which the source was found idle, or 0
 }
 
 // open has the kernel check the permission, since sending a descriptor with O_PATH needs none.
-func (s *fileSource) open(reader credentials) (*os.File, error) {
-	if s.handle == nil {
+func (s *fileSource) open(reader credentials) (file *os.File, err error) {
+	handle, handleErr := s.handle.Load().SyscallConn()
+	if handleErr == nil {
+		handleErr = handle.Control(func(descriptor uintptr) {
+			file, err = runAs(reader, func() (*os.File, error) { return openHandle(int(descriptor), s.path) })
+		})
+	}
+	if handleErr != nil { // it is nil or closed
 		return openAs(reader, s.path)
 	}
-	defer runtime.KeepAlive(s.handle)
-	return runAs(reader, func() (*os.File, error) { return openHandle(int(s.handle.Fd()), s.path) })
+	return file, err
+}
+
+func (s *fileSource) releaseHandle() {
+	if s.referenceCount.Add(-1) != 0 {
+		return
+	}
+	if handle := s.handle.Swap(nil); handle != nil {
+		go func() { _ = handle.Close() }() // freeing a deleted file waits for the disk
+	}
 }
 
 // sourceTable is safe for concurrent use.
 type sourceTable struct {
 	mutex   sync.Mutex
 	sources map[sourceKey]*fileSource
+	active  map[*fileSource]bool // those in which a ring may have an unread range
 	mounts  settledMounts
+	// seriesCount is the number of series of reads that are being hashed.
+	seriesCount atomic.Int64
 }
 
-func (t *sourceTable) findSource(key sourceKey) *fileSource {
+func (t *sourceTable) findSource(key sourceKey) (source *fileSource, isActive bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.sources[key]
+	return t.sources[key], t.active[t.sources[key]]
+}
+
+func (t *sourceTable) hasActiveSource() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.active) != 0
 }
 
 // addSource takes a file that a script of the user uid reads. The caller closes sent.
 func (t *sourceTable) addSource(sent *os.File, uid uint32) error {
 	key, err := identifySource(int(sent.Fd()), "", uid)
-	source := t.findSource(key)
-	if err == nil && (source == nil || source.handle == nil) { // without a handle, the inode may have been reused
-		source, err = t.newSource(sent, key)
+	if err != nil {
+		return err
 	}
+	source, err := t.newSource(sent, key)
 	if errors.Is(err, errTemporaryMount) {
-		return nil // its reads keep their payloads
+		return nil // its omitted reads become gaps
 	}
 	if err != nil {
 		return err
@@ -78,14 +105,28 @@ func (t *sourceTable) addSource(sent *os.File, uid uint32) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.sources == nil {
-		t.sources = map[sourceKey]*fileSource{}
+		t.sources, t.active = map[sourceKey]*fileSource{}, map[*fileSource]bool{}
 	}
-	t.sources[key], source.sentTime, source.idlePass = source, time.Now(), 0
+	if earlier := t.sources[key]; t.active[earlier] && earlier.handle.Load() != nil { // without a handle, the inode may have been reused
+		source.releaseHandle()
+		source = earlier
+	} else {
+		t.deactivateSource(earlier)
+	}
+	t.sources[key], t.active[source], source.sentTime, source.idlePass = source, true, time.Now(), 0
 	if len(t.sources) > maxSourceCount {
-		byAge := func(a, b *fileSource) int { return a.sentTime.Compare(b.sentTime) }
-		delete(t.sources, slices.MinFunc(slices.Collect(maps.Values(t.sources)), byAge).key)
+		oldest := slices.MinFunc(slices.Collect(maps.Values(t.sources)), func(a, b *fileSource) int { return a.sentTime.Compare(b.sentTime) })
+		t.deactivateSource(oldest)
+		delete(t.sources, oldest.key)
 	}
 	return nil
+}
+
+func (t *sourceTable) deactivateSource(source *fileSource) {
+	if t.active[source] {
+		delete(t.active, source)
+		source.releaseHandle()
+	}
 }
 
 func identifySource(descriptor int, path string, uid uint32) (sourceKey, error) {
@@ -104,47 +145,40 @@ func (t *sourceTable) newSource(sent *os.File, key sourceKey) (*fileSource, erro
 	if err != nil {
 		return nil, err
 	}
+	var handle *os.File
+	if isOnPermanentMount(sent) || isOnMountOf(sent, t.mounts.listDataDirectories()...) {
+		handle, err = os.OpenFile(link, unix.O_PATH, 0)
+	} else if handle = reopenOnDataMount(sent, key, t.mounts.listDataDirectories()); handle == nil {
+		switch found, _ := identifySource(unix.AT_FDCWD, path, key.uid); {
+		case found == key && t.mounts.containsMount(getMountID(unix.AT_FDCWD, path)):
+		case found != key && isOnOverlay(sent):
+			handle, err = os.OpenFile(link, unix.O_PATH, 0)
+		default:
+			err = errTemporaryMount
+		}
+	}
 	source := &fileSource{key: key, path: path}
-	if isOnMountOf(sent, dataDirectories...) {
-		source.handle, err = os.OpenFile(link, unix.O_PATH, 0)
-		return source, err
-	}
-	source.handle = reopenOnDataMount(sent, key)
-	found, _ := identifySource(unix.AT_FDCWD, path, key.uid)
-	switch {
-	case source.handle != nil, found == key && t.mounts.containsMount(getMountID(unix.AT_FDCWD, path)):
-	case found != key && isOnOverlay(sent):
-		source.handle, err = os.OpenFile(link, unix.O_PATH, 0)
-	default:
-		err = errTemporaryMount
-	}
+	source.handle.Store(handle)
+	source.referenceCount.Store(1)
 	return source, err
 }
 
-// removeIdleSources runs in the drain loop.
-func (a *Agent) removeIdleSources(now time.Time) {
+// releaseIdleSources runs in the drain loop, after a full pass.
+func (a *Agent) releaseIdleSources(now time.Time) {
 	table := &a.sources
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	initialCount, drainedPass := len(table.sources), a.pass
-	if initialCount == 0 {
-		return
-	}
-	for _, s := range a.scripts {
-		for _, p := range s.processes {
-			drainedPass = min(drainedPass, p.drainedPass)
-		}
-	}
 	for key, source := range table.sources {
+		mayHaveRange := func(s *script) bool { return s.Credentials.UID == key.uid && !s.isDrainedAfter(source.idlePass) }
 		switch idleTime := now.Sub(source.sentTime); {
-		case idleTime > maxSourceIdleTime, source.idlePass != 0 && drainedPass > source.idlePass:
+		case idleTime > maxSourceIdleTime:
+			table.deactivateSource(source)
 			delete(table.sources, key)
-		case idleTime > minSourceIdleTime && source.idlePass == 0:
+		case idleTime <= minSourceIdleTime || !table.active[source]:
+		case source.idlePass == 0:
 			source.idlePass = a.pass
+		case !slices.ContainsFunc(a.scripts, mayHaveRange):
+			table.deactivateSource(source)
 		}
-	}
-	if len(table.sources) < initialCount {
-		a.blocks.removeBlocks(func(block *fileBlock) bool { return table.sources[block.source] == nil })
-		go runtime.GC() // closes the handles that no unsaved blob has, which frees the space of deleted files
 	}
 }

@@ -66,11 +66,11 @@ func (f flushedStream) waitUntilSaved(ctx context.Context, onProgress func()) {
 	}
 }
 
-// countProgress grows with each saved upload of s, and with the first attempt to upload each block of a large file.
+// countProgress grows with each saved upload of s, and with the first attempt to upload each part of a blob.
 func (s *stream) countProgress() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return int64(s.savedCount) + s.openedBlockCount.Load()
+	return int64(s.savedCount) + s.progressCount.Load()
 }
 
 func (a *Agent) serveFlushRequests() {

@@ -23,8 +23,9 @@ type linker struct {
 	// sources has the blobs of earlier batches for as long as a cache does, since the spool omits those that were linked.
 	sources map[event.Hash]weak.Pointer[blob]
 	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
-	savingBlobs []*upload
-	blobsSaved  chan linkResult
+	savingBlobs  []*upload
+	blobsSaved   chan linkResult
+	cancelSaving context.CancelFunc
 	// heartbeats ticks while blobs are being saved, and is nil otherwise.
 	heartbeats <-chan time.Time
 }
@@ -87,33 +88,47 @@ func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
 	s.savingBlobs = slices.Clone(candidates[:min(len(candidates), maxUploadCount)])
 	s.heartbeats = time.Tick(segment.HeartbeatInterval / 2)
 	result := linkResult{streamName: s.name, blobs: s.listUnlinked(s.savingBlobs)}
+	saved := make(chan linkResult, 1)
+	ctx, cancel := context.WithCancel(ctx)
+	s.blobsSaved, s.cancelSaving = saved, cancel
 	s.goroutines.Go(func() {
+		defer cancel()
 		if result.lost = s.saveBlobs(ctx, s.run, result.streamName, result.blobs); ctx.Err() == nil {
-			s.blobsSaved <- result
+			saved <- result
 		}
 	})
+}
+
+// stopSavingBlobs follows the rejection of the stream. The stores delete its links, and with them the blobs, so that upload might never end.
+func (s *stream) stopSavingBlobs() {
+	if s.savingBlobs != nil {
+		s.cancelSaving()
+		s.savingBlobs, s.blobsSaved = nil, nil
+	}
 }
 
 // appendHeartbeat shows that the host is alive while a segment waits for its blobs. Otherwise a seal would take its scripts' tails for lost.
 func (s *stream) appendHeartbeat() {
 	index := slices.IndexFunc(s.queue, func(next *upload) bool { return !next.isAppended })
-	if index < 0 || s.savedLength < s.length || s.queue[index].file != nil && s.queue[index].file.origin != "" { // the scripts of a recovered file may have ended
+	if index < 0 || s.savedLength < s.length || s.queue[index].file != nil && s.queue[index].file.isRecovered { // the scripts of a recovered file may have ended
 		return
 	}
 	heartbeat := &upload{metadata: segment.Metadata{Time: time.Now().UnixNano(), HasBacklog: true}}
 	for _, waiting := range s.queue[index:] {
-		heartbeat.scripts = append(heartbeat.scripts, waiting.scripts...)
+		heartbeat.scripts = append(append(heartbeat.scripts, waiting.scripts...), waiting.spooledScripts...)
 	}
 	s.encodeUpload(s.run, heartbeat)
 	_ = s.appendUpload(heartbeat) // removeSaved handles a failed writer
 }
 
-// listUnlinked returns the latest copy of each blob that selectUnlinked returns for some of uploads.
+// listUnlinked returns the safest and otherwise the latest copy of each blob that selectUnlinked returns for some of uploads.
 func (s *stream) listUnlinked(uploads []*upload) []*blob {
 	blobs := map[event.Hash]*blob{}
 	for _, next := range uploads {
 		for _, b := range s.selectUnlinked(next) {
-			blobs[b.hash] = b
+			if earlier := blobs[b.hash]; earlier == nil || !earlier.isSaferThan(b) {
+				blobs[b.hash] = b
+			}
 		}
 	}
 	return slices.Collect(maps.Values(blobs))
@@ -121,9 +136,7 @@ func (s *stream) listUnlinked(uploads []*upload) []*blob {
 
 func (s *stream) finishBlobs(result linkResult) {
 	uploads := s.savingBlobs
-	if s.savingBlobs, s.heartbeats = nil, nil; result.streamName != s.name {
-		return
-	}
+	s.savingBlobs, s.heartbeats = nil, nil
 	for _, b := range result.blobs {
 		s.isLinked[b.hash] = true
 	}

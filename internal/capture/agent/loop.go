@@ -59,6 +59,7 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 			a.distributeRingQuota()
 			a.updatePressure()
 			a.trimRings(passTime)
+			a.releaseIdleSources(passTime)
 		}
 		if a.options.OnPass != nil {
 			a.options.OnPass(time.Now(), time.Since(passTime) > flushInterval || hasBacklog || a.needsPass)
@@ -74,7 +75,7 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 		case hasBacklog || a.needsPass:
 		case a.hasBusyScript || a.isAwaited():
 			a.runTasksUntil(ctx, timer, passTime.Add(busyInterval))
-		case len(a.scripts) == 0:
+		case len(a.scripts) == 0 && !a.sources.hasActiveSource():
 			a.runTasksUntil(ctx, timer, passTime.Add(cleanupInterval))
 		default:
 			a.runTasksUntil(ctx, timer, fullPassTime.Add(flushInterval))
@@ -133,7 +134,6 @@ func (a *Agent) runTask(task func()) bool {
 func (a *Agent) cleanUp(now time.Time) {
 	a.removeIdleRuns(now)
 	a.removeOldMappedFiles(now)
-	a.removeIdleSources(now)
 	a.sources.mounts.updateIfDue(now)
 	a.files.removeUnused(now)
 }

@@ -5,6 +5,7 @@ package agent
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -44,14 +45,21 @@ func (m *settledMounts) containsMount(mountID uint64) bool {
 	return isSettled != nil && (*isSettled)[mountID]
 }
 
+// listDataDirectories returns the root directory, and those of dataDirectories whose mounts are settled.
+func (m *settledMounts) listDataDirectories() []string {
+	return slices.DeleteFunc(slices.Clone(dataDirectories), func(path string) bool {
+		return path != "/" && !m.containsMount(getMountID(unix.AT_FDCWD, path))
+	})
+}
+
 // reopenOnDataMount returns a descriptor with O_PATH of a file that a container sees through a bind mount, or nil.
-// Unlike sent, it is on the mount of one of the dataDirectories.
-func reopenOnDataMount(sent *os.File, key sourceKey) *os.File {
+// Unlike sent, it is on the mount of one of directories.
+func reopenOnDataMount(sent *os.File, key sourceKey, directories []string) *os.File {
 	handle, _, err := unix.NameToHandleAt(int(sent.Fd()), "", unix.AT_EMPTY_PATH)
 	if err != nil {
 		return nil
 	}
-	for _, path := range dataDirectories {
+	for _, path := range directories {
 		if found, _ := identifySource(unix.AT_FDCWD, path, key.uid); found.device != key.device {
 			continue
 		}

@@ -54,8 +54,8 @@ func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 	if e.Kind == event.KindEnd && !a.markOverwrittenCode(p, e) {
 		return false
 	}
-	location, rest, hasFileRange := ring.CutFileRange(e)
-	if hasFileRange && !a.referenceFileRead(p, e, location, rest) {
+	_, _, hasFileRange := ring.CutFileRange(e)
+	if hasFileRange && !a.referenceFileRead(p) {
 		return false
 	}
 	if !hasFileRange && p.script.transfer.isActive() && !a.referenceRepeatedBlocks(p, e) {
@@ -66,7 +66,7 @@ func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 	}
 	if len(e.Buffers) > maxEventSize {
 		detail := fmt.Sprintf("%s has %d bytes of buffers, and the limit is %d", e.Call, len(e.Buffers), maxEventSize)
-		*e = replaceByGap(e, p.source.GetPosition().AccessCount, event.GapUnsupportedCall, detail)
+		*e = replaceByGap(e, p.getAccessCount(), event.GapUnsupportedCall, detail)
 	}
 	if isJavaCounterMapping(e) && e.Buffers.Find(event.RoleExactMapping) == nil {
 		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleExactMapping, nil)

@@ -22,7 +22,7 @@ func TestRunsShareLookupOnlyWithEqualCredentials(t *testing.T) {
 	}
 	a := &Agent{logger: slog.Default(), tasks: make(chan func(), 2), mappedFiles: map[mappedFileKey]*mappedFile{}}
 	mapFileInNewRun := func(groups ...uint32) (isReady bool, blobCount int) {
-		s := &script{run: &run{blobs: map[event.Hash]bool{}}}
+		s := &script{run: &run{blobs: map[event.Hash]int{}}}
 		s.Credentials = credentials{UID: uint32(os.Geteuid()), Groups: groups}
 		buffers := event.Buffers{}.Append(event.RoleFileStatus, unsafe.Slice((*byte)(unsafe.Pointer(&status)), unsafe.Sizeof(status)))
 		isReady = a.referenceMappedFile(&process{source: new(ring.Process), script: s}, &event.Event{Call: unix.SYS_MMAP, Buffers: buffers.Append(event.RoleFilePath, []byte(path))})

@@ -47,8 +47,8 @@ type run struct {
 	hasUnlistedScripts bool        // some script was in no upload of the current event stream
 	wasReset           atomic.Bool // its scripts may have been removed, so a later one must not share their streams
 	batch              batch
-	isPending          bool                // it is in Agent.pendingRuns
-	blobs              map[event.Hash]bool // those of batch
+	isPending          bool               // it is in Agent.pendingRuns
+	blobs              map[event.Hash]int // indexes in batch.blobs
 
 	lastFlushTime, lastSampleTime, creationTime time.Time
 }
@@ -61,9 +61,11 @@ type batch struct {
 	closingSample *event.ClockSample
 	references    []batchedReferences
 	blobs         []*blob
-	size          int   // of the ranges
-	eventSize     int64 // the part of size that is in Agent.openBatchSize
-	blobSize      int   // of the blobs that are in memory because of this batch
+	sources       []*fileSource // of the blobs that have a location
+	checkpointed  []*process    // those whose checkpoint is in the batch
+	size          int           // of the ranges
+	eventSize     int64         // the part of size that is in Agent.openBatchSize
+	blobSize      int           // of the blobs that are in memory because of this batch
 	startTime     time.Time
 	accessTimes   accessTimes
 	isUrgent      bool
@@ -85,7 +87,7 @@ func (a *Agent) getRun(name string) *run {
 		a.runs[fmt.Sprintf("\x00%p", r)], r = r, nil
 	}
 	if r == nil || len(r.scripts) == 0 && len(r.refusals) == 0 && r.closeIfIdle(time.Now()) {
-		r = &run{name: name, scripts: map[*script]bool{}, blobs: map[event.Hash]bool{}, lastFlushTime: time.Now(), creationTime: time.Now()}
+		r = &run{name: name, scripts: map[*script]bool{}, blobs: map[event.Hash]int{}, lastFlushTime: time.Now(), creationTime: time.Now()}
 		origin, onReset := new(atomic.Pointer[string]), func() {
 			r.wasReset.Store(true) // before the stream confirms another registration
 			a.submitTask(func() { r.hasUnlistedScripts = true })
@@ -139,11 +141,18 @@ func (r *run) removeScript(s *script) {
 	}
 }
 
-func (r *run) addBlob(added *blob) {
-	if !r.blobs[added.hash] {
-		r.blobs[added.hash] = true
-		r.batch.blobs = append(r.batch.blobs, added)
+// addBlob reports whether the batch takes added, and not another copy of the same content.
+func (r *run) addBlob(added *blob) (isTaken bool) {
+	index, exists := r.blobs[added.hash]
+	switch {
+	case !exists:
+		r.blobs[added.hash], r.batch.blobs = len(r.batch.blobs), append(r.batch.blobs, added)
+	case added.isSaferThan(r.batch.blobs[index]):
+		r.batch.blobs[index] = added
+	default:
+		return false
 	}
+	return true
 }
 
 func (r *run) addRange(p *process) {
@@ -261,6 +270,9 @@ func (a *Agent) flushRun(r *run) {
 		defer a.durableMutex.Unlock()
 		a.durableBatches = append(a.durableBatches, &flushed)
 	}
+	for _, source := range flushed.sources {
+		next.onFinished = append(next.onFinished, func(bool) { source.releaseHandle() })
+	}
 	r.events.addUpload(next)
 }
 
@@ -285,6 +297,11 @@ func releaseBatch(durable *batch) {
 		}
 		if p.source.Release(durable.positions[index]); p.source.IsReleased() {
 			delete(p.script.processes, p.source)
+		}
+	}
+	for _, p := range durable.checkpointed {
+		if p.script.processes != nil && p.checkpoint.dueTime.IsZero() { // otherwise another overflow has followed
+			p.script.reader.SetCheckpointDue(p.source.Number, false)
 		}
 	}
 	for _, s := range durable.lostChildren {

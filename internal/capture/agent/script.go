@@ -82,6 +82,7 @@ type process struct {
 	heldEvent   *event.Event
 	endReadTime int64
 	pendingRead *pendingRead
+	lookahead   lookahead
 	// eventTime is the latest Time of an event that was read. Those with an earlier Time than drainedTime have entered a batch.
 	eventTime, drainedTime int64
 	// drainedPass is the latest pass that left none of the process's events in the ring.
@@ -97,7 +98,9 @@ type process struct {
 }
 
 // hasEnded reports whether the last event of p has entered a batch.
-func (p *process) hasEnded() bool { return p.source.HasEnded() && p.heldEvent == nil }
+func (p *process) hasEnded() bool {
+	return p.source.HasEnded() && p.heldEvent == nil && len(p.lookahead.queue) == 0
+}
 
 func (p *process) markExited(waitStatus int64) {
 	p.hasExited = true

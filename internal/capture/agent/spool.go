@@ -34,8 +34,8 @@ const (
 	diskBlockSize  = 4096
 	// highWaterPercent of the quota is the size above which new scripts are refused.
 	highWaterPercent = 75
-	// Above blockCopyPercent of the quota, the spool gets only the locations of a large file's blocks.
-	blockCopyPercent = 70
+	// maxConcurrentWriteCount bounds the threads that a stalled disk blocks. The Go runtime ends a process at 10,000.
+	maxConcurrentWriteCount = 256
 	// maxIOErrorCount is the number of attempts after which an I/O error counts as damage.
 	maxIOErrorCount = 30
 )
@@ -51,6 +51,9 @@ type spool struct {
 	usedSize  atomic.Int64
 	lastName  atomic.Int64
 	isFailing atomic.Bool
+	// writeSlots is a semaphore, which the first write creates.
+	writeSlots       chan struct{}
+	createWriteSlots sync.Once
 
 	mutex     sync.Mutex
 	blobs     map[event.Hash]*spooledBlob
@@ -200,7 +203,7 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 		if source.location != nil {
 			content.FileBlocks[source.hash.String()] = source.location
 		}
-		if source.isHashOnly || source.isOnlyInFile() || source.location != nil && s.usedSize.Load() > s.quota/100*blockCopyPercent {
+		if source.isHashOnly || source.isOnlyInFile() {
 			continue
 		}
 		spooled := s.referenceBlob(source.hash, source.size)
@@ -209,7 +212,7 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 	}
 	parts, size, err := content.encode()
 	if err = errors.Join(err, writers.Wait()); err == nil {
-		err = s.writeWithinQuota(file.path, size, &parts, atomicfile.WriteFrom)
+		err = s.writeWithinQuota(file.path, size, &parts)
 	}
 	if wasFailing := s.isFailing.Swap(err != nil); err != nil {
 		if s.metrics.spoolErrors.Inc(); !wasFailing {
@@ -233,21 +236,19 @@ func (s *spool) writeBlob(spooled *spooledBlob, source *blob) error {
 		return err
 	}
 	defer content.Close()
-	write := atomicfile.WriteFrom
-	if source.location != nil {
-		// A script may send a large file faster than a disk syncs it. If a power loss damages the copy, the upload reads that file.
-		write = atomicfile.WriteUnsyncedFrom
-	}
-	err = s.writeWithinQuota(spooled.blob.spoolPath, int64(source.size), content, write)
+	err = s.writeWithinQuota(spooled.blob.spoolPath, int64(source.size), content)
 	spooled.blob.size, spooled.isWritten = source.size, err == nil
 	return err
 }
 
-func (s *spool) writeWithinQuota(path string, size int64, content io.Reader, write func(string, io.Reader, os.FileMode) error) (err error) {
+func (s *spool) writeWithinQuota(path string, size int64, content io.Reader) (err error) {
+	s.createWriteSlots.Do(func() { s.writeSlots = make(chan struct{}, maxConcurrentWriteCount) })
+	s.writeSlots <- struct{}{}
+	defer func() { <-s.writeSlots }()
 	if s.addUsedSize(roundToBlocks(size)) > s.quota {
 		err = fmt.Errorf("%d more bytes exceed the spool quota of %d", size, s.quota)
 	} else {
-		err = write(path, content, 0o600)
+		err = atomicfile.WriteFrom(path, content, 0o600)
 	}
 	if err != nil {
 		s.addUsedSize(-roundToBlocks(size))

@@ -106,8 +106,14 @@ func (s *stream) finishSpooling(file *spoolFile) {
 			merged.appendedCount += len(spooled.segments)
 		}
 	}
+	isListed := map[*event.Script]bool{}
 	for _, spooled := range s.queue[start:end] {
 		merged.batchCount += spooled.batchCount
+		for _, script := range spooled.scripts {
+			if !isListed[script] {
+				isListed[script], merged.spooledScripts = true, append(merged.spooledScripts, script)
+			}
+		}
 		merged.accessTimes = append(merged.accessTimes, spooled.accessTimes.mergeIntoOldest()...).mergeIntoOldest()
 		merged.onFinished = append(merged.onFinished, spooled.onFinished...)
 		s.markDurable(spooled)

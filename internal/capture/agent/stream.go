@@ -73,7 +73,7 @@ func (u *uploader) startStream(run string, origin *atomic.Pointer[string], onRes
 func (u *uploader) serveStream(s *stream) *stream {
 	ctx, cancel := context.WithCancel(u.ctx)
 	s.uploader, s.stop, s.wakeup = u, cancel, make(chan struct{}, 1)
-	s.blobsSaved, s.spoolResults = make(chan linkResult, 1), make(chan *spoolFile, 1)
+	s.spoolResults = make(chan *spoolFile, 1)
 	s.sources = map[event.Hash]weak.Pointer[blob]{}
 	s.openWriter()
 	u.goroutines.Go(func() { s.serve(ctx) })
@@ -312,6 +312,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 	}
 	s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
 	s.onReset()
+	s.stopSavingBlobs()
 	if saved.Length == 0 {
 		_ = retry.SleepFor(ctx, time.Second) // the new one will probably be rejected too
 	}

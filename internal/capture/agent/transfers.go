@@ -28,12 +28,10 @@ type filePosition struct {
 // transferState follows the reads of large files by one script.
 type transferState struct {
 	seriesSizes map[filePosition]int64
-	// The files and processes of the latest sequential reads, and when the agent saw the last.
-	sources  []sourceKey
-	readers  []*process
-	readTime time.Time
-	// omittedSources have filled the ring. The recording depends on those files anyway, so their blocks are not copied.
-	omittedSources []sourceKey
+	// The processes of the latest sequential reads, and when the agent saw the last sequential or omitted one.
+	readers        []*process
+	readTime       time.Time
+	hasOmittedRead bool
 	// hasLostSource is set once a descriptor has failed to arrive, so that further reads do not wait for it.
 	hasLostSource atomic.Bool
 }
@@ -50,7 +48,7 @@ func (t *transferState) addRead(p *process, read fileRead) (isSequential bool) {
 	if size < minSequentialSize {
 		return false
 	}
-	t.sources, t.readers, t.readTime = addRecent(t.sources, read.source), addRecent(t.readers, p), time.Now()
+	t.readers, t.readTime = addRecent(t.readers, p), time.Now()
 	return true
 }
 
@@ -65,13 +63,15 @@ func addRecent[Element comparable](recent []Element, added Element) []Element {
 	return append(recent[max(0, len(recent)+1-maxRecentCount):], added)
 }
 
-func (t *transferState) isActive() bool { return t.sources != nil }
+func (t *transferState) isActive() bool { return t.readers != nil }
 
-func (s *script) endIdleTransfer() {
+// endIdleTransfer follows a visit of s.
+func (a *Agent) endIdleTransfer(s *script) {
 	t := &s.transfer
-	if (t.isActive() || t.omittedSources != nil) && time.Since(t.readTime) > transferLinger {
+	if (t.isActive() || t.hasOmittedRead) && (time.Since(t.readTime) > transferLinger || len(s.processes) == 0) {
 		s.reader.ResetOmittedInode()
-		t.sources, t.readers, t.omittedSources = nil, nil, nil
+		t.readers, t.hasOmittedRead = nil, false
+		a.blocks.removeBlocks(func(block *fileBlock) bool { return block.owner == t })
 	}
 }
 
@@ -94,20 +94,24 @@ func (a *Agent) referenceRepeatedBlocks(p *process, e *event.Event) (isReady boo
 		return false
 	}
 	if reference, blobs := a.blocks.matchPayload(payload, transfer); reference != nil {
-		p.script.run.addBlockBlobs(blobs)
+		for _, matched := range blobs {
+			p.script.run.addBlockBlob(matched)
+		}
 		e.Buffers = append(event.Buffers(nil).Append(role|event.RoleReference, reference), rest...)
 	}
 	return true
 }
 
-func (p *process) isAwaitingFile() bool { return p.pendingRead != nil }
+func (p *process) isAwaitingFile() bool { return p.pendingRead != nil || p.lookahead.isWaiting }
 
-// addBlockBlobs counts the blobs that are in memory against the limit of r.
-func (r *run) addBlockBlobs(blobs []*blob) {
-	for _, added := range blobs {
-		if !r.blobs[added.hash] {
-			r.addBlob(added)
-			r.batch.blobSize += len(added.content)
-		}
+// addBlockBlob counts a blob that is in memory against the limit of r, and keeps the file of any other open until the batch is saved.
+func (r *run) addBlockBlob(added *blob) {
+	if !r.addBlob(added) {
+		return
+	}
+	r.batch.blobSize += len(added.content)
+	if added.location != nil && !slices.Contains(r.batch.sources, added.location.source) {
+		added.location.source.referenceCount.Add(1)
+		r.batch.sources = append(r.batch.sources, added.location.source)
 	}
 }

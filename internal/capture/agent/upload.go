@@ -29,10 +29,10 @@ type uploader struct {
 	memorySize   atomic.Int64 // the sum over all streams
 	// volatileCount is the number of uploads that are neither saved nor spooled.
 	volatileCount atomic.Int64
-	// See openSourceBlob.
-	hasAnyTransfer   atomic.Bool
-	openedBlockCount atomic.Int64
-	pacingMutex      sync.Mutex
+	progressCount atomic.Int64 // see progressReader
+	// See openForUpload.
+	hasAnyTransfer atomic.Bool
+	pacingMutex    sync.Mutex
 }
 
 // upload is one element of a stream's queue: a batch, or a spool file of several.
@@ -55,9 +55,11 @@ type upload struct {
 	onFinished []func(isSaved bool)
 
 	creationTime time.Time
-	isBlobLost   map[event.Hash]bool
-	segments     [][]byte   // nil while they are only in file
-	file         *spoolFile // nil unless the upload was spooled
+	// spooledScripts are the scripts of a file that this agent has written, for the heartbeats while it waits.
+	spooledScripts []*event.Script
+	isBlobLost     map[event.Hash]bool
+	segments       [][]byte   // nil while they are only in file
+	file           *spoolFile // nil unless the upload was spooled
 	// appendedCount is how many of the segments of file were appended before they were spooled.
 	appendedCount int
 	isAppended    bool

@@ -9,18 +9,27 @@ import (
 	"reprise/internal/model/event"
 )
 
-// FileRange says where in a large file the bytes of a read are. The shim sends that file to the agent.
-// While the ring is short of room it omits the payload, and sets Checksum. See client/record_file_ranges.c.
+// FileRange says where in a large file the bytes of a read are. While the ring is short of room, the shim
+// omits the payload, sets Checksum, and sends that file to the agent. See client/record_file_ranges.c.
 type FileRange struct {
 	Device, Inode uint64
 	Offset        int64
 	Checksum      uint64
 }
 
-// HasOmittedInode reports whether the shim has omitted a read of inode, possibly in an event that r has not reached.
-func (r *Reader) HasOmittedInode(inode uint64) (isOmitted bool) {
-	r.mapping.catchFault(func() { isOmitted = atomic.LoadUint32(&r.mapping.GetHeader().OmittedInode) == uint32(inode) })
-	return isOmitted
+// The kernel counts the descriptors that await a paused agent against the RLIMIT_NOFILE of every process of their user,
+// which is usually 1,024. maxSentFileCount bounds those of one script.
+const maxSentFileCount = 96
+
+// ResetSentFileCount shows the shim that the agent is running, so that it may send further descriptors.
+func (r *Reader) ResetSentFileCount() {
+	r.mapping.catchFault(func() {
+		header := r.mapping.GetHeader()
+		if atomic.LoadUint32(&header.SentFileCount) != 0 || header.MaxSentFileCount == 0 {
+			atomic.StoreUint32(&header.SentFileCount, 0)
+			atomic.StoreUint32(&header.MaxSentFileCount, maxSentFileCount)
+		}
+	})
 }
 
 // ResetOmittedInode makes the shim keep all payloads again, until the ring is nearly full.

@@ -105,6 +105,9 @@ type Header struct {
 	ExclusionStateCount uint32
 	// OmittedInode has the low bits of the inode whose reads last filled the ring, until ResetOmittedInode.
 	OmittedInode uint32
+	// SentFileCount counts the descriptors that the shim has sent without waiting, until ResetSentFileCount. It stops at MaxSentFileCount.
+	// That is 0 under an agent of 0.3.0, which has no limit, and accepts O_PATH only for a large file.
+	SentFileCount, MaxSentFileCount uint32
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

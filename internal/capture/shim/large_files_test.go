@@ -2,6 +2,7 @@ package shim_test
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +12,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/knownissue"
 )
@@ -41,6 +44,14 @@ func recordWithPausedAgent(t *testing.T, cluster *testcluster.Cluster, run, scri
 	}
 	reader := bufio.NewReader(stdout)
 	_, _ = reader.Peek(1) // the agent has scanned the programs
+	// The pass for the second flush frees the chunks that the first has saved, so the ring is empty at any load.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for range 2 {
+		if err := admission.Flush(ctx, cluster.LoadConfig().Agent.SocketPath, run); err != nil {
+			t.Fatal(err)
+		}
+	}
 	defer cluster.PauseNode("agent")()
 	_ = stdin.Close()
 	content, _ := io.ReadAll(reader)
@@ -115,7 +126,13 @@ func TestReadsThatFitInRingSurviveChangeOfAnyFile(t *testing.T) {
 
 func TestReadsThatNearlyFillRingSurviveTruncation(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, "[agent]\nring_quota = \"32MiB\"")
-	recordWithPausedAgent(t, cluster, "job", `md5sum "$0"; : >"$0"`, createImage(t, 31<<20))
+	recorded := recordWithPausedAgent(t, cluster, "job", `md5sum "$0"; : >"$0"`, createImage(t, 31<<20))
+	requireReplay(t, cluster, "job", recorded)
+}
+
+func TestReadsThatExceedRingSurviveTruncation(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
+	recordWithPausedAgent(t, cluster, "job", `md5sum "$0"; : >"$0"`, createImage(t, 6<<20))
 	var err error
 	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 0 {
 		err = errors.New(replayed.Stderr)
@@ -123,21 +140,18 @@ func TestReadsThatNearlyFillRingSurviveTruncation(t *testing.T) {
 	knownissue.ExpectFailure(t, "changed-large-file-loses-reads", "it changed before it was saved", err)
 }
 
-// The copies in the spool are not synced, so a power loss may empty them.
-func TestSpooledBlockSurvivesLossOfItsFileOrOfItsCopy(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout)
-	for run, damage := range map[string]string{"file": `: >"$0"`, "copy": `find "$1" -name '*.blob' -size 1048576c | xargs truncate -s 0`} {
-		image := createImage(t, 4<<20)
-		script := fmt.Sprintf(`yes %s | head -c 4M >"$0"; kill -KILL %d %d %d; md5sum "$0"`,
-			run, cluster.GetNode("store1").PID, cluster.GetNode("store2").PID, cluster.GetNode("store3").PID)
-		recorded := recordWithPausedAgent(t, cluster, run, script, image)
-		cluster.StopNode("agent")
-		testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", damage, image, cluster.GetNode("agent").DataDirectory))
-		cluster.StartNodes()
-		if replayed := cluster.RunCommand("replay", "--reveal", run); replayed.ExitStatus != 0 || replayed.Stdout != recorded {
-			t.Errorf("%s replayed as %+v, expected the output %q", run, replayed, recorded)
-		}
+// The blocks fill over 70% of the spool.
+func TestSpooledBlockSurvivesLossOfItsFile(t *testing.T) {
+	cluster, image := testcluster.Start(t, testcluster.DefaultScanTimeout, "[agent]\nspool_quota = \"64MiB\""), createImage(t, 52<<20)
+	script := fmt.Sprintf(`kill -KILL %d %d %d; md5sum "$0"`,
+		cluster.GetNode("store1").PID, cluster.GetNode("store2").PID, cluster.GetNode("store3").PID)
+	recorded := recordWithPausedAgent(t, cluster, "job", script, image)
+	cluster.StopNode("agent")
+	if err := os.Truncate(image, 0); err != nil {
+		t.Fatal(err)
 	}
+	cluster.StartNodes()
+	requireReplay(t, cluster, "job", recorded)
 }
 
 func TestFileIsSavedOnceForAllRunsAndPayloads(t *testing.T) {

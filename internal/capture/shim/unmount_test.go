@@ -64,14 +64,27 @@ func TestFilesBehindBindMountsReplay(t *testing.T) {
 	}
 }
 
+const unmountScript = `unshare --mount sh -c 'volume=$0.volume; mkdir "$volume"; mount -t tmpfs none "$volume"
+cat "$0" >"$volume/image"; md5sum "$volume/image"; umount "$volume" 2>&1 || :' "$0"`
+
 func TestScriptMayUnmountWhileAgentIsPaused(t *testing.T) {
 	if os.Getuid() != 0 {
 		t.Skip("the mount needs root")
 	}
-	const script = `unshare --mount sh -c 'volume=$0.volume; mkdir "$volume"; mount -t tmpfs none "$volume"
-cat "$0" >"$volume/image"; md5sum "$volume/image"; umount "$volume" 2>&1 || :' "$0"`
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout)
+	if output := recordWithPausedAgent(t, cluster, "job", unmountScript, createImage(t, 2<<20)); strings.Contains(output, "umount:") {
+		t.Errorf("the script printed %q, expected no error of umount", output)
+	}
+}
+
+func TestScriptMayUnmountAfterFillingRingOfPausedAgent(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("the mount needs root")
+	}
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
+	script := strings.Replace(unmountScript, `cat "$0" >`, `dd if=/dev/null bs=1M seek=6 status=none of=`, 1)
 	var err error
-	if output := recordWithPausedAgent(t, testcluster.Start(t, testcluster.DefaultScanTimeout), "job", script, createImage(t, 2<<20)); strings.Contains(output, "umount:") {
+	if output := recordWithPausedAgent(t, cluster, "job", script, createImage(t, 1)); strings.Contains(output, "umount:") {
 		err = errors.New(output)
 	}
 	knownissue.ExpectFailure(t, "paused-agent-keeps-mount-busy", "target is busy", err)

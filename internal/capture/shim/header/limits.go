@@ -82,8 +82,9 @@ var limits = []constant{
 	// See client/record_file_ranges.c.
 	{"MIN_LARGE_FILE_SIZE", 1 << 20},
 	{"MIN_FILE_RANGE_SIZE", 512},
-	// The usage of the ring from which payloads are omitted, for a file that fits below the first share and for one that does not.
+	// The usage of the ring from which payloads are omitted: at first, if the rest of the file fits, and once the file has filled the ring.
 	{"FILE_RING_PERCENT", 95},
+	{"FILE_END_RING_PERCENT", 99},
 	{"OMITTED_FILE_RING_PERCENT", 10},
 	{"SENT_SOURCE_COUNT", 8},
 
