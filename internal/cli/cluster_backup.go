@@ -78,7 +78,7 @@ func writeBackups(ctx context.Context, client *quorum.Client, outputDirectory, s
 	var backups sync.WaitGroup
 	for index, group := range groups {
 		backups.Go(func() {
-			options := store.BackupOptions{Group: group, StoreName: storeName, Dialer: client.DialStore}
+			options := store.BackupOptions{Group: group, FleetGroups: client.GetGroups(), StoreName: storeName, Dialer: client.DialStore}
 			options.Directory = filepath.Join(outputDirectory, filepath.Join("/", group.Name)) // a store may have reported the name
 			manifest, err := store.WriteBackup(ctx, options)
 			if err != nil {

@@ -112,7 +112,7 @@ func checkRestoredDisks(answers []storeProbe) (findings []Finding) {
 		if reason := answer.status.CopyWarning; reason != "" {
 			findings = append(findings, NewFinding("backup", StatusWarning,
 				"%s started with a copy that may lack runs: %s; unless a peer had the group's data, restore one from 'reprise cluster backup'; "+
-					"a restart ends this warning", answer.Name, reason))
+					"to end this warning, delete copy.warning from its data directory and restart it", answer.Name, reason))
 		}
 		if count := answer.status.LostRunCount; count > 0 {
 			findings = append(findings, NewFinding("lost runs", StatusWarning,

@@ -244,3 +244,49 @@ func TestStoreRefusesTheBackupOfAnotherGroup(t *testing.T) {
 		requireErrorText(t, err, `is a backup of group "group1"`)
 	}
 }
+
+func TestWarningOfADamagedOrUnverifiedBackupOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("run")
+	damaged, _, err := f.writeBackup(nil)
+	requireSuccess(t, err)
+	paths, _ := filepath.Glob(filepath.Join(damaged, "objects-*", "*"))
+	content, err := os.ReadFile(paths[0])
+	requireSuccess(t, err)
+	content[len(content)-1]++
+	requireSuccess(t, os.WriteFile(paths[0], content, 0o600))
+	f.StopStore(1)
+	f.StopStore(2)
+	unverified, _, err := f.writeBackup(nil)
+	grandparent := t.TempDir()
+	requireSuccess(t, errors.Join(err, os.CopyFS(filepath.Join(grandparent, "monday", "group1"), os.DirFS(unverified))))
+	for directory, expected := range map[string]string{damaged: "is damaged", unverified: "not compared", grandparent: "monday/group1"} {
+		f.restoreBackups([]string{directory})
+		for range 2 {
+			f.StartStore(0)
+			if actual := f.GetStatus(0).CopyWarning; !strings.Contains(actual, expected) {
+				t.Errorf("the warning is %q, expected %q", actual, expected)
+			}
+			f.StopStore(0)
+		}
+	}
+}
+
+func TestStoreRefusesTheBackupOfAGroupThatItsFileLacks(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 2)
+	directory, _, err := f.writeBackup(nil)
+	requireSuccess(t, err)
+	stores := f.Groups[1].Stores
+	options := store.Options{Name: stores[0].Name, Directory: directory, Groups: f.Groups[1:], FormerGroups: f.Groups, Peers: stores[1:]}
+	options.Identity = f.IssueIdentity(options.Name, pki.RoleStore)
+	_, err = store.Open(options)
+	requireErrorText(t, err, `is a backup of group "group1"`)
+
+	options.Directory, options.FormerGroups = t.TempDir(), nil
+	_, err = store.WriteBackup(t.Context(), store.BackupOptions{Directory: options.Directory, Group: f.Groups[0], FleetGroups: f.Groups, Dialer: f.client.DialStore})
+	requireSuccess(t, err)
+	_, err = store.Open(options)
+	requireErrorText(t, err, `is a backup of group "group1"`)
+}

@@ -77,6 +77,8 @@ type BackupOptions struct {
 	// Directory must be empty or absent.
 	Directory string
 	Group     storerpc.Group
+	// FleetGroups are all groups of the fleet.
+	FleetGroups []storerpc.Group
 	// StoreName selects the store to copy. The default is the first of Group that has caught up.
 	StoreName string
 	Dialer    storerpc.Dialer
@@ -87,6 +89,9 @@ func WriteBackup(ctx context.Context, options BackupOptions) (BackupManifest, er
 	manifest := BackupManifest{Version: 1, GroupName: options.Group.Name, StartTime: time.Now()}
 	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 { // disk.Lock reports any other problem
 		return manifest, fmt.Errorf("directory %s is not empty", options.Directory)
+	}
+	for _, group := range options.FleetGroups {
+		manifest.FleetGroupNames = append(manifest.FleetGroupNames, group.Name)
 	}
 	var candidates []*backupSource
 	for _, endpoint := range options.Group.Stores {

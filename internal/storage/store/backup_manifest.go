@@ -1,11 +1,13 @@
 package store
 
-// Three files in the root of a data directory say whether it is a whole copy. None is needed to open it.
+// Four files in the root of a data directory say whether it is a whole copy. None is needed to open it.
 
 import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -25,6 +27,8 @@ const (
 	backupMarkerName = "backup.started"
 	// runningMarkerName exists while a store runs. It holds its own inode number and creation time, which a copy does not keep.
 	runningMarkerName = "running"
+	// copyWarningName holds the error of checkCopy until an operator deletes it.
+	copyWarningName = "copy.warning"
 )
 
 // BackupManifest describes a finished backup.
@@ -39,6 +43,22 @@ type BackupManifest struct {
 	StoredBytes uint64 `json:"stored_bytes"`
 	// FileSizes is by relative path, and is set only in the file.
 	FileSizes map[string]int64 `json:"file_sizes,omitempty"`
+	// FileChecksums has the CRC-32C of each of those files. The manifests of earlier releases lack it.
+	FileChecksums map[string]uint32 `json:"file_checksums,omitempty"`
+	// FleetGroupNames are the names of all groups of the fleet.
+	FleetGroupNames []string `json:"fleet_groups,omitempty"`
+}
+
+// computeChecksum returns the CRC-32C of the first size bytes of a file.
+func computeChecksum(path string, size int64) (uint32, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	digest := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	_, err = io.CopyN(digest, file, size)
+	return digest.Sum32(), err
 }
 
 func markBackup(directory string) error {
@@ -46,7 +66,7 @@ func markBackup(directory string) error {
 }
 
 func writeBackupManifest(directory string, manifest BackupManifest) error {
-	manifest.FileSizes = map[string]int64{}
+	manifest.FileSizes, manifest.FileChecksums = map[string]int64{}, map[string]uint32{}
 	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
@@ -54,6 +74,7 @@ func writeBackupManifest(directory string, manifest BackupManifest) error {
 		info, err := entry.Info()
 		if err == nil {
 			manifest.FileSizes[path] = info.Size()
+			manifest.FileChecksums[path], err = computeChecksum(filepath.Join(directory, path), info.Size())
 		}
 		return err
 	})
@@ -71,7 +92,9 @@ func checkBackupGroup(options Options) error {
 	_ = json.Unmarshal(content, &manifest) // checkCopy reports an absent or damaged manifest
 	own, isFound := storerpc.FindGroupOfStore(options.Groups, options.Name)
 	isSource := func(group storerpc.Group) bool { return group.Name == manifest.GroupName }
-	if !isFound || isSource(own) || !slices.ContainsFunc(options.Groups, isSource) {
+	// The store's file need not name the groups that were added later.
+	isSameFleet := slices.ContainsFunc(slices.Concat(options.Groups, options.FormerGroups), isSource) || slices.Contains(manifest.FleetGroupNames, own.Name)
+	if !isFound || isSource(own) || !isSameFleet {
 		return nil
 	}
 	return fmt.Errorf("directory %s is a backup of group %q, but store %s is in group %q: replace it by that group's backup",
@@ -87,15 +110,41 @@ func checkCopy(directory string) error {
 	if _, err := os.Stat(filepath.Join(directory, backupMarkerName)); err == nil {
 		return errors.New("the backup has no manifest, so it was not finished or not copied in full")
 	}
-	if nested, _ := fs.Glob(os.DirFS(directory), "*/"+manifestName); len(nested) > 0 {
-		return fmt.Errorf("its subdirectory %q is a backup, whose content a store reads only in the data directory itself",
-			filepath.Dir(nested[0]))
+	if nested := findNestedBackup(directory); nested != "" {
+		return fmt.Errorf("its subdirectory %q is a backup, whose content a store reads only in the data directory itself", nested)
 	}
 	path := filepath.Join(directory, runningMarkerName)
 	if identity, _ := os.ReadFile(path); len(identity) > 0 && string(identity) != getFileIdentity(path) {
 		return errors.New("it has no manifest, and was copied file by file from a store that had not been stopped")
 	}
 	return nil
+}
+
+// findNestedBackup returns the relative path of a backup that was copied with its own directory, or also with the one for all groups, or "".
+func findNestedBackup(directory string) string {
+	entries, _ := os.ReadDir(directory) // the recovery reports an error
+	for _, entry := range entries {
+		if slices.Contains(listDataDirectories(), entry.Name()) {
+			continue
+		}
+		for _, pattern := range []string{manifestName, "*/" + manifestName} {
+			if nested, _ := fs.Glob(os.DirFS(filepath.Join(directory, entry.Name())), pattern); len(nested) > 0 {
+				return filepath.Join(entry.Name(), filepath.Dir(nested[0]))
+			}
+		}
+	}
+	return ""
+}
+
+// loadCopyWarning returns the error of checkCopy at this start or an earlier one, or "". It ignores write errors, as markRunning does.
+func loadCopyWarning(directory string) string {
+	path := filepath.Join(directory, copyWarningName)
+	if err := checkCopy(directory); err != nil {
+		_ = atomicfile.WriteFile(path, []byte(err.Error()), 0o600)
+		return err.Error()
+	}
+	content, _ := os.ReadFile(path)
+	return string(content)
 }
 
 func checkManifest(directory string, content []byte) error {
@@ -108,6 +157,14 @@ func checkManifest(directory string, content []byte) error {
 		if err != nil || info.Size() < expectedSize {
 			return fmt.Errorf("the file %q is missing or has fewer than the %d bytes in its manifest", path, expectedSize)
 		}
+		if expected, isListed := manifest.FileChecksums[path]; isListed {
+			if actual, err := computeChecksum(filepath.Join(directory, path), expectedSize); err != nil || actual != expected {
+				return fmt.Errorf("the file %q is damaged: it is unreadable or lacks the checksum in its manifest", path)
+			}
+		}
+	}
+	if !manifest.IsVerified {
+		return fmt.Errorf("the backup of %s was not compared with a second store", manifest.StoreName)
 	}
 	return nil
 }

@@ -189,9 +189,8 @@ func Open(options Options) (*Store, error) {
 		if s.disk, err = disk.Lock(options.Directory); err != nil {
 			return nil, err
 		}
-		if err := checkCopy(options.Directory); err != nil {
-			s.copyWarning = err.Error()
-			s.logger.Warn("the data directory is a copy that may lack runs", "reason", err)
+		if s.copyWarning = loadCopyWarning(options.Directory); s.copyWarning != "" {
+			s.logger.Warn("the data directory is a copy that may lack runs", "reason", s.copyWarning)
 		}
 		markRunning(options.Directory)
 	}

@@ -140,7 +140,7 @@ type Status struct {
 	// HasQuarantine is set while the store keeps objects of a backup that no peer has. Their QuarantinedBytes are not in StoredBytes.
 	HasQuarantine    bool   `json:"has_quarantine,omitempty"`
 	QuarantinedBytes uint64 `json:"quarantined_bytes,omitempty"`
-	// CopyWarning says why the data directory with which this process started may be an incomplete copy.
+	// CopyWarning says why the data directory may be an incomplete copy.
 	CopyWarning string `json:"copy_warning,omitempty"`
 	// LostRunNames are the first of LostRunCount runs whose code is kept although no group has their events. An agent gets neither.
 	LostRunNames []string `json:"lost_run_names,omitempty"`
