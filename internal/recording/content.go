@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/recording/archive"
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
 
@@ -86,6 +88,10 @@ func (r References) AddRange(summary *segment.Range) { r.scan.addReferences(summ
 // DeriveContent completes manifest with references, and returns it as a temporary recording, whose streams and blobs come from the result of newSource.
 func (t *Content) DeriveContent(manifest *Manifest, references References, newSource func(*archive.Contents) archive.Source) (*Content, error) {
 	manifest.setReferences([]*streamScan{references.scan})
+	manifest.Blobs = slices.DeleteFunc(manifest.Blobs, func(hash Hash) bool { // those that no store has
+		_, isListed := slices.BinarySearchFunc(t.Manifest.Blobs, hash, compareHashes)
+		return !isListed
+	})
 	sealed, err := sealManifest(manifest)
 	if err != nil {
 		return nil, err
@@ -151,8 +157,16 @@ type CopyReport struct {
 }
 
 // VerifyRecording reads every byte of the recording from each store separately. Copies
-// that pass are identical, since the ID determines them.
-func (c *Catalog) VerifyRecording(ctx context.Context, name string) (Summary, []CopyReport, error) {
+// that pass are identical, since the ID determines them. It starts over if a repetition expires meanwhile.
+func (c *Catalog) VerifyRecording(ctx context.Context, name string) (summary Summary, reports []CopyReport, err error) {
+	err = RetryAfterExpiry(func() error {
+		summary, reports, err = c.tryVerifyRecording(ctx, name)
+		return err
+	})
+	return summary, reports, err
+}
+
+func (c *Catalog) tryVerifyRecording(ctx context.Context, name string) (Summary, []CopyReport, error) {
 	named, err := c.findConfirmedTarget(ctx, name)
 	if err != nil {
 		return Summary{}, nil, err
@@ -173,7 +187,21 @@ func (c *Catalog) VerifyRecording(ctx context.Context, name string) (Summary, []
 		group.Go(func() { reports[index] = CopyReport{storeName, c.verifyStore(ctx, found.manifest, storeName)} })
 	}
 	group.Wait()
+	if slices.ContainsFunc(reports, func(report CopyReport) bool { return report.Err != nil }) && c.hasRemovedStream(ctx, found.manifest.Manifest) {
+		return Summary{}, nil, fmt.Errorf("a part of %q has just expired or been removed: %w", name, quorum.ErrNotFound)
+	}
 	return summary, reports, ctx.Err()
+}
+
+// hasRemovedStream returns false after an error.
+func (c *Catalog) hasRemovedStream(ctx context.Context, manifest *Manifest) bool {
+	var streams []object.Info
+	for _, stream := range manifest.Streams {
+		streams = append(streams, object.Info{Key: object.Key{Run: stream.Run, Kind: object.KindStream, Name: stream.Name}, Position: stream.getEnd()})
+	}
+	removed, _ := c.client.SelectRemoved(ctx, streams)
+	isGone, _ := c.isAnyGone(ctx, removed)
+	return isGone
 }
 
 func (c *Catalog) verifyStore(ctx context.Context, manifest *sealedManifest, storeName string) error {

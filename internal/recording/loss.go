@@ -5,7 +5,7 @@ package recording
 // A run's home group has its registrations, links and summaries, and any group may have its events. If another group
 // is lost, each script that had events there keeps its registration and gets a gap of its own. The other witnesses are:
 //
-//	the home group is lost                       a surviving start names more blobs than it has links
+//	the home group is lost                       a surviving start names a blob that is unlinked or absent (lost_code.go)
 //	a sealed stream is absent or shorter         an earlier manifest, and from then on a lossRecord
 //	a failed script was only in the lost group   a record in another group (witnesses.go)
 //	an agent of release 0.2.0 lost all streams   its links, since it saved registrations in any group
@@ -20,7 +20,6 @@ import (
 	"slices"
 
 	"reprise/internal/model/event"
-	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
 )
@@ -78,6 +77,11 @@ type runLoss struct {
 	hasLostAgent bool
 	// isSurvivor has the streams that are known to predate a loss.
 	isSurvivor map[string]bool
+	code       codeLoss
+}
+
+func isStoreLoss(gap event.Gap) bool {
+	return gap.Kind == event.GapDataLoss && gap.Detail == storeLossDetail
 }
 
 func (l *runLoss) affectsRun() bool { return l.affectsStart(nil) || len(l.isSurvivor) > 0 }
@@ -103,11 +107,14 @@ func (c *Catalog) findLoss(ctx context.Context, scanner *runScanner, run *quorum
 		return runLoss{}, err
 	}
 	var orphanLabels []string
-	var starts [][]*streamScan
 	if c.hasSeveralGroups() {
-		orphanLabels, starts = selectOfAbsentAgents(run, listLinkLabels(run)), groupByScript(scanner.listScans())
+		orphanLabels = selectOfAbsentAgents(run, listLinkLabels(run))
 	}
-	loss := computeLoss(run, scanner.sealed.lengths, orphanLabels, starts)
+	code, err := c.findCodeLoss(ctx, run, groupByScript(scanner.listScans()))
+	if err != nil {
+		return runLoss{}, err
+	}
+	loss := computeLoss(run, scanner.sealed.lengths, orphanLabels, code)
 	witnessed := listAbsentWitnessedStreams(run)
 	if !loss.affectsRun() && len(witnessed) == 0 {
 		return loss, nil
@@ -125,7 +132,10 @@ func (c *Catalog) findLoss(ctx context.Context, scanner *runScanner, run *quorum
 	if err != nil {
 		return runLoss{}, err
 	}
-	return computeLoss(current, lengths, orphanLabels, starts), nil
+	if code, err = c.findCodeLoss(ctx, current, code.starts); err != nil {
+		return runLoss{}, err
+	}
+	return computeLoss(current, lengths, orphanLabels, code), nil
 }
 
 // listExpectedLengths returns the least segment counts of the streams in sealed and witnessed, except those that were removed on purpose.
@@ -149,9 +159,9 @@ func (c *Catalog) listExpectedLengths(
 	return lengths, err
 }
 
-// computeLoss compares run with the witnesses: the expected lengths of streams, the labels of orphaned links, and the scanned starts.
-func computeLoss(run *quorum.Run, lengths map[string]uint64, orphanLabels []string, starts [][]*streamScan) runLoss {
-	loss := runLoss{missing: selectShortStreams(run, lengths), hasLostAgent: len(orphanLabels) > 0, isSurvivor: map[string]bool{}}
+// computeLoss compares run with the witnesses: the expected lengths of streams, the labels of orphaned links, and the starts that lack code.
+func computeLoss(run *quorum.Run, lengths map[string]uint64, orphanLabels []string, code codeLoss) runLoss {
+	loss := runLoss{missing: selectShortStreams(run, lengths), hasLostAgent: len(orphanLabels) > 0, isSurvivor: map[string]bool{}, code: code}
 	records, _ := listLossRecords(run)
 	for _, record := range records {
 		maps.DeleteFunc(loss.missing, func(name string, length uint64) bool { return record.Missing[name] >= length })
@@ -159,7 +169,7 @@ func computeLoss(run *quorum.Run, lengths map[string]uint64, orphanLabels []stri
 			loss.isSurvivor[name] = true
 		}
 	}
-	for _, scans := range selectUnlinkedStarts(run, starts) {
+	for _, scans := range code.starts {
 		for _, scan := range scans {
 			loss.isSurvivor[scan.Stream.Name] = true
 		}
@@ -238,36 +248,6 @@ func selectOfAbsentAgents(run *quorum.Run, streamNames []string) []string {
 		isPresent[storerpc.GetOwner(stream.Name)] = true
 	}
 	return slices.DeleteFunc(streamNames, func(name string) bool { return isPresent[storerpc.GetOwner(name)] })
-}
-
-// selectUnlinkedStarts returns those of starts that name more blobs than their links in run have. An agent saves a link
-// before the segment that needs it. The sizes in the listing suffice, so this reads no link.
-func selectUnlinkedStarts(run *quorum.Run, starts [][]*streamScan) (unlinked [][]*streamScan) {
-	if len(starts) == 0 || run.HasExpiryIntent() { // an expiry removes the objects of one group after another
-		return nil
-	}
-	countsByLabel, unlabeledCountsByAgent := map[string]int{}, map[string]int{}
-	for _, listed := range run.ListObjects() {
-		hashCount := int(listed.GetContentSize()) / len(Hash{})
-		if listed.Kind == object.KindLink && listed.GetLabel() == "" {
-			unlabeledCountsByAgent[storerpc.GetOwner(listed.Name)] += hashCount
-		} else if listed.Kind == object.KindLink {
-			countsByLabel[listed.GetLabel()] += hashCount
-		}
-	}
-	for _, scans := range starts {
-		blobs, linkedCount := map[event.Hash]bool{}, 0
-		for _, scan := range scans {
-			linkedCount += countsByLabel[scan.Stream.Name] + unlabeledCountsByAgent[storerpc.GetOwner(scan.Stream.Name)]
-			if hasStream(run, scan.Stream.Name) {
-				maps.Copy(blobs, scan.Blobs)
-			}
-		}
-		if linkedCount < len(blobs) {
-			unlinked = append(unlinked, scans)
-		}
-	}
-	return unlinked
 }
 
 // saveLossRecord precedes a manifest of the scanner's run, which may supersede the witness.

@@ -104,7 +104,11 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 // HasLostStreams reports whether SelectGarbage keeps objects of a run without streams because those may return.
 func (c *Catalog) HasLostStreams(ctx context.Context, run *quorum.Run) (bool, error) {
 	kept, err := c.selectOfLostStreams(ctx, run)
-	return len(kept) > 0 && err == nil, err
+	if err != nil || len(kept) == 0 {
+		return false, err
+	}
+	ages, err := c.client.GetStreamAges(ctx, run) // a script starts once one store has its registration, so a listing may have only its link
+	return err == nil && len(ages.Saved) == 0, err
 }
 
 // areMembersLost reports whether each run of the combination alias that has no streams has lost them without a removal.
@@ -162,4 +166,40 @@ func (c *Catalog) excludeLostCheckpoints(ctx context.Context, run *quorum.Run, s
 	return slices.DeleteFunc(stray, func(listed quorum.Object) bool {
 		return slices.ContainsFunc(lost, func(name string) bool { return getStreamTag(name) == getCheckpointTag(listed) })
 	}), nil
+}
+
+// selectRevivedStreams returns the streams that the backup of one group has brought back, and of which another group has a tombstone.
+// Without their part in that group they would be a lost run for good. A run that is complete expires like any other.
+func (c *Catalog) selectRevivedStreams(ctx context.Context, run *quorum.Run) ([]quorum.Object, error) {
+	status := DescribeRun(run)
+	if !c.hasSeveralGroups() || status.IsClean() || status.IsPinned || status.IsMarked || run.HasExpiryIntent() {
+		return nil, nil
+	}
+	streams := make([]object.Info, len(run.Streams))
+	for index, stream := range run.Streams {
+		streams[index] = stream.Info
+	}
+	removed, err := c.client.SelectRemoved(ctx, streams)
+	if err != nil || len(removed) == 0 {
+		return nil, err
+	}
+	isRemoved := map[string]bool{}
+	for _, stream := range removed {
+		isRemoved[stream.Name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool { return !isRemoved[stream.Name] }), nil
+}
+
+// MayBeUploading reports whether a run without streams has a link whose stream may still follow, since that has no tombstone.
+// With several groups, SelectGarbage keeps such a link anyway.
+func (c *Catalog) MayBeUploading(ctx context.Context, run *quorum.Run) (bool, error) {
+	if len(run.Streams) > 0 || c.hasSeveralGroups() {
+		return false, nil
+	}
+	removed, err := c.client.SelectRemoved(ctx, []object.Info{{Key: object.Key{Run: run.Name, Kind: object.KindRecord, Name: scriptPrefix}}})
+	if err != nil || len(removed) > 0 { // the link has raced with the removal of its script
+		return false, err
+	}
+	names, err := c.listLostStreams(ctx, run.Name, listLinkLabels(run))
+	return len(names) > 0, err
 }

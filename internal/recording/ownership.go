@@ -108,13 +108,21 @@ func (c *Catalog) isRecordingRemoved(ctx context.Context, run *quorum.Run, id Ha
 		}
 	}
 	removed, err := c.client.SelectRemoved(ctx, parts)
+	if err != nil {
+		return false, err
+	}
+	return c.isAnyGone(ctx, removed)
+}
+
+// isAnyGone reports whether one of removed, which have tombstones, is no stream of its run any longer.
+func (c *Catalog) isAnyGone(ctx context.Context, removed []object.Info) (bool, error) {
 	for _, part := range removed {
 		// A cancelled expiry leaves a tombstone for a stream that has been copied.
 		if current, err := c.client.GetRun(ctx, part.Run); err != nil || current.IsVerified && !hasStream(current, part.Name) {
 			return err == nil, err
 		}
 	}
-	return false, err
+	return false, nil
 }
 
 func hasStream(run *quorum.Run, name string) bool {
@@ -143,6 +151,9 @@ func (c *Catalog) SelectGarbage(ctx context.Context, run *quorum.Run, getState f
 	if len(run.Streams) == 0 {
 		return c.selectOrphans(ctx, run, isAliasNeeded)
 	}
+	if revived, err := c.selectRevivedStreams(ctx, run); err != nil || len(revived) > 0 {
+		return revived, err
+	}
 	removedIDs, keptSummaryIDs, err := c.listRemovedRecordings(ctx, run, getState)
 	if err != nil {
 		return nil, err
@@ -163,7 +174,7 @@ func (c *Catalog) SelectGarbage(ctx context.Context, run *quorum.Run, getState f
 	superseded, err := c.selectSuperseded(ctx, run)
 	derived, derivedErr := c.excludeLostCheckpoints(ctx, run, selectStrayDerived(run))
 	witnesses, witnessErr := c.selectStrayWitnesses(ctx, run)
-	garbage = slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded, derived, witnesses)
+	garbage = slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded, derived, witnesses, c.selectObsoleteOutdatedRecords(ctx, run))
 	return garbage, cmp.Or(strayErr, err, derivedErr, witnessErr)
 }
 
@@ -266,6 +277,16 @@ func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, exp
 			}
 		}
 	}
+	// An agent that is restarted may leave a link without a stream. That goes with the agent's last start, or it would look like a loss.
+	isAgentGone := map[string]bool{}
+	for name := range isExpired {
+		isAgentGone[storerpc.GetOwner(name)] = true
+	}
+	for _, stream := range run.Streams {
+		if !isExpired[stream.Name] {
+			delete(isAgentGone, storerpc.GetOwner(stream.Name))
+		}
+	}
 	isCovered, hasWindows, isScriptKept := findCoveredRecordings(run, coverage), len(ListWindows(run)) > 0, map[string]bool{}
 	for _, start := range kept {
 		for _, id := range start.ScriptIDs {
@@ -298,6 +319,8 @@ func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, exp
 			return !isExpired[listed.Name]
 		case listed.Kind == object.KindLink && listed.GetLabel() == "":
 			return needsUnlabeledLinks[storerpc.GetOwner(listed.Name)]
+		case isStreamLink(listed) && isAgentGone[storerpc.GetOwner(listed.Name)]:
+			return false
 		default:
 			return listed.Kind != object.KindLink || !isExpired[listed.GetLabel()]
 		}

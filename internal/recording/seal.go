@@ -77,7 +77,12 @@ func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedMani
 	if exists && areVerified(runs) && !slices.ContainsFunc(runs, lacksSummary) {
 		// If the manifest is unreadable, sealing again restores it.
 		if manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording)); err == nil && hashInput(manifest.Streams) == summary.Input {
-			return manifest, nil
+			if isOutdated, _ := c.isOutdated(ctx, manifest.Manifest, runs); !isOutdated { // after an error, reading a lost blob fails
+				return manifest, nil
+			}
+			if len(runs) == 1 {
+				_ = c.client.PutRecord(ctx, runs[0].Name, getOutdatedRecordName(summary.Recording), nil) // CheckCode repeats it
+			}
 		}
 	}
 	sealer := c.newSealer(len(runs))
@@ -184,6 +189,9 @@ func (s *sealer) buildManifest(isLive func(*Stream) bool) *Manifest {
 
 // saveManifest returns the sealed manifest also with an error that wraps errNotSaved.
 func (s *sealer) saveManifest(ctx context.Context, manifest *Manifest) (*sealedManifest, error) {
+	if err := s.markAbsentBlobs(ctx, manifest); err != nil {
+		return nil, err
+	}
 	sealed, err := sealManifest(manifest)
 	if err != nil {
 		return nil, err
@@ -201,6 +209,7 @@ func (s *sealer) saveManifest(ctx context.Context, manifest *Manifest) (*sealedM
 	if err != nil {
 		return sealed, fmt.Errorf("%w: %w", errNotSaved, err)
 	}
+	s.linkSurvivingBlobs(ctx, sealed.id)
 	s.saveCheckpoints(ctx)
 	return sealed, nil
 }

@@ -100,11 +100,12 @@ type storeSource struct {
 	storeName  string
 	manifest   *Manifest
 	lagTimeout time.Duration
+	catalog    *Catalog
 }
 
 func (c *Catalog) newStoreSource(manifest *Manifest, storeName string) (*storeSource, error) {
 	client, err := c.client.WithStore(storeName)
-	return &storeSource{client: client, storeName: storeName, manifest: manifest, lagTimeout: c.timeouts.lag}, err
+	return &storeSource{client: client, storeName: storeName, manifest: manifest, lagTimeout: c.timeouts.lag, catalog: c}, err
 }
 
 func (s *storeSource) ReadStream(ctx context.Context, streamIndex int, visit archive.SegmentVisitor) error {
@@ -138,6 +139,9 @@ func (s *storeSource) retryRead(ctx context.Context, read func() error) error {
 	for ; err != nil && waiting.Err() == nil; err = read() {
 		if _, statusErr := s.client.GetStatus(ctx, s.storeName); statusErr != nil {
 			return statusErr
+		}
+		if s.catalog.hasRemovedStream(ctx, s.manifest) {
+			return err
 		}
 		if err := retry.SleepFor(ctx, lagRetryInterval); err != nil {
 			return err

@@ -25,6 +25,8 @@ const (
 	keptSuffix = "/kept"
 	// unnamedSuffix, in the same position, says that the combination was sealed without a name, so that the removal of no name includes it.
 	unnamedSuffix = "/unnamed"
+	// outdatedSuffix, in the same position, says that code was lost or has returned after the seal (lost_code.go).
+	outdatedSuffix = "/outdated"
 	// aliasPrefix and a time name the Summary of a combination, in the run that has the combination's name.
 	aliasPrefix = "alias1/"
 	// deltaPrefix and an ID name the manifestDelta that replaces the manifest of a superseded recording.
@@ -126,6 +128,9 @@ type Summary struct {
 	// OmittedRunCount is the number of runs that Runs lacks. If it is not 0, RunsHash identifies the whole list.
 	OmittedRunCount int  `json:"omitted_run_count,omitempty"`
 	RunsHash        Hash `json:"runs_hash,omitzero"`
+
+	// isOutdated says that the listed run has the record with outdatedSuffix.
+	isOutdated bool
 }
 
 func hashRunNames(names []string) Hash { return sha256.Sum256(fmt.Appendf(nil, "%q", names)) }
@@ -225,7 +230,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		}
 		for _, gap := range process.Gaps {
 			summary.IsIncomplete = summary.IsIncomplete || !isHarmless(gap.Kind)
-			summary.HasLostData = summary.HasLostData || gap.Kind == event.GapDataLoss && gap.Detail == storeLossDetail
+			summary.HasLostData = summary.HasLostData || isStoreLoss(gap)
 			summary.HasLostHost = summary.HasLostHost || gap.Kind == event.GapLostTail && process.Parent == event.NoParent
 		}
 	}
@@ -342,6 +347,8 @@ func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
 				summaries = summaries[:last]
 			}
 			summaries = append(summaries, summary)
+		} else if last := len(summaries) - 1; last >= 0 && strings.HasSuffix(record.Name, outdatedSuffix) && record.Name == getOutdatedRecordName(summaries[last].Recording) {
+			summaries[last].isOutdated = true
 		}
 	}
 	return summaries
@@ -352,7 +359,7 @@ func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
 // If expectsLoss is set, only one that marks a loss is.
 func findFinalSummary(summaries []Summary, input Hash, expectsLoss bool) (final Summary, isFound bool) {
 	for _, summary := range summaries {
-		isFinal := summary.Input == input && !summary.IsRunning && (summary.HasLostData || !expectsLoss)
+		isFinal := summary.Input == input && !summary.IsRunning && !summary.isOutdated && (summary.HasLostData || !expectsLoss)
 		if isFinal && (!isFound || final.HasLostData) { // a restore ends a loss
 			final, isFound = summary, true
 		}

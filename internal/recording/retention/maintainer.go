@@ -35,6 +35,8 @@ const (
 	refusalWarningDelay = time.Minute
 	// lossDelay is how long each pass looks for the tombstones of a run's absent streams, before only the slow scan does.
 	lossDelay = time.Minute
+	// uploadTimeout is how long a link waits for its stream. The upload of its blobs lies between them, and starts over if they are removed.
+	uploadTimeout = 12 * time.Hour
 )
 
 // Maintainer does the work on runs that nobody asks for: it seals those that have stopped
@@ -297,6 +299,11 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 			return false, err
 		}
 	}
+	if isUploading, err := m.catalog.MayBeUploading(ctx, run); isUploading || err != nil {
+		if notes.orphanTime = cmp.Or(notes.orphanTime, m.getTime()); err != nil || m.getTime().Sub(notes.orphanTime) < uploadTimeout {
+			return false, err
+		}
+	}
 	garbage, err := m.planGarbage(ctx, current, run)
 	var remainders []quorum.Object
 	var isPending bool
@@ -311,7 +318,8 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	case len(remainders) > 0:
 		return false, m.classifyError(notes, m.client.Expire(ctx, run, remainders))
 	case look.rank == 0:
-		err = cmp.Or(m.catalog.SaveWitnesses(ctx, run), m.catalog.SaveDeltas(ctx, run))
+		isCurrent, codeErr := m.catalog.CheckCode(ctx, run)
+		isPending, err = isPending || !isCurrent, cmp.Or(codeErr, m.catalog.SaveWitnesses(ctx, run), m.catalog.SaveDeltas(ctx, run))
 	}
 	var isLost bool
 	if err == nil && len(run.Streams) == 0 && !isAlias {

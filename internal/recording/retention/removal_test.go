@@ -139,6 +139,8 @@ func TestWriterThatRacesARemovalLeavesNothing(t *testing.T) {
 
 func TestLinkOfAnAgentThatRacesARemovalIsCollected(t *testing.T) {
 	f := startFixture(t)
+	f.SaveStream("run", (&recordingtest.StreamBuilder{Name: "registration"}).AddScript(eventtest.NewLog().AddScript("job", "10.0.0.1")))
+	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "run", false))
 	payload := []byte("payload")
 	blob := quorum.Blob{Hash: sha256.Sum256(payload), Open: quorum.NewBytesContent(payload)}
 	requireNoError(t, f.NewClient(pki.RoleAgent).SaveBlobs(f.ctx, "run", "stream/", []quorum.Blob{blob}))

@@ -1,0 +1,322 @@
+package recording
+
+// An agent saves a link and its blobs before the segment that names them, so a segment without them shows a loss. A manifest
+// omits the blobs that no store has, and has a gap for each event that names one.
+//
+// Blobs can vanish and return while the streams stay the same. An empty record then says that a recording is outdated,
+// so that its run is sealed again.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
+)
+
+// codeLoss is what the stores lack of the blobs that one run names.
+type codeLoss struct {
+	// starts name an unlinked or absent blob.
+	starts               [][]*streamScan
+	isUnlinked, isAbsent map[event.Hash]bool
+}
+
+// findCodeLoss compares the blobs of the scanned starts with the links of the snapshot run, and with the blobs in the stores.
+func (c *Catalog) findCodeLoss(ctx context.Context, run *quorum.Run, starts [][]*streamScan) (codeLoss, error) {
+	loss := codeLoss{isUnlinked: map[event.Hash]bool{}, isAbsent: map[event.Hash]bool{}}
+	if run.HasExpiryIntent() { // an expiry removes the objects of one group after another
+		return loss, nil
+	}
+	links, isNamed := newLinkTable(run), map[quorum.Hash]bool{}
+	starts = slices.Clone(starts)
+	for index := range starts {
+		starts[index] = slices.DeleteFunc(slices.Clone(starts[index]), func(scan *streamScan) bool { return !hasStream(run, scan.Stream.Name) })
+		for _, scan := range starts[index] {
+			for hash := range scan.Blobs {
+				isNamed[quorum.Hash(hash)] = true
+			}
+		}
+	}
+	absent, _ := c.client.SelectAbsentBlobs(ctx, run.Name, slices.Collect(maps.Keys(isNamed))) // CheckCode decides once the stores can
+	for _, hash := range absent {
+		loss.isAbsent[event.Hash(hash)] = true
+	}
+	for _, scans := range starts {
+		unlinked, err := links.findUnlinkedBlobs(ctx, c.client, scans)
+		if err != nil {
+			return loss, err
+		}
+		if maps.Copy(loss.isUnlinked, unlinked); len(unlinked) > 0 || slices.ContainsFunc(scans, loss.namesAbsentBlob) {
+			loss.starts = append(loss.starts, scans)
+		}
+	}
+	return loss, ctx.Err()
+}
+
+func (l *codeLoss) namesAbsentBlob(scan *streamScan) bool {
+	for hash := range scan.Blobs {
+		if l.isAbsent[hash] {
+			return true
+		}
+	}
+	return false
+}
+
+// linkTable has the links that the agents have saved in one run.
+type linkTable struct {
+	byStream map[string][]quorum.Object
+	// byAgent has the links without a stream. An agent of an earlier release relied on them in any stream.
+	byAgent map[string][]quorum.Object
+	// contents caches the links that have been read.
+	contents map[object.Key][]quorum.Hash
+}
+
+func newLinkTable(run *quorum.Run) linkTable {
+	table := linkTable{map[string][]quorum.Object{}, map[string][]quorum.Object{}, map[object.Key][]quorum.Hash{}}
+	for _, listed := range run.ListObjects() {
+		switch label, agent := listed.GetLabel(), storerpc.GetOwner(listed.Name); {
+		case listed.Kind != object.KindLink:
+		case hasStream(run, label):
+			table.byStream[label] = append(table.byStream[label], listed)
+		case label == "" || isStreamLink(listed):
+			table.byAgent[agent] = append(table.byAgent[agent], listed)
+		}
+	}
+	return table
+}
+
+// findUnlinkedBlobs returns the blobs of one start that none of its links has. It reads no link if each stream has linked as many blobs as it names.
+func (t linkTable) findUnlinkedBlobs(ctx context.Context, client *quorum.Client, scans []*streamScan) (map[event.Hash]bool, error) {
+	var links []quorum.Object
+	unlinked := map[event.Hash]bool{}
+	for _, scan := range scans {
+		hashCount := 0
+		for _, link := range t.byStream[scan.Stream.Name] {
+			hashCount += int(link.GetContentSize()) / len(Hash{})
+		}
+		if hashCount < len(scan.Blobs) {
+			maps.Copy(unlinked, scan.Blobs)
+		}
+	}
+	for index := 0; index < len(scans) && len(unlinked) > 0; index++ {
+		name := scans[index].Stream.Name
+		links = append(append(links, t.byStream[name]...), t.byAgent[storerpc.GetOwner(name)]...)
+	}
+	for index := 0; index < len(links) && len(unlinked) > 0; index++ {
+		hashes, isRead := t.contents[links[index].Key]
+		if !isRead {
+			var err error
+			if hashes, err = client.ReadLink(ctx, links[index]); err != nil && !errors.Is(err, quorum.ErrNotFound) {
+				return nil, err
+			}
+			t.contents[links[index].Key] = hashes
+		}
+		for _, hash := range hashes {
+			delete(unlinked, event.Hash(hash))
+		}
+	}
+	return unlinked, nil
+}
+
+// omitAbsentBlobs removes from manifest the blobs that no store has, and reports whether there were any.
+func (s *sealer) omitAbsentBlobs(manifest *Manifest) bool {
+	count := len(manifest.Blobs)
+	for _, scanner := range s.scanners {
+		if isAbsent := scanner.loss.code.isAbsent; len(isAbsent) > 0 {
+			manifest.Blobs = slices.DeleteFunc(manifest.Blobs, func(hash Hash) bool { return isAbsent[event.Hash(hash)] })
+		}
+	}
+	return len(manifest.Blobs) < count
+}
+
+// markAbsentBlobs makes manifest independent of the blobs that no store has. It reads the events of the streams that name one.
+func (s *sealer) markAbsentBlobs(ctx context.Context, manifest *Manifest) error {
+	if !s.omitAbsentBlobs(manifest) {
+		return nil
+	}
+	gaps := map[event.ProcessKey][]event.Gap{}
+	for _, scanner := range s.scanners {
+		for _, scan := range scanner.listScans() {
+			if !scanner.loss.code.namesAbsentBlob(scan) {
+				continue
+			}
+			if err := s.catalog.collectBlobGaps(ctx, &scan.Stream, scanner.loss.code.isAbsent, gaps); err != nil {
+				return scan.Stream.WrapError(err)
+			}
+		}
+	}
+	for index := range manifest.Processes {
+		process := &manifest.Processes[index]
+		process.replaceEvents(gaps[event.ProcessKey{Script: manifest.Scripts[process.Script].ID, Number: process.Number}])
+	}
+	return nil
+}
+
+// collectBlobGaps adds to gaps one for each event of stream that names an absent blob.
+func (c *Catalog) collectBlobGaps(ctx context.Context, stream *Stream, isAbsent map[event.Hash]bool, gaps map[event.ProcessKey][]event.Gap) error {
+	var decoder segment.Decoder
+	var chain segment.Chain
+	return c.client.ReadStream(ctx, stream.getRange(quorum.Position{}), func(stored quorum.Segment, _ quorum.Position) error {
+		decoder.Reset()
+		decoded, err := decoder.DecodeWholeEntry(&chain, stored.Metadata, stored.Data)
+		if err != nil {
+			return err
+		}
+		for rangeIndex, events := range decoded.Events {
+			key, accessCount := decoded.Ranges[rangeIndex].Key, decoded.Ranges[rangeIndex].FirstAccessCount
+			for index := range events {
+				e := &events[index]
+				gap := event.Gap{Kind: event.GapDataLoss, EventIndex: e.Index, FirstAccess: accessCount + 1}
+				if e.Kind == event.KindEntry {
+					accessCount, gap.FirstAccess, gap.AccessCount = e.Access, e.Access, 1
+				} else if saved, _ := event.FindGap(e, accessCount); e.Kind == event.KindGap {
+					accessCount += uint64(max(saved.AccessCount, 0))
+				}
+				if namesAnyBlob(e, isAbsent) {
+					gap.Detail = fmt.Sprintf("no store has the code or payload of this %s", e.Call)
+					gaps[key] = append(gaps[key], gap)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func namesAnyBlob(e *event.Event, hashes map[event.Hash]bool) bool {
+	for role, content := range e.Buffers.All() {
+		if role&event.RoleReference == 0 {
+			continue
+		}
+		for hash := range event.Reference(content).ListBlobs {
+			if hashes[hash] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// replaceEvents replaces the event at the EventIndex of each of gaps by that gap, unless no span has it.
+func (p *ProcessEntry) replaceEvents(gaps []event.Gap) {
+	if len(gaps) == 0 {
+		return
+	}
+	gaps = sortUnique(gaps, func(gap event.Gap) uint64 { return gap.EventIndex })
+	var spans []Span
+	for _, span := range p.Spans {
+		for ; len(gaps) > 0 && gaps[0].EventIndex < span.NextIndex; gaps = gaps[1:] {
+			if gap := gaps[0]; gap.EventIndex >= span.FirstIndex {
+				spans = append(spans, Span{Stream: span.Stream, FirstIndex: span.FirstIndex, NextIndex: gap.EventIndex})
+				span.FirstIndex, p.Gaps = gap.EventIndex+1, append(p.Gaps, GapEntry{Gap: gap, EventCount: 1})
+				p.AccessCount -= min(p.AccessCount, uint64(gap.AccessCount))
+			}
+		}
+		spans = append(spans, span)
+	}
+	p.Spans = slices.DeleteFunc(spans, func(span Span) bool { return span.FirstIndex == span.NextIndex })
+	slices.SortStableFunc(p.Gaps, func(a, b GapEntry) int { return cmp.Compare(a.EventIndex, b.EventIndex) })
+}
+
+// linkSurvivingBlobs keeps the blobs of a recording that only other runs link. A failure costs a gap once those runs are gone.
+func (s *sealer) linkSurvivingBlobs(ctx context.Context, id event.Hash) {
+	for _, scanner := range s.scanners {
+		var hashes []quorum.Hash
+		for hash := range scanner.loss.code.isUnlinked {
+			if !scanner.loss.code.isAbsent[hash] {
+				hashes = append(hashes, quorum.Hash(hash))
+			}
+		}
+		_, _ = s.catalog.client.LinkStoredBlobs(ctx, scanner.run.Name, id.String()+manifestLabel+"/", hashes)
+	}
+}
+
+func (m *Manifest) hasLostData() bool {
+	return slices.ContainsFunc(m.Processes, func(process ProcessEntry) bool {
+		return slices.ContainsFunc(process.Gaps, func(gap GapEntry) bool { return isStoreLoss(gap.Gap) })
+	})
+}
+
+// mayLackLinks reports whether a script of the manifest starts in a stream without a link. Release 0.2.0 seals such a run as complete.
+func (m *Manifest) mayLackLinks(run *quorum.Run) bool {
+	links := newLinkTable(run)
+	return len(m.Blobs) > 0 && slices.ContainsFunc(m.Processes, func(process ProcessEntry) bool {
+		if process.Parent != event.NoParent || len(process.Spans) == 0 {
+			return false
+		}
+		stream := &m.Streams[process.Spans[0].Stream]
+		isUnlabeled := func(link quorum.Object) bool { return link.GetLabel() == "" }
+		return stream.Run == run.Name && len(links.byStream[stream.Name]) == 0 && !slices.ContainsFunc(links.byAgent[storerpc.GetOwner(stream.Name)], isUnlabeled)
+	})
+}
+
+// isOutdated reports whether code of runs was lost, or has returned, after manifest was sealed from the same streams.
+func (c *Catalog) isOutdated(ctx context.Context, manifest *Manifest, runs []*quorum.Run) (bool, error) {
+	hasAbsentBlob := func(checked *Manifest) (bool, error) {
+		hashes := make([]quorum.Hash, len(checked.Blobs))
+		for index, hash := range checked.Blobs {
+			hashes[index] = quorum.Hash(hash)
+		}
+		absent, err := c.client.SelectAbsentBlobs(ctx, runs[0].Name, hashes)
+		return len(absent) > 0, err
+	}
+	isSuspect, err := hasAbsentBlob(manifest)
+	isSuspect = isSuspect || manifest.hasLostData() || slices.ContainsFunc(runs, manifest.mayLackLinks)
+	if err != nil || !isSuspect || slices.ContainsFunc(runs, (*quorum.Run).HasExpiryIntent) {
+		return false, err
+	}
+	sealer := c.newSealer(len(runs))
+	if err := sealer.scanRuns(ctx, runs); err != nil {
+		return false, err
+	}
+	current := sealer.buildManifest(isNeverLive)
+	if sealer.omitAbsentBlobs(current); slices.Equal(current.Blobs, manifest.Blobs) {
+		return current.hasLostData() && !manifest.hasLostData(), nil
+	}
+	_, err = hasAbsentBlob(current) // the scan takes a blob for present if the stores cannot tell
+	return err == nil, err
+}
+
+func getOutdatedRecordName(id Hash) string { return summaryPrefix + id.String() + outdatedSuffix }
+
+// CheckCode makes a sealed run unsealed if its recording is outdated. isCurrent is false if it was, or if the stores cannot tell yet.
+func (c *Catalog) CheckCode(ctx context.Context, run *quorum.Run) (isCurrent bool, _ error) {
+	status := DescribeRun(run)
+	if !status.IsSealed {
+		return true, nil
+	}
+	manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording))
+	if errors.Is(err, quorum.ErrNotFound) { // the next command seals it again
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	isOutdated, err := c.isOutdated(ctx, manifest.Manifest, []*quorum.Run{run})
+	if isOutdated {
+		return false, c.client.PutRecord(ctx, run.Name, getOutdatedRecordName(status.Recording), nil)
+	} else if errors.Is(err, quorum.ErrNoQuorum) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// selectObsoleteOutdatedRecords returns the records of CheckCode whose recording is current again.
+func (c *Catalog) selectObsoleteOutdatedRecords(ctx context.Context, run *quorum.Run) (obsolete []quorum.Object) {
+	for _, summary := range listSummaries(run, summaryPrefix) {
+		if !summary.isOutdated || summary.Input != HashRun(run) || run.HasExpiryIntent() {
+			continue
+		}
+		if manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording)); err == nil {
+			if isOutdated, err := c.isOutdated(ctx, manifest.Manifest, []*quorum.Run{run}); err == nil && !isOutdated {
+				obsolete = append(obsolete, listRecords(run, getOutdatedRecordName(summary.Recording))...)
+			}
+		}
+	}
+	return obsolete
+}
