@@ -29,6 +29,7 @@ type command struct {
 	// releasesLocks means that the end of the session has the same effect on other sessions' locks.
 	releasesLocks bool
 	isCacheable   bool
+	usedKeys      string // as Call.usedKeys
 }
 
 // serverSession is a connection to the real server.
@@ -183,7 +184,7 @@ func (g *generator) sendRequest(script *simulatedScript) (err error) {
 		script.pending, script.setupCount = slices.Concat(g.setup, script.pending), len(g.setup)
 	}
 	sent := script.pending[0]
-	call := &Call{Request: sent.request, Start: g.now}
+	call := &Call{Request: sent.request, Start: g.now, usedKeys: sent.usedKeys}
 	if script.setupCount == 0 && g.IntN(g.faultPeriod) == 0 {
 		call.Fault = selectElement(g.Rand, FaultDropped, FaultReplyLost, FaultLate)
 	}

@@ -35,6 +35,8 @@ type Call struct {
 	Rank int
 	// effectTime is the simulated time of Rank.
 	effectTime time.Duration
+	// usedKeys has the digit of each key that the operation of the call may use.
+	usedKeys string
 }
 
 // IsAnswered reports whether the script received Reply.
@@ -47,8 +49,8 @@ type History struct {
 	Scripts [][]*Call
 	// FalseAssumption is the assumption of `reprise edges` that the history violates, or empty.
 	FalseAssumption string
-	// exceedsLateLimit means that it violates the assumption noLateRequest too.
-	exceedsLateLimit bool
+	// lateKeys has the usedKeys of the calls that violate the assumption noLateRequest.
+	lateKeys string
 }
 
 // An edge that states noLateRequest assumes that no unanswered request took effect more than lateLimit after its send.
@@ -60,7 +62,9 @@ func (h *History) ScaleTimes(factor int64) {
 		for _, value := range []*time.Duration{&call.Start, &call.End, &call.effectTime} {
 			*value *= time.Duration(factor)
 		}
-		h.exceedsLateLimit = h.exceedsLateLimit || call.Fault != FaultNone && call.effectTime-call.Start > lateLimit
+		if call.Fault != FaultNone && call.effectTime-call.Start > lateLimit {
+			h.lateKeys += call.usedKeys
+		}
 	}
 }
 
@@ -137,7 +141,7 @@ func (s *FaultScore) AddHistory(history *History, accesses map[string]*Call, edg
 				continue
 			}
 			if slices.Contains(edge.Assumptions, history.FalseAssumption) ||
-				history.exceedsLateLimit && slices.Contains(edge.Assumptions, noLateRequest) {
+				strings.ContainsAny(history.lateKeys, from.usedKeys) && strings.ContainsAny(history.lateKeys, to.usedKeys) && slices.Contains(edge.Assumptions, noLateRequest) {
 				s.ExcusedCount++
 				continue
 			}

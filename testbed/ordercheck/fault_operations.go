@@ -28,26 +28,29 @@ func newChoices(seed uint64) choices {
 	return c
 }
 
-// drawRequests returns the requests of one template, and its $K.
-func (c *choices) drawRequests(templates []string) (requests []string, key string) {
+// drawRequests returns the requests of one template, its $K, and the keys that it may use.
+func (c *choices) drawRequests(templates []string) (requests []string, key, usedKeys string) {
 	key, otherKey := "1", "2"
 	if c.IntN(4) == 0 {
 		key, otherKey = otherKey, key
 	}
 	drawValue := func() string { return strconv.Itoa(1 + c.IntN(c.valueCount)) }
 	template := templates[selectElement(c.Rand, c.templateSeeds...)%len(templates)]
-	return strings.Split(strings.NewReplacer("$K", key, "$L", otherKey, "$V", drawValue(), "$W", drawValue()).Replace(template), " | "), key
+	if usedKeys = key; strings.Contains(template, "$L") || !strings.Contains(template, "$K") {
+		usedKeys += otherKey
+	}
+	return strings.Split(strings.NewReplacer("$K", key, "$L", otherKey, "$V", drawValue(), "$W", drawValue()).Replace(template), " | "), key, usedKeys
 }
 
 // newOperationSource returns a FaultService.drawOperation.
 func newOperationSource(encode func(text string) command, templates []string) func(*choices) []command {
 	return func(c *choices) (commands []command) {
-		requests, key := c.drawRequests(templates)
+		requests, key, usedKeys := c.drawRequests(templates)
 		for _, text := range requests {
 			text, isCacheable := strings.CutPrefix(text, "?")
 			encoded := encode(text)
 			encoded.isCacheable, encoded.isInTransaction = isCacheable, strings.HasPrefix(requests[0], "BEGIN")
-			encoded.releasesLocks = releasePattern.MatchString(text)
+			encoded.releasesLocks, encoded.usedKeys = releasePattern.MatchString(text), usedKeys
 			if rowLockPattern.MatchString(text) {
 				encoded.lockedKey = key
 			}

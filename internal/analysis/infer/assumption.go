@@ -8,7 +8,7 @@ import (
 
 // Assumptions is a set of causes that no recording can exclude, and that would let the same bytes at the same times
 // result from the opposite order. A proven or likely edge is right if none of its set exists. The values are stored in the index.
-type Assumptions uint8
+type Assumptions uint16
 
 // The assumptions.
 const (
@@ -20,6 +20,8 @@ const (
 	NoHiddenLock                               // no SQL session held a lock that its traffic does not show
 	NoClockJump                                // the clocks of two hosts stayed within their measured error
 	NoLateRequest                              // no unanswered request took effect after lateEffectHorizon
+	NoEviction                                 // the server did not delete the key to free memory
+	SameServer                                 // two addresses that the configuration does not join reach the same data
 )
 
 var assumptionTexts = [...]struct{ name, phrase string }{
@@ -31,6 +33,8 @@ var assumptionTexts = [...]struct{ name, phrase string }{
 	{"no_hidden_lock", "no hidden lock"},
 	{"no_clock_jump", "no paused host"},
 	{"no_late_request", "no request applied over 10s late"},
+	{"no_eviction", "no eviction"},
+	{"same_server", "one server at both addresses"},
 }
 
 // ListNames returns the identifiers of the set's members. The result is not nil.
@@ -73,6 +77,7 @@ func listTimeAssumptions(from, to *Operation, address *Address) (assumed Assumpt
 func listValueAssumptions(from, to *Operation, address *Address, graded grade, hasSeveralHosts bool) (assumed Assumptions) {
 	if graded.basis == BasisRevision { // the revision of an unanswered write is that of a read of its value
 		assumed.addIf(NoUnrecordedWriter, from.End == NoEnd || to.End == NoEnd)
+		assumed.addIf(SameServer, address.isMerged && from.Address != to.Address)
 		return assumed
 	}
 	// An expiry leaves an absent key or restarts a counter, and so cannot produce other content.
@@ -82,6 +87,8 @@ func listValueAssumptions(from, to *Operation, address *Address, graded grade, h
 	assumed.addIf(NoTrigger, address.HasHiddenSchema())
 	assumed.addIf(NoCache, address.Protocol != "" && (graded.basis == BasisObservedOrder || from.hasFinding(findingRecovered)))
 	assumed.addIf(NoEarlierExpiry, address.hasExpiringKeys() && !isByContent)
+	assumed.addIf(NoEviction, address.Traits.HasAny(protocol.TraitEviction) && !isByContent)
+	assumed.addIf(SameServer, address.isMerged)
 	assumed.addIf(TransactionalTable, address.Traits.HasAny(protocol.TraitUntransactedTables))
 	assumed.addIf(NoHiddenLock, address.isSQL() && lockKinds&(1<<from.Kind|1<<to.Kind) != 0)
 	assumed.addIf(NoClockJump, hasSeveralHosts && graded.confidence != Proven)

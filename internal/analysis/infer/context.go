@@ -70,6 +70,8 @@ type Address struct {
 	mayBeStale bool
 	// hasUnknownWriter is true if a value of the component changed without a recorded write.
 	hasUnknownWriter bool
+	// isMerged is true if only the traffic suggests that other channels reach the same component.
+	isMerged bool
 	// isFed is true if requests to another component change this one.
 	isFed bool
 	model effectModel

@@ -32,6 +32,9 @@ func (o *Operation) estimateEffect() int64 {
 	}
 }
 
+// MarkSlowSend says that an accepted request spent most of its time in its sends, and so probably took effect at its end.
+func (o *Operation) MarkSlowSend() { o.flags |= flagWaits }
+
 // effectModel holds the Operation.shareOffset of reads and of mutations.
 type effectModel struct{ read, mutation int8 }
 

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"reprise/internal/analysis/protocol"
 )
+
+// maxWallClockError is the assumed difference between the wall clocks of hosts that were not measured. Only guesses depend on it.
+const maxWallClockError = int64(time.Second)
 
 // orderByRevision orders a key whose acknowledged mutations all carry distinct revisions,
 // or that only grows and whose mutations carry lengths. It reports whether it applied.
@@ -151,6 +155,9 @@ func (o *Orderer) listRevisions() (mutations []sortKey, isLength, hasRevisions b
 		previous, current := &o.operations[mutations[index-1].index], &o.operations[mutations[index].index]
 		if !isSameRequest(previous, current) && (previous.getVersion() == current.getVersion() || isBefore(current, previous)) {
 			return nil, false, false // the component was reset, or the key has several sequences
+		}
+		if current.Kind == protocol.KindPush && !isMeasured(previous, current) && current.End < previous.Start-maxWallClockError {
+			return nil, false, false // an unrecorded consumer is more probable than such an error of a wall clock
 		}
 		if current.Kind == protocol.KindAppend && !hasUnanswered && !o.hasOverlapMutation() &&
 			uint16(current.getVersion()-previous.getVersion()) != current.appendedSize {

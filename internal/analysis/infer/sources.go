@@ -269,7 +269,9 @@ func (o *Orderer) explainObservation(index int32) {
 	default:
 		mayBeInitial := isInitial || !h.isInitialObserved && !h.hasUnknownSource
 		h.hasUnknownSource = true
-		if mayBeInitial && o.context.getAddress(operation).Protocol != "" {
+		address := o.context.getAddress(operation)
+		mayBeEvicted := address.Traits.HasAny(protocol.TraitEviction) && operation.mayBeAbsent(operation.Observed)
+		if mayBeInitial && address.Protocol != "" && !mayBeEvicted {
 			h.suspect = operation.Observed
 		}
 	}

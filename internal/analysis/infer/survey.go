@@ -59,8 +59,8 @@ func NewSurvey(context *Context) *Survey {
 
 func (s *Survey) mergeComponents(first, second uint64) {
 	for _, address := range s.context.Addresses {
-		if address.ComponentID == max(first, second) {
-			address.ComponentID = min(first, second)
+		if first != second && (address.ComponentID == first || address.ComponentID == second) {
+			address.ComponentID, address.isMerged = min(first, second), true
 		}
 	}
 }

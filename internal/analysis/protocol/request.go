@@ -107,7 +107,7 @@ const (
 // the call of the Handler.
 type Request struct {
 	// Send.Last completed the request, or its first part that the component executes by
-	// itself, so a decoded request takes effect after its entry.
+	// itself, so most decoded requests take effect after its entry; see traffic.Request.GetStartTime.
 	// Reply.Last completed the reply, so the request took effect before its exit.
 	Send, Reply Message
 	// Operations are in the order in which the component applied them. The writes of a

@@ -26,6 +26,8 @@ const (
 	TraitOptionalTLS
 	// TraitUndecoded means that no decoder knows the protocol, so even the boundaries of requests are guesses.
 	TraitUndecoded
+	// TraitEviction means that the server may delete any key to free memory.
+	TraitEviction
 )
 
 // HasAny reports whether t and others have an element in common.

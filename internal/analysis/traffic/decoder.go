@@ -54,6 +54,20 @@ func getNamingTag(request *protocol.Request) *protocol.Tag {
 	}
 }
 
+// GetStartTime returns the earliest time at which the request can have taken effect. An HTTP server can act on a header,
+// and an SQL server on the first message of a statement. Any other decoded request needs its last byte.
+func (r *Request) GetStartTime() int64 {
+	switch decoder := r.Connection.decoder; {
+	case r.IsNotification:
+		return r.Reply.First.Time
+	case r.IsOpaque, r.Send.First.Time < r.Send.Last.Time && r.Send.First.Access != 0 && decoder != nil &&
+		decode.GetTraits(decoder.GetProtocolName()).HasAny(protocol.TraitSQL|protocol.TraitResourcePaths):
+		return r.Send.First.Time
+	default:
+		return r.Send.Last.Time
+	}
+}
+
 // GetReplyAccess returns the access that completed the reply, or 0 if there is none or another process made it.
 func (r *Request) GetReplyAccess() uint64 {
 	if int(r.Reply.Last.Process) != r.ID.Process {

@@ -2,6 +2,7 @@ package build
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -94,6 +95,40 @@ func (i *inference) describeAddresses() {
 		i.labels.addLabel(current.channel.ID, func() indexfile.Label { return indexfile.Label{Channel: current.channel.Name} })
 		i.context.Addresses = append(i.context.Addresses, described)
 	}
+}
+
+// removeClonedIDs clears each Server.ID that the revisions show to be that of several servers.
+func (i *inference) removeClonedIDs(ctx context.Context) error {
+	components, isShared := map[string]uint64{}, map[string]bool{}
+	for _, address := range i.context.Addresses {
+		if id := address.Server.ID; id != "" && components[id] == 0 {
+			components[id] = address.ComponentID
+		} else if id != "" && components[id] != address.ComponentID {
+			isShared[id] = true
+		}
+	}
+	if len(isShared) == 0 {
+		return nil
+	}
+	var mutex sync.Mutex
+	uses := map[string][]infer.RevisionUse{}
+	err := i.visitOperations(ctx, func(_ *worker, operation *infer.Operation) {
+		id := i.context.Addresses[operation.Address].Server.ID
+		if use, hasRevision := i.context.GetRevisionUse(operation, len(i.clocks) > 1); hasRevision && isShared[id] {
+			mutex.Lock()
+			defer mutex.Unlock()
+			uses[id] = append(uses[id], use)
+		}
+	}, i.keys.reads, i.keys.writes)
+	for id := range isShared {
+		isShared[id] = infer.HasSeveralSequences(uses[id])
+	}
+	for _, address := range i.context.Addresses {
+		if isShared[address.Server.ID] {
+			address.Server.ID = ""
+		}
+	}
+	return err
 }
 
 // Batches couple the keys of a component if it has at most maxBatchedOperationCount operations, or more than one batched

@@ -129,6 +129,9 @@ func (i *inference) surveyAddresses(ctx context.Context, survey *infer.Survey) e
 }
 
 func (i *inference) orderOperations(ctx context.Context) error {
+	if err := i.removeClonedIDs(ctx); err != nil {
+		return err
+	}
 	survey, hints := infer.NewSurvey(i.context), infer.NewHints()
 	if err := i.surveyAddresses(ctx, survey); err != nil {
 		return err

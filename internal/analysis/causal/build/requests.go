@@ -245,6 +245,10 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	}
 	s.selectAddress(connection.addressID)
 	operation.SetContent(namespaceHash, request.Request, source)
+	if request.Outcome == protocol.OutcomeAcknowledged && !request.IsNotification &&
+		request.Send.Last.Time-request.GetStartTime() > max(request.Reply.Last.Time-request.Send.Last.Time, 0) {
+		operation.MarkSlowSend()
+	}
 	connection.noteLock(operation, source.Namespace)
 	if request.IsUndoable && !request.IsBlocking && !connection.hasWritten && source.IsWide() {
 		operation.SetQueryResult(request.Request)
@@ -342,7 +346,7 @@ func (s *scanner) setInterval(request *traffic.Request) {
 	}
 	operation.Node = infer.Node{Process: s.process, Access: uint32(request.GetAccess()), Request: request.ID.Number}
 	operation.Host, operation.Thread, operation.Connection, operation.End = s.clock.Host, uint16(sent.Thread), 0, infer.NoEnd
-	operation.Start, operation.ClockError = s.clock.ConvertTime(sent.Time)
+	operation.Start, operation.ClockError = s.clock.ConvertTime(request.GetStartTime())
 	if !request.MayTakeEffectLater() || request.IsNotification {
 		end, clockError := s.clock.ConvertTime(request.Reply.Last.Time)
 		operation.End, operation.ClockError = max(end, operation.Start), max(clockError, operation.ClockError)

@@ -37,7 +37,7 @@ type EdgeHeader uint32
 const (
 	confidenceShift  = 6
 	basisShift       = 9
-	assumptionsShift = 24
+	assumptionsShift = 22
 
 	EdgeToEffectFlag EdgeHeader = 1 << 15
 	EdgeNearGapFlag  EdgeHeader = 1 << 16

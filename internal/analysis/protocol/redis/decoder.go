@@ -14,7 +14,7 @@ import (
 
 // Protocol is Redis.
 var Protocol = protocol.Protocol{
-	Name: "redis", Traits: protocol.TraitDataStore | protocol.TraitTimeToLive | protocol.TraitSessions | protocol.TraitOptionalTLS,
+	Name: "redis", Traits: protocol.TraitDataStore | protocol.TraitTimeToLive | protocol.TraitEviction | protocol.TraitSessions | protocol.TraitOptionalTLS,
 	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter,
 	ReplyCodec: &replyCodec,
 }
