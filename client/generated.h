@@ -179,6 +179,8 @@
 #define QUERY_EXTENSION 0x65
 #define QUERY_LIBRARY 0x6c
 #define QUERY_END 0x100
+#define EXCLUSION_SLOT_SIZE 0x1e000
+#define EXCLUSION_SLOT_OFFSET 0x8041000
 #define SOURCED_EXCLUDED_SCRIPT 0x1000
 #define OUTPUT_FREE 0x0
 #define OUTPUT_HELD 0x1
@@ -445,8 +447,9 @@ struct ring_header {
   uint32_t omitted_inode;
   uint32_t sent_file_count;
   uint32_t max_sent_file_count;
+  uint32_t exclusion_generation;
 };
-_Static_assert(sizeof(struct ring_header) == 3800, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 3808, "layout differs from Go");
 
 struct automaton_state {
   uint16_t first;
@@ -691,6 +694,12 @@ struct file_version {
   int64_t change_time;
 };
 _Static_assert(sizeof(struct file_version) == 32, "layout differs from Go");
+
+struct file_sample {
+  uint32_t offset;
+  uint8_t content[20];
+};
+_Static_assert(sizeof(struct file_sample) == 24, "layout differs from Go");
 
 struct table_entry {
   struct file_version version;

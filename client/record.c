@@ -54,7 +54,8 @@ static bool record_call(struct record_thread *thread) {
   if (call.result > 0 &&
       (call.number == SYS_vmsplice || thread->descriptor_flags & DESCRIPTOR_STREAM))
     check_transfer(thread, &call);
-  if (spec->flags & FLAG_ADD_FILE_STATUS && ring->exclusion_state_count && call.result >= 0)
+  if (spec->flags & FLAG_ADD_FILE_STATUS &&
+      ring->exclusion_state_count | ring->exclusion_generation && call.result >= 0)
     check_opened_script(thread, &call);
 
   if (is_access) {

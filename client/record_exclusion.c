@@ -2,25 +2,43 @@
 // internal/fleet/config/exclusion.go defines the queries, and the automaton that answers them.
 #include "record.h"
 
-static const struct automaton_state *states;
+// The automaton of the script's start, and the two slots in which the agent writes later ones.
+static const struct automaton_state *initial_states, *update_slots;
 
 long map_exclusion(int ring_descriptor) {
   if (ring->exclusion_state_count)
-    states = (void *)INVOKE(SYS_mmap, 0, ring->exclusion_state_count * sizeof *states, PROT_READ,
-                            MAP_SHARED, ring_descriptor, RING_FILE_SIZE);
-  return (long)states;
+    initial_states =
+        (void *)INVOKE(SYS_mmap, 0, ring->exclusion_state_count * sizeof *initial_states, PROT_READ,
+                       MAP_SHARED, ring_descriptor, RING_FILE_SIZE);
+  return (long)initial_states;
 }
 
-static void enter_state(uint64_t *set, uint16_t index) {
+// Returns the slot of the latest automaton, or NULL.
+static const struct automaton_state *find_update(void) {
+  uint32_t generation = LOAD(ring->exclusion_generation);
+  if (generation && !update_slots) {
+    int kept = ((struct record_thread *)get_thread())->process->kept_descriptor;
+    long descriptor = INVOKE(SYS_open, ring->path, O_RDONLY | O_CLOEXEC);
+    long address = INVOKE(SYS_mmap, 0, 2 * EXCLUSION_SLOT_SIZE, PROT_READ, MAP_SHARED,
+                          descriptor < 0 && kept ? kept : descriptor, EXCLUSION_SLOT_OFFSET);
+    INVOKE(SYS_close, descriptor);
+    if (!is_error(address))
+      update_slots = (void *)address;
+  }
+  return update_slots ? (void *)update_slots + generation % 2 * EXCLUSION_SLOT_SIZE : NULL;
+}
+
+static void enter_state(const struct automaton_state *states, uint64_t *set, uint16_t index) {
   for (; index && !(set[index / 64] >> index % 64 & 1); index = states[index].alternative) {
     set[index / 64] |= 1ul << index % 64;
     if (states[index].first > states[index].last)
-      enter_state(set, states[index].next);
+      enter_state(states, set, states[index].next);
   }
 }
 
 // Returns false if no state remains.
-static bool consume_symbol(uint64_t *set, size_t word_count, int symbol) {
+static bool consume_symbol(const struct automaton_state *states, uint64_t *set, size_t word_count,
+                           int symbol) {
   uint64_t previous[word_count];
   bool has_state = false;
   memcpy(previous, set, sizeof previous);
@@ -30,46 +48,103 @@ static bool consume_symbol(uint64_t *set, size_t word_count, int symbol) {
       const struct automaton_state *state = &states[word * 64 + __builtin_ctzl(bits)];
       if (symbol < state->first || symbol > state->last)
         continue;
-      enter_state(set, state->next);
+      enter_state(states, set, state->next);
       has_state = true;
     }
   return has_state;
 }
 
 // rest is 0, or the address of further strings. The script's pointers may be invalid.
-static OUT_OF_LINE bool match_query(int query, const char *string, uint64_t rest) {
-  size_t word_count = (uint16_t)ring->exclusion_state_count / 64 + 1;
+static OUT_OF_LINE bool run_automaton(const struct automaton_state *states, uint16_t state_count,
+                                      int query, const char *string, uint64_t rest) {
+  size_t word_count = state_count / 64 + 1;
   uint64_t set[word_count];
-  enter_state(memset(set, 0, sizeof set), states->next);
-  consume_symbol(set, word_count, query);
+  enter_state(states, memset(set, 0, sizeof set), states->next);
+  consume_symbol(states, set, word_count, query);
   for (; string && measure_checked((uint64_t)string, SIZE_MAX) >= 0; rest += sizeof string) {
     do
-      if (!consume_symbol(set, word_count, (uint8_t)*string))
+      if (!consume_symbol(states, set, word_count, (uint8_t)*string))
         return false;
     while (*string++);
     string = rest ? (const char *)read_integer(rest, sizeof string) : NULL;
   }
-  consume_symbol(set, word_count, QUERY_END);
+  consume_symbol(states, set, word_count, QUERY_END);
   return set[states->alternative / 64] >> states->alternative % 64 & 1;
+}
+
+static bool match_query(int query, const char *string, uint64_t rest) {
+  const struct automaton_state *update = find_update();
+  return (initial_states &&
+          run_automaton(initial_states, ring->exclusion_state_count, query, string, rest)) ||
+         (update && run_automaton(update + 1, update->first, query, string, rest));
+}
+
+// Does what realpath(3) does, for a process without /proc. resolved is empty after a failure.
+static OUT_OF_LINE void resolve_path(const char *path, char *resolved) {
+  char buffer[MAX_PATH_SIZE];
+  size_t size = measure_string(path) + 1;
+  if (size > sizeof buffer || !*path)
+    return;
+  char *rest = memcpy(buffer + sizeof buffer - size, path, size), *end = resolved;
+  if (*path != '/' && IS_PERMITTED(QUERIES) && INVOKE(SYS_getcwd, resolved, MAX_PATH_SIZE) > 2)
+    end += measure_string(resolved);
+  for (int link_count = 0; *end = 0, *rest;) {
+    char *parent_end = end;
+    for (*end++ = '/'; *rest && *rest != '/' && end < resolved + MAX_PATH_SIZE - 2;)
+      *end++ = *rest++;
+    *end = 0;
+    long target_size = INVOKE(SYS_readlink, resolved, buffer, (rest - buffer) / 2);
+    if ((*rest && *rest != '/') || end >= resolved + MAX_PATH_SIZE - 2 ||
+        (target_size > 0 && ++link_count > 40)) {
+      *resolved = 0;
+      return;
+    }
+    if (target_size > 0) {
+      rest = memcpy(rest - target_size, buffer, target_size);
+      end = *rest == '/' ? resolved : parent_end;
+    } else if (is_equal(parent_end, "/") || is_equal(parent_end, "/.")) {
+      end = parent_end;
+    } else if (is_equal(parent_end, "/..")) {
+      for (end = parent_end; end > resolved && *--end != '/';)
+        continue;
+    }
+    rest += *rest == '/';
+  }
+}
+
+// A multi-call program such as BusyBox is an interpreter only by its arguments. Without /proc the
+// program is unknown, and may be one.
+static bool is_interpreter(void) {
+  return !*executable_path || match_query(QUERY_INTERPRETER, executable_path, 0) ||
+         match_query(QUERY_INTERPRETER, (char *)initial_stack[1], (uint64_t)(initial_stack + 2));
+}
+
+static bool is_first_argument(const char *path) {
+  return measure_checked(initial_stack[2], SIZE_MAX) > 0 &&
+         is_equal(get_file_name(path), get_file_name((char *)initial_stack[2]));
 }
 
 // path may be a symbolic link to the script. A log or a lock file may have the script's name.
 static OUT_OF_LINE bool is_script_excluded(int descriptor, const char *path) {
   char resolved_path[MAX_PATH_SIZE];
   struct stat status;
-  read_descriptor_path(descriptor, resolved_path);
+  if (read_descriptor_path(descriptor, resolved_path) < 0)
+    resolve_path(path, resolved_path);
   return (match_query(QUERY_FILE, path, 0) || match_query(QUERY_FILE, resolved_path, 0)) &&
          !INVOKE(SYS_fstat, descriptor, &status) && S_ISREG(status.st_mode) &&
          (status.st_mode & (S_IXUSR | S_IXGRP | S_IXOTH) ||
           match_query(QUERY_EXTENSION, *resolved_path ? resolved_path : path,
-                      (uint64_t)(initial_stack + 1)));
+                      (uint64_t)(initial_stack + 1)) ||
+          (is_first_argument(path) && match_query(QUERY_INTERPRETER, (char *)initial_stack[1], 0)));
 }
 
 // An interpreter is not named after itself, and may read its script from the standard input.
 bool is_exec_excluded(const char *path, uint64_t argv) {
-  if (!states || match_query(QUERY_COMMAND, path, argv))
-    return states;
-  if (match_query(QUERY_INTERPRETER, path, 0))
+  if (!initial_states && !find_update())
+    return false;
+  if (match_query(QUERY_COMMAND, path, argv))
+    return true;
+  if (match_query(QUERY_INTERPRETER, path, argv ? argv + sizeof path : 0))
     return is_script_excluded(0, "");
   long descriptor = INVOKE(SYS_open, path, O_PATH | O_CLOEXEC);
   bool is_excluded = descriptor >= 0 && is_script_excluded(descriptor, path);
@@ -84,8 +159,7 @@ OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct 
   const char *path = (const char *)arguments[0];
   bool is_argument = has_argument_suffix(get_file_name(path));
   if (arguments[1] & (O_ACCMODE | O_CREAT | O_PATH) ||
-      !(is_argument || (match_query(QUERY_INTERPRETER, executable_path, 0) &&
-                        !match_query(QUERY_LIBRARY, path, 0))) ||
+      !(is_argument || (is_interpreter() && !match_query(QUERY_LIBRARY, path, 0))) ||
       !is_script_excluded(call->result, path))
     return;
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1,

@@ -23,13 +23,29 @@ void map_site_table(int kept_descriptor) {
   INVOKE(SYS_arch_prctl, ARCH_SET_CPUID, 0); // for generated code, if the processor supports it
 }
 
-static const struct table_entry *find_entry(const struct stat *status) {
+static bool match_samples(int descriptor, const struct table_entry *entry) {
+  const struct file_sample *sample = (const struct file_sample *)(entry + 1);
+  for (; (void *)sample < (void *)(entry + 1) + entry->site_count * sizeof(struct site); sample++) {
+    uint8_t content[sizeof sample->content] = {0};
+    if (!IS_PERMITTED(QUERIES) ||
+        INVOKE(SYS_pread64, descriptor, content, sizeof content, sample->offset) < 0 ||
+        memcmp(content, sample->content, sizeof content))
+      return false;
+  }
+  return true;
+}
+
+static const struct table_entry *find_entry(int descriptor, const struct stat *status) {
+  const struct table_entry *samples = NULL; // of the next entry
   struct file_version version = {status->st_dev, status->st_ino, status->st_size,
                                  TO_NANOSECONDS(status->st_ctim)};
   for (size_t offset = sizeof *table, size = table ? LOAD(table->size) : 0; offset < size;) {
     const struct table_entry *entry = (void *)table + offset;
-    if (entry->version.inode == version.inode && !memcmp(&entry->version, &version, sizeof version))
+    if (entry->version.inode == version.inode &&
+        !memcmp(&entry->version, &version, sizeof version) &&
+        (!samples || match_samples(descriptor, samples)))
       return entry;
+    samples = entry->version.size < 0 ? entry : NULL;
     offset += sizeof *entry;
     if (entry->site_count != UNSCANNED)
       offset += entry->site_count * sizeof(struct site);
@@ -40,13 +56,13 @@ static const struct table_entry *find_entry(const struct stat *status) {
 // Returns the entry of a file, which the agent scans if need be, or NULL. After one timeout no
 // process of the script waits again.
 const struct table_entry *request_entry(int descriptor, const struct stat *status) {
-  const struct table_entry *entry = find_entry(status);
+  const struct table_entry *entry = find_entry(descriptor, status);
   if (entry || !HAS_FEATURE(FEATURE_INSTRUCTIONS) || !ring->scan_timeout || !IS_PERMITTED(AGENT))
     return entry;
   if (!request_scan(descriptor))
     STORE(ring->scan_timeout, 0);
   map_site_table(0);
-  return find_entry(status);
+  return find_entry(descriptor, status);
 }
 
 // Patches all sites or none. base is where the file's first byte would be mapped.
@@ -77,7 +93,7 @@ OUT_OF_LINE void add_sites(struct thread *thread, const struct call *call,
   uint64_t protection = call->arguments[2], offset = call->arguments[5];
   bool is_code = protection & PROT_EXEC;
   const struct table_entry *entry =
-      is_code ? request_entry(call->arguments[4], status) : find_entry(status);
+      is_code ? request_entry(call->arguments[4], status) : find_entry(call->arguments[4], status);
   if (entry && entry->site_count != UNSCANNED) {
     const struct site *first = (const struct site *)(entry + 1), *end = first + entry->site_count;
     while (first < end && first->offset < offset)

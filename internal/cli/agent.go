@@ -61,6 +61,13 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),
 		AdmissionTimeout: settings.AdmissionTimeout.Duration, OnPass: node.NewProcessorGovernor().AdjustCount, Logger: host.Logger, Registerer: host.Registerer,
 		MaxCheckpointDelay: settings.MaxCheckpointDelay.Duration, ScanTimeout: settings.ScanTimeout.Duration,
+		LoadExclusion: func() (string, error) {
+			current, err := config.LoadHome(configuration.Home)
+			if err != nil {
+				return "", err
+			}
+			return current.Recording.BuildExclusionExpression(), nil
+		},
 		DescribeScript: func(refusal *admission.Refusal) error { return record.DescribeRefusedScript(configuration, refusal) },
 	})
 	if err != nil {

@@ -27,9 +27,9 @@ func buildNameExpression(isSelected func(program) bool) string {
 	return JoinAlternatives(names...) + `[0-9.]*\x00`
 }
 
-// BuildInterpreterExpression matches the path of an interpreter or a shell.
+// BuildInterpreterExpression matches the path of an interpreter or a shell, or of BusyBox with the name of one, and any further arguments.
 func BuildInterpreterExpression() string {
-	return AnyDirectory + buildNameExpression(program.isInterpreter)
+	return AnyDirectory + `(?:busybox\x00|-)?` + buildNameExpression(program.isInterpreter) + "(?:" + AnyArgument + ")*"
 }
 
 // BuildScriptFileExpression matches a path with the extension of a script, followed by the arguments of the program that opens it.

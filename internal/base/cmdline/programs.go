@@ -83,7 +83,7 @@ const shellUtilities = ". : [ cd command echo eval exit export false kill printf
 	"ulimit umask unset wait"
 
 // scriptExtensions tell a script that is not executable from a data file with the same stem.
-const scriptExtensions = "awk bash cjs exp fish groovy jar js ksh lua mjs php pl ps1 py pyc pyz R rb sh tcl ts zsh"
+const scriptExtensions = "ash awk bash cjs csh cts dash exp fish groovy jar js ksh lua mjs mts php pl pm ps1 psm1 py pyc pyz R rb sh tcl tm ts zsh"
 
 func findProgram(file string) (found program, isKnown bool) {
 	found, isKnown = programs[strings.TrimRight(path.Base(file), "0123456789.")]

@@ -69,6 +69,8 @@ type Options struct {
 	ScanTimeout time.Duration
 	// MaxCheckpointDelay bounds the estimated time of the fork for a checkpoint after a gap. 0 means no checkpoints.
 	MaxCheckpointDelay time.Duration
+	// LoadExclusion returns the current result of config.Policy.BuildExclusionExpression. It may be nil.
+	LoadExclusion func() (string, error)
 	// DescribeScript completes the Script of a refusal from its RecordArguments, or says why that script is not to be recorded.
 	DescribeScript func(*admission.Refusal) error
 	// Processor, if not nil, is what scripts see instead of the host's processor.
@@ -233,6 +235,7 @@ func (a *Agent) Run(ctx context.Context) {
 	a.goroutines.Go(func() { a.clocks.probeStores(ctx, a.options.Stores) })
 	a.goroutines.Go(func() { a.resendReleasedFiles(ctx) })
 	a.goroutines.Go(func() { a.acceptConnections(ctx) })
+	go a.watchExclusions(ctx)                 // the shutdown does not wait for a read of the configuration, which may hang
 	for index := range a.refusalDirectories { // a disk that hangs must not delay the scans of the other directory
 		directory := &a.refusalDirectories[index]
 		if directory.path == "" {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
 )
 
@@ -70,6 +72,7 @@ type fileCache struct {
 type fileCacheEntry struct {
 	getBlob  func() (*blob, error)
 	lastUsed time.Time
+	checksum uint32          // from sampleRecurringFile
 	isReader map[uint32]bool // by UID
 	// permanentFile, unless it is nil, keeps the entry for as long as it has a link, since a script may run it and then delete it.
 	permanentFile *os.File
@@ -107,11 +110,20 @@ func (c *fileCache) addFile(file *os.File, expected fileVersion, readerUID uint3
 		return nil, errors.Join(err, file.Close())
 	}
 	isPermanent := isOnPermanentMount(file)
+	checksum := sampleRecurringFile(file, version)
 	c.mutex.Lock()
 	entry := c.entries[version]
-	if entry == nil {
+	if entry == nil || entry.checksum != checksum {
 		c.reserveEntry()
-		entry = &fileCacheEntry{getBlob: sync.OnceValues(func() (*blob, error) { return c.createBlob(file, version) }), isReader: map[uint32]bool{}}
+		hasRecurred := entry != nil
+		createBlob := func() (*blob, error) {
+			created, err := c.createBlob(file, version)
+			if err == nil && hasRecurred { // a mapping may be of either content, and so gets event.RoleChangedFile
+				created.changeTime.Nsec++
+			}
+			return created, err
+		}
+		entry = &fileCacheEntry{checksum: checksum, getBlob: sync.OnceValues(createBlob), isReader: map[uint32]bool{}}
 		if c.entries[version] = entry; isPermanent {
 			entry.permanentFile = file
 		}
@@ -121,6 +133,20 @@ func (c *fileCache) addFile(file *os.File, expected fileVersion, readerUID uint3
 	entry.lastUsed, entry.isReader[readerUID] = time.Now(), true
 	c.mutex.Unlock()
 	return entry, nil
+}
+
+// sampleRecurringFile returns a checksum of up to 64 pages of a file whose version does not identify its content, and otherwise 0.
+func sampleRecurringFile(file *os.File, version fileVersion) (checksum uint32) {
+	const pageSize, maxPageCount = 4096, 64
+	if !sites.MayRecur(version.changed.Nano()) {
+		return 0
+	}
+	page := make([]byte, pageSize)
+	for offset := int64(0); offset < version.size; offset += max(pageSize, version.size/maxPageCount) {
+		size, _ := file.ReadAt(page, offset) // hashFile reports an error
+		checksum = crc32.Update(checksum, crc32.IEEETable, page[:size])
+	}
+	return checksum
 }
 
 // reserveEntry evicts the least recently used entry of a full cache. A recent one may be the only way to a file that was sent.

@@ -33,6 +33,7 @@ const (
 
 // mappedFileKey includes the credentials, because the result depends on permissions.
 type mappedFileKey struct {
+	process             event.ProcessKey // zero unless the version may be that of another file in a later process
 	version             fileVersion
 	path, credentials   string
 	isSent, isUnscanned bool
@@ -125,6 +126,9 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 	}
 	key := mappedFileKey{version: version, path: string(path), credentials: fmt.Sprint(p.script.Credentials),
 		isSent: e.Buffers.Find(event.RoleSentFile) != nil, isUnscanned: e.Buffers.Find(event.RoleUnscanned) != nil}
+	if sites.MayRecur(version.changed.Nano()) {
+		key.process = event.ProcessKey{Script: p.script.Script.ID, Number: p.source.Number}
+	}
 	file := a.mappedFiles[key]
 	if file == nil {
 		if len(a.mappedFiles) >= maxMappedFileCount {

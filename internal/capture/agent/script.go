@@ -44,6 +44,7 @@ type registration struct {
 
 // script is an admitted script.
 type script struct {
+	exclusion *exclusion // the latest that applyExclusion has given to the ring
 	registration
 	pathPrefix string // of its two files
 	origin     string // of a resumed script: the spoolContent.Origin at its admission

@@ -1,10 +1,14 @@
 package ring
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
+	"os"
 	"regexp/syntax"
+	"sync/atomic"
 	"unicode"
 	"unsafe"
 
@@ -13,6 +17,13 @@ import (
 
 // maxExclusionSize bytes follow the chunks in the ring file, for the states of the automaton of client/record_exclusion.c.
 const maxExclusionSize = math.MaxUint16 * int64(unsafe.Sizeof(AutomatonState{}))
+
+// The second half of those bytes has two slots for UpdateExclusion, unless the first automaton needs it. Header.ExclusionGeneration
+// selects one. A slot starts with a state whose First is the number of the states that follow.
+const (
+	ExclusionSlotSize   = 120 << 10
+	ExclusionSlotOffset = FileSize + 256<<10
+)
 
 // AutomatonState is a state of a nondeterministic automaton. Entering it also enters Alternative. A symbol from First to Last
 // leads to Next; if that range is empty, entering the state does. State 0 is never entered: its Next is the initial state,
@@ -97,4 +108,34 @@ func SetExclusion(ringDescriptor int, states []AutomatonState) error {
 	}
 	copy(memory, content)
 	return unix.Munmap(memory)
+}
+
+// UpdateExclusion makes a running script apply states besides the automaton of its start. file is the ring that m maps.
+func (m Mapping) UpdateExclusion(file *os.File, states []AutomatonState) error {
+	const stateSize = int(unsafe.Sizeof(AutomatonState{}))
+	var generation, initialCount uint32
+	header := m.GetHeader()
+	m.catchFault(func() { generation, initialCount = header.ExclusionGeneration, header.ExclusionStateCount })
+	content, _ := binary.Append(nil, binary.NativeEndian, append([]AutomatonState{{First: uint16(len(states))}}, states...)) // the size is fixed
+	hasContent := func(expected []byte, offset int64) bool {
+		actual := make([]byte, len(expected))
+		_, err := file.ReadAt(actual, offset)
+		return err == nil && bytes.Equal(actual, expected)
+	}
+	getSlotOffset := func(generation uint32) int64 { return ExclusionSlotOffset + int64(generation%2)*ExclusionSlotSize }
+	if generation == 0 && hasContent(content[stateSize:], FileSize) {
+		return nil
+	}
+	content = append(content, make([]byte, stateSize)...) // the state 0 of an empty automaton
+	if generation != 0 && hasContent(content, getSlotOffset(generation)) {
+		return nil
+	}
+	if len(content) > ExclusionSlotSize || FileSize+int(initialCount)*stateSize > ExclusionSlotOffset {
+		return errors.New("the list is too long for a running script, which keeps its previous one")
+	}
+	if _, err := file.WriteAt(content, getSlotOffset(generation+1)); err != nil {
+		return err
+	}
+	m.catchFault(func() { atomic.StoreUint32(&header.ExclusionGeneration, generation+1) })
+	return nil
 }

@@ -1,6 +1,7 @@
 package shim_test
 
 import (
+	"bufio"
 	"fmt"
 	"hash/crc64"
 	"os"
@@ -22,7 +23,9 @@ func startClusterWithExclusion(t *testing.T) (cluster *testcluster.Cluster, dire
 		"rotate_keys.sh": "#!/bin/sh\n" + shellCode, "rotate_keys_plain": shellCode, "rotate_keys.py": pythonCode,
 		"rotate_keys.txt": shellCode, "rotate_keys.yml": pythonCode, "ansible-playbook": "exec(open('rotate_keys.yml').read())",
 		"rotate_keys.awk": `BEGIN { print "KEY-" 6 * 7 }`, "rotate_keys.log": "logged\n", "renew é.sh": "#!/usr/bin/env sh\n" + shellCode,
-		"vault.py": pythonCode, "sign.py": pythonCode, "tool.py": pythonCode, "wrapper": "#!/bin/sh\n\"$@\"\n",
+		"rotate_keys.pm": `print "KEY-", 6 * 7, "\n"; 1`, "vault": pythonCode,
+		"nightly.sh": ". ./rotate_keys.sh",
+		"vault.py":   pythonCode, "sign.py": pythonCode, "tool.py": pythonCode, "wrapper": "#!/bin/sh\n\"$@\"\n",
 	} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
 			t.Fatal(err)
@@ -30,7 +33,7 @@ func startClusterWithExclusion(t *testing.T) (cluster *testcluster.Cluster, dire
 	}
 	const policy = "[recording]\nexclude = ['rotate_keys*', 'renew_', 'sign.py', '%s/vault*', 'command=* --un[s]eal ?', 'ba*', 'token*']\n"
 	cluster = testcluster.Start(t, fmt.Sprintf(policy, directory))
-	const setup = `cd "$0" && chmod +x *.sh *_plain wrapper && ln -s rotate_keys.sh daily && ln -s rotate_keys.py weekly &&
+	const setup = `cd "$0" && chmod +x *.sh *_plain wrapper && ln -s rotate_keys.sh daily && ln -s rotate_keys.py weekly && ln -s /bin/busybox ash &&
 		"$1" -m py_compile sign.py`
 	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", setup, directory, python))
 	return cluster, directory
@@ -45,7 +48,8 @@ func TestExcludedScriptIsNotRecordedHoweverItStarts(t *testing.T) {
 		"(. ./rotate_keys.sh)", "sh <rotate_keys.sh", "./renew*", python + " vault.py", python + " tool.py --unseal é",
 		`perl -e 'open STDIN, "rotate_keys.sh"; exec "sh"'`, `perl -e 'exec {"./rotate_keys.sh"} "other"'`, "env -i ./rotate_keys.sh",
 		python + ` -c 'import runpy; runpy.run_path("rotate_keys.py")'`, python + " -c 'import sign; pass'",
-		python + " ansible-playbook site.yml",
+		python + " ansible-playbook site.yml", "perl -I. -e 'use rotate_keys'", "./ash nightly.sh", "busybox sh nightly.sh",
+		"busybox sh <rotate_keys.sh", python + " vault",
 	} {
 		t.Run(code, func(t *testing.T) {
 			run := fmt.Sprint("run", index)
@@ -92,5 +96,51 @@ func TestLongExclusionListWorksOrIsRefused(t *testing.T) {
 		if replayed := cluster.RunCommand("replay", "long"); !strings.Contains(recorded.Stderr+replayed.Stderr, expected) {
 			t.Errorf("%d selectors: recorded %+v and replayed %+v, expected %q", selectorCount, recorded, replayed, expected)
 		}
+	}
+}
+
+func TestExclusionHoldsWithoutProc(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("the chroot needs root")
+	}
+	cluster, directory := startClusterWithExclusion(t)
+	const enterRoot = `mount --rbind / "$0" && umount -l "$0/proc" && exec chroot "$0" sh -c "cd $1; cat rotate_keys.log; $2; echo end"`
+	for index, code := range []string{
+		"./daily", "(. ./rotate_keys.sh)", python + " -Bc 'import rotate_keys'", python + " ../" + filepath.Base(directory) + "/./vault.py",
+	} {
+		run := fmt.Sprint("run", index)
+		recorded := testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--mount",
+			cluster.Binary, "record", "--required", "--run", run, "--name", "main", "sh", "-c", enterRoot, t.TempDir(), directory, code))
+		if dump := cluster.RequireSuccess("dump", "--reveal", run); recorded != "logged\n"+secretOutput+"\nend\n" ||
+			strings.Contains(dump, secretOutput) || !strings.Contains(dump, `"logged\n"`) {
+			t.Errorf("%s printed %q, and its recording has the secret = %v", code, recorded, strings.Contains(dump, secretOutput))
+		}
+	}
+}
+
+func TestNewExclusionAppliesToChildrenOfARunningScript(t *testing.T) {
+	cluster := testcluster.Start(t)
+	command := cluster.NewCommand("record", "--required", "--run", "scheduler", "bash", "-c", `while read -r name; do $name; done`)
+	input, _ := command.StdinPipe() // Start reports these errors too
+	output, _ := command.StdoutPipe()
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	lines := bufio.NewScanner(output)
+	isChildRecorded := func(name string) bool {
+		_, _ = fmt.Fprintf(input, "%s\necho\n", name)
+		_, _ = lines.Scan(), lines.Scan()
+		processes := testcluster.DecodeJSONLines[struct{ Recorded bool }](t, cluster.RequireSuccess("ps", "--json", "scheduler"))
+		return processes[len(processes)-1].Recorded
+	}
+	for _, name := range []string{"date", "uname", "id"} {
+		if !isChildRecorded(name) {
+			t.Fatalf("%s is unrecorded before its exclusion", name)
+		}
+		cluster.AppendConfig(fmt.Sprintf("[recording]\nexclude = [%q]", name))
+		testcluster.WaitUntil(t, name+" is excluded", func() bool { return !isChildRecorded(name) })
+	}
+	if _ = input.Close(); command.Wait() != nil {
+		t.Errorf("the script ended with %v", command.ProcessState)
 	}
 }

@@ -83,7 +83,7 @@ func (s *Server) Close() error {
 }
 
 func (s *Server) scanFile(file *os.File, version FileVersion) error {
-	if s.table.hasEntry(version) {
+	if s.table.hasEntry(version, file) {
 		return nil
 	}
 	sites, scanError := Scan(file)
@@ -91,10 +91,14 @@ func (s *Server) scanFile(file *os.File, version FileVersion) error {
 	if _, isReadError := errors.AsType[*os.PathError](scanError); isReadError {
 		return scanError
 	}
+	var samples []Sample
+	if MayRecur(version.ChangeTime) {
+		samples = readSamples(file, version.Size, sites)
+	}
 	if current, err := readVersion(file); err != nil || current != version {
 		return errors.Join(errors.New("the file changed during its scan"), err)
 	}
-	return errors.Join(s.table.addEntry(version, sites, scanError == nil), scanError)
+	return errors.Join(s.table.addEntry(version, sites, scanError == nil, samples...), scanError)
 }
 
 func readVersion(file *os.File) (FileVersion, error) {

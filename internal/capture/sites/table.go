@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -56,10 +57,11 @@ type table struct {
 	path     string
 	identity processor.Identity
 
-	mutex    sync.Mutex
-	memory   []byte
-	file     *os.File
-	versions map[FileVersion]bool
+	mutex  sync.Mutex
+	memory []byte
+	file   *os.File
+	// versions has the samples of each entry. Only a version that may recur has any, or several entries.
+	versions map[FileVersion][][]Sample
 }
 
 func (t *table) getHeader() *TableHeader { return (*TableHeader)(unsafe.Pointer(&t.memory[0])) }
@@ -83,10 +85,20 @@ func (t *table) open() error {
 	if err := t.mapFile(file); err != nil {
 		return t.replaceFile()
 	}
+	var samples []Sample
 	for offset := headerSize; offset+entrySize <= int(min(t.getHeader().Size, TableSize)); {
 		entry := (*TableEntry)(unsafe.Pointer(&t.memory[offset]))
-		t.versions[entry.Version] = true
-		offset += entrySize + measureSites(uint64(uint32(entry.SiteCount)))
+		size := min(measureSites(uint64(uint32(entry.SiteCount))), TableSize)
+		switch {
+		case entry.Version.Size < 0:
+			samples = make([]Sample, size/sampleSize)
+			_, _ = binary.Decode(t.memory[offset+entrySize:], binary.LittleEndian, samples) // damaged ones match no file
+		case samples == nil && MayRecur(entry.Version.ChangeTime): // release 0.3.0 wrote it
+			atomic.StoreUint64(&entry.Version.Inode, 0)
+		default:
+			t.versions[entry.Version], samples = append(t.versions[entry.Version], samples), nil
+		}
+		offset += entrySize + size
 	}
 	return nil
 }
@@ -102,7 +114,7 @@ func (t *table) mapFile(file *os.File) error {
 		return errors.Join(fmt.Errorf("map %s: %w", t.path, err), file.Close())
 	}
 	err = t.close()
-	t.memory, t.file, t.versions = memory, file, map[FileVersion]bool{}
+	t.memory, t.file, t.versions = memory, file, map[FileVersion][][]Sample{}
 	return err
 }
 
@@ -124,13 +136,14 @@ func (t *table) replaceFile() error {
 	return t.mapFile(file)
 }
 
-func (t *table) hasEntry(version FileVersion) bool {
+func (t *table) hasEntry(version FileVersion, content io.ReaderAt) bool {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.versions[version]
+	entries := t.versions[version]
+	t.mutex.Unlock()
+	return slices.ContainsFunc(entries, func(samples []Sample) bool { return matchSamples(content, samples) })
 }
 
-func (t *table) addEntry(version FileVersion, sites []event.Site, isScanned bool) error {
+func (t *table) addEntry(version FileVersion, sites []event.Site, isScanned bool, samples ...Sample) error {
 	entry := TableEntry{version, uint64(len(sites))}
 	if !isScanned || len(sites) > maxSiteCount {
 		entry.SiteCount, sites = Unscanned, nil
@@ -138,6 +151,13 @@ func (t *table) addEntry(version FileVersion, sites []event.Site, isScanned bool
 	encoded := make([]byte, entrySize+measureSites(entry.SiteCount))
 	_, _ = binary.Encode(encoded, binary.LittleEndian, &entry) // both fit
 	_, _ = binary.Encode(encoded[entrySize:], binary.LittleEndian, sites)
+	if len(samples) > 0 {
+		prefix, _ := binary.Append(nil, binary.LittleEndian, TableEntry{version.getSampleVersion(), uint64(len(samples) * sampleSize / event.SiteSize)})
+		prefix, _ = binary.Append(prefix, binary.LittleEndian, samples)
+		if encoded = append(prefix, encoded...); len(encoded) > TableSize-headerSize {
+			return t.addEntry(version, nil, false, samples[0])
+		}
+	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -155,7 +175,7 @@ func (t *table) addEntry(version FileVersion, sites []event.Site, isScanned bool
 		return err
 	}
 	atomic.AddUint64(size, uint64(len(encoded)))
-	t.versions[version] = true
+	t.versions[version] = append(t.versions[version], samples)
 	return nil
 }
 

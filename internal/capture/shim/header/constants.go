@@ -196,6 +196,8 @@ var constants = []constant{
 	{"QUERY_EXTENSION", config.QueryExtension},
 	{"QUERY_LIBRARY", config.QueryLibrary},
 	{"QUERY_END", config.QueryEnd},
+	{"EXCLUSION_SLOT_SIZE", ring.ExclusionSlotSize},
+	{"EXCLUSION_SLOT_OFFSET", ring.ExclusionSlotOffset},
 	{"SOURCED_EXCLUDED_SCRIPT", event.SourcedExcludedScript},
 	{"OUTPUT_FREE", ring.OutputFree},
 	{"OUTPUT_HELD", ring.OutputHeld},

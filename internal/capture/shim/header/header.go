@@ -68,6 +68,7 @@ func Generate() []byte {
 	writeStruct[decisionNode](output, "decision_node")
 	writeStruct[sites.TableHeader](output, "table_header")
 	writeStruct[sites.FileVersion](output, "file_version")
+	writeStruct[sites.Sample](output, "file_sample")
 	writeStruct[sites.TableEntry](output, "table_entry")
 	fmt.Fprintf(output, "\n#define VSYSCALLS {%d, %d, %d}\n", event.Vsyscalls[0], event.Vsyscalls[1], event.Vsyscalls[2])
 	writeBitNames[descriptorFlags](output, "DESCRIPTOR")
