@@ -153,6 +153,7 @@ func (f *grepFlags) searchRun(ctx context.Context, run string, opened *recording
 	}
 	f.hasSelectedProcess = true
 	warnOfMissingAccesses(run, opened.ListProcesses(), options.Processes)
+	warnOfUnrecordedOutput(run, opened.ListProcesses(), options.Processes)
 	engine, err := inspect.NewEngine(ctx, opened, f.formatter)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 func init() { registerCommand(newLogsCommand) }
@@ -23,6 +24,7 @@ func newLogsCommand() *cobra.Command {
 	tailCount := command.Flags().UintP("tail", "n", 0, "print only the last `N` lines")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.inspectRun(command, arguments[0], func(run *inspectedRun) error {
+			warnOfUnrecordedOutput(arguments[0], run.Processes, run.selected)
 			lines, err := run.ListOutput(command.Context(), run.selected)
 			if err != nil {
 				return err
@@ -43,4 +45,14 @@ func newLogsCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// warnOfUnrecordedOutput names the first selected process that became an unrecorded program.
+func warnOfUnrecordedOutput(run string, processes []event.Process, selected []int) {
+	for _, processIndex := range selected {
+		if process := &processes[processIndex]; !process.Recorded && process.AccessCount > 0 {
+			printNotice(fmt.Sprintf("output may be absent: %s of %s ran an unrecorded program; 'reprise ps' shows all such processes", process.Name, run))
+			return
+		}
+	}
 }

@@ -41,7 +41,7 @@ func (s *Session) applyOrigin() error {
 		p.counter.enteredCount.Store(p.enteredCount)
 	}
 	s.bridgeSkippedGates()
-	return nil
+	return s.resumeUnrecordedPrograms()
 }
 
 // skipProcess opens every gate that waits for p. gap is nil if p had ended before the origin.

@@ -41,6 +41,7 @@ func (v *verifiedEvent) describeEvent() event.Event {
 type outcome struct {
 	chunk      outputChunk
 	divergence *Divergence
+	reapedPID  uint32 // of the child whose end a wait has returned; see relayed_output.go
 }
 
 // commitQueue leads from the verifier of a process that runs ahead to the committer.
@@ -264,7 +265,9 @@ func (p *process) applyOutcome(e *event.Event, result *outcome) error {
 		if result.divergence != nil {
 			return result.divergence
 		}
-		if err := p.output.addChunk(result.chunk); err != nil || e.Call == event.CallRelayedOutput {
+		if result.reapedPID != 0 {
+			p.output.queueReapedOutput(result.reapedPID)
+		} else if err := p.output.addChunk(result.chunk); err != nil {
 			return err
 		}
 	}

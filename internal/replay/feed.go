@@ -150,7 +150,11 @@ func (p *process) haltAtGap(gap event.Gap) bool {
 	if !p.isSettled() {
 		return false
 	}
-	p.state, p.gap = StateAtGap, gap
+	if p.state, p.gap = StateAtGap, gap; p.summary.Recorded && gap.Kind != event.GapStillRunning {
+		p.output.mutex.Lock()
+		p.output.relayed.noteHalt(p.recordedTime)
+		p.output.mutex.Unlock()
+	}
 	p.setOutputTime(math.MaxInt64)
 	p.abandonWrites()
 	return true

@@ -35,6 +35,8 @@ type Origin struct {
 	openAccesses map[int][]uint64
 	// skipped has the processes that do not run, with the gap that keeps one from running, or nil if it had ended.
 	skipped map[int]*event.Gap
+	// unrecordedTimes has the processes that had become unrecorded programs, with the time from which their output is replayed.
+	unrecordedTimes map[int]int64
 }
 
 // IsSkipped reports whether a replay from the origin lacks an access.
@@ -72,7 +74,8 @@ func groupByScript(processes []event.Process, selected []int) (scripts [][]int) 
 
 // FindOrigin returns the last checkpoints at or before instant, or for the zero time the last of all.
 func FindOrigin(ctx context.Context, log event.Log, store CheckpointStore, selected []int, instant time.Time) (*Origin, error) {
-	origin := &Origin{Times: map[int]int64{}, checkpoints: map[int]*checkpoint.Process{}, openAccesses: map[int][]uint64{}, skipped: map[int]*event.Gap{}}
+	origin := &Origin{Times: map[int]int64{}, checkpoints: map[int]*checkpoint.Process{}, openAccesses: map[int][]uint64{}, skipped: map[int]*event.Gap{},
+		unrecordedTimes: map[int]int64{}}
 	processes := log.ListProcesses()
 	for _, members := range groupByScript(processes, selected) {
 		clock := access.NewClock(log, processes[members[0]].Script)
@@ -249,6 +252,9 @@ func (f *originFinder) skipIfPassed(ctx context.Context, index int) error {
 		isPassed = isPassed || f.checkpoints[summary.Parent] != nil && f.checkpoints[summary.Parent].EnteredCount >= summary.ForkAccess
 		// The real parent of a lost descendant is not known.
 		isPassed = isPassed || summary.Key.Number == 0 && f.Times[f.members[0]] != 0
+	}
+	if saved := f.checkpoints[index]; !summary.Recorded && summary.AccessCount > 0 && (saved == nil && isPassed || saved != nil && saved.EnteredCount == summary.AccessCount) {
+		f.unrecordedTimes[index] = f.findStartTime(index)
 	}
 	if f.checkpoints[index] != nil || !isPassed {
 		return nil

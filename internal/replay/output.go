@@ -3,6 +3,7 @@ package replay
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,15 +47,19 @@ type scriptOutput struct {
 	overlapCount int
 	// terminators has, for each stream whose latest write ends within a line, the chunk that completes it.
 	terminators [descriptor.Stderr + 1]outputChunk
+	relayed     relayedOutput
 }
 
 type outputChunk struct {
-	time    int64
-	endTime int64 // 0 for a write of an edited script
-	stream  descriptor.Stream
-	content []byte
-	process int
-	access  uint64
+	time      int64
+	endTime   int64 // 0 for a write of an edited script
+	stream    descriptor.Stream
+	content   []byte
+	process   int
+	access    uint64
+	isRelayed bool
+	// mayHaveTimedOut says that the writer may have stopped waiting for the lock of the stream.
+	mayHaveTimedOut bool
 }
 
 type pendingChunk struct {
@@ -82,6 +87,7 @@ func (o *scriptOutput) terminateLines(finished *process) {
 	if !o.options.TerminatesLines || slices.ContainsFunc(o.processes, func(live *process) bool { return !live.hasFinishedOutput && live.summary.AccessCount > 0 }) {
 		return
 	}
+	o.queueRelayedOutput(math.MaxInt64)
 	for _, terminator := range o.terminators {
 		if o.options.ForwardOutput != nil {
 			terminator.access = 0 // the receiver waits for the end of the script
@@ -154,6 +160,7 @@ func (o *scriptOutput) flush() error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.hasPending.Store(false)
+	o.queuePassedOutput()
 	for len(o.waiting) > 0 && o.err == nil {
 		earliest := o
 		if o.options.ForwardOutput == nil { // otherwise the receiver orders the scripts
@@ -231,15 +238,20 @@ func (m *outputMerger) findEarlier(later *scriptOutput, errorShift int, usesInde
 
 // writeNext writes the first pending chunk, unless a process of the script can still precede it.
 func (o *scriptOutput) writeNext() (isWritten bool) {
-	o.hasPending.Store(len(o.pending) > 0) // before the times are read, so that a process that advances later flushes
+	o.hasPending.Store(len(o.pending)+len(o.relayed.chunks) > 0) // before the times are read, so that a process that advances later flushes
 	if len(o.pending) == 0 || slices.ContainsFunc(o.processes, func(live *process) bool { return live.outputTime.Load() < o.pending[0].time }) {
 		return false
 	}
+	o.queueRelayedOutput(o.pending[0].time)
 	chunk := &o.pending[0]
-	if chunk.endTime != 0 && chunk.time < o.endTimes[chunk.stream] {
+	if o.relayed.noteWrite(&chunk.outputChunk) || chunk.endTime != 0 && chunk.time < o.endTimes[chunk.stream] {
 		o.overlapCount++
 	}
-	o.endTimes[chunk.stream] = max(o.endTimes[chunk.stream], chunk.endTime)
+	if !chunk.isRelayed {
+		o.endTimes[chunk.stream] = max(o.endTimes[chunk.stream], chunk.endTime)
+	} else if o.relayed.haltTime != 0 && chunk.time > o.relayed.haltTime {
+		chunk.content = nil // an OutputQueue expects one write for each notice
+	}
 	if forward := o.options.ForwardOutput; forward != nil {
 		forward(Output{o.scriptIndex, chunk.process, chunk.access, chunk.stream, chunk.content})
 	} else {
@@ -256,7 +268,7 @@ func (o *scriptOutput) setPending(pending []pendingChunk) {
 		o.waiting = append(o.waiting, o)
 	}
 	o.pending = pending
-	o.hasPending.Store(len(pending) > 0)
+	o.hasPending.Store(len(pending)+len(o.relayed.chunks) > 0)
 }
 
 // releaseScripts writes the chunks that only another script holds back, which a debugger may never resume.
@@ -272,6 +284,13 @@ func (m *outputMerger) releaseScripts() {
 
 func (o *scriptOutput) flushAll() error {
 	o.mutex.Lock()
+	for _, live := range o.processes {
+		if live.state == StateFailed || live.state == StateAtGap {
+			o.relayed.noteHalt(live.outputTime.Load())
+		}
+	}
+	o.queuePassedOutput()
+	o.relayed.chunks = nil
 	o.removeProcesses()
 	o.mutex.Unlock()
 	return o.flush()

@@ -223,6 +223,6 @@ func (s *Session) ListPassedGates(processIndex int) []plan.Gate {
 // copyState copies all but the list of live processes, which it clears.
 func (o *scriptOutput) copyState(source *scriptOutput) {
 	o.removeProcesses()
-	o.endTimes, o.overlapCount = source.endTimes, source.overlapCount
+	o.endTimes, o.overlapCount, o.relayed = source.endTimes, source.overlapCount, source.relayed
 	o.setPending(slices.Clone(source.pending))
 }

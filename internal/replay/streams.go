@@ -79,7 +79,7 @@ func (p *process) beginOutput(entry *event.Event, isReplaced bool) *outcome {
 func (p *process) endOutput(entry, exit *event.Event) *outcome {
 	index := slices.IndexFunc(p.streamWrites, func(write streamWrite) bool { return write.access == entry.Access })
 	if index < 0 {
-		return nil
+		return findReapOutcome(exit)
 	}
 	stream := p.streamWrites[index].stream
 	p.streamWrites = slices.Delete(p.streamWrites, index, index+1)
@@ -90,26 +90,11 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 		p.outputLimits.HasChangedSource = true
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
-	chunk := outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)], p.index, exit.Access}
+	chunk := outputChunk{time: entry.Time, endTime: exit.Time, stream: stream, content: content[:min(int64(len(content)), exit.Result)], process: p.index, access: exit.Access}
 	if start, end, hasInterval := exit.GetOutputInterval(); hasInterval {
-		chunk.time, chunk.endTime = start, end
+		chunk.time, chunk.endTime, chunk.mayHaveTimedOut = start, end, exceedsOutputTimeout(start-entry.Time)
 	}
 	return &outcome{chunk: chunk}
-}
-
-// acceptRelayedOutput shows the payload of an event.CallRelayedOutput once the exec that precedes it has taken effect.
-func (p *process) acceptRelayedOutput(e *event.Event, outputTime int64) error {
-	stream := p.table.Get(int(e.Arguments[0])).GetOutput()
-	if e.Result == 0 || stream == descriptor.NoStream {
-		p.isOutputRelayed[stream] = e.Result == 0
-		return nil
-	}
-	chunk := outputChunk{e.Time, e.Time, stream, slices.Clone(e.Buffers.Find(event.RolePayload)), p.index, p.enteredCount}
-	if !p.session.options.RunsAhead {
-		return p.output.addChunk(chunk)
-	}
-	p.commits.addEvent(&event.Event{Kind: event.KindEntry, Call: e.Call}, outputTime, &outcome{chunk: chunk}) // no gate names access 0
-	return nil
 }
 
 // noteRewrittenFile sets HasRewrittenFile. The descriptor table must include the call. entry and exit are the same for an input.

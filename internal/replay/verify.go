@@ -161,13 +161,16 @@ func (p *process) acceptEvent(verified *check) error {
 	p.recordedTime = max(p.recordedTime, e.Time)
 	entry, outputTime := &owner.verifiedEntry, p.limitOutputTime(p.recordedTime)
 	if e.Call == event.CallRelayedOutput {
-		return p.acceptRelayedOutput(e, outputTime)
+		return nil // beginRelayedOutput has read it
 	}
 	var result *outcome
 	switch e.Kind {
 	case event.KindEntry:
 		*entry = *e
 		result = p.beginOutput(e, verified.kind == checkSkipped)
+		if err := p.beginRelayedOutput(e); err != nil {
+			return err
+		}
 		p.table.ApplyEntry(e)
 	case event.KindExit:
 		if gap, isGap := p.findOutputGap(entry, e); isGap {

@@ -52,6 +52,11 @@ func TestReplayReportsAbsentOutputOfPrivilegedChild(t *testing.T) {
 			t.Errorf("%s: recorded %+v and replayed %+v, expected the replay %q, with a notice if it lacks output", run, recorded, replayed, test.replayed)
 		}
 	}
+	for _, command := range []string{"logs pipe", "grep unmatched pipe"} {
+		if result := f.RunCommand(strings.Fields(command)...); !strings.Contains(result.Stderr, absentOutput) {
+			t.Errorf("%s gives %+v, expected a notice", command, result)
+		}
+	}
 }
 
 func TestOtherUserReopensOutputAsNatively(t *testing.T) {

@@ -120,12 +120,38 @@ func (c *Coordinator) Run(ctx context.Context) (*replay.Result, error) {
 	return result, err
 }
 
+// hasRelayedOutput reports whether a process has an event.CallRelayedOutput.
+func (c *Coordinator) hasRelayedOutput(ctx context.Context, index int) (bool, error) {
+	reader, err := c.options.Recording.OpenEventsAt(ctx, index, c.options.Recording.ListProcesses()[index].AccessCount)
+	if err != nil {
+		return false, err
+	}
+	defer reader.Close()
+	for {
+		batch, err := reader.ReadBatch()
+		if errors.Is(err, io.EOF) {
+			return false, nil
+		}
+		if err != nil || slices.ContainsFunc(batch, func(e event.Event) bool { return e.Call == event.CallRelayedOutput }) {
+			return err == nil, err
+		}
+	}
+}
+
 // runAttempts starts again without each worker that fails. Its scripts have to run from their start in any
 // case, and the others would wait for them. An error that two workers report is that of the replay itself.
 func (c *Coordinator) runAttempts(ctx context.Context) (*replay.Result, error) {
 	processes := c.options.Recording.ListProcesses()
 	if len(c.options.Replay.Selected) == 0 {
 		return replay.NewResult(processes, nil, nil)
+	}
+	for _, index := range c.options.Replay.Selected { // a worker without gates cannot tell when relayed output takes effect
+		if c.options.Replay.RunsAhead && !processes[index].Recorded && processes[index].AccessCount > 0 {
+			isRelayed, err := c.hasRelayedOutput(ctx, index)
+			if c.options.Replay.RunsAhead = !isRelayed; err != nil {
+				return nil, fmt.Errorf("read the last events of %s: %w", processes[index].Name, err)
+			}
+		}
 	}
 	if err := c.selectWorkers(ctx); err != nil {
 		return nil, err
