@@ -12,8 +12,7 @@ import (
 
 // TestCommandsListEveryRequest records a scenario, and checks that history, races and grep each print the expected parts.
 func TestCommandsListEveryRequest(t *testing.T) {
-	cluster := testcluster.Start(t)
-	environment := startServices(t, cluster)
+	sharedVariables := startSharedServices(t)
 	for name, partsByCommand := range map[string]map[string][]string{
 		"sql_row_changed_by_predicates": {
 			"history --key *uplinks:id=1*": {"WHERE name = 'uplink'", "DELETE FROM uplinks"},
@@ -26,7 +25,7 @@ func TestCommandsListEveryRequest(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			cluster, environment := isolateScenario(t, sharedVariables)
 			recordScenario(t, cluster, environment, scenario{Name: name, Roles: "ab"})
 			for command, parts := range partsByCommand {
 				output := testcluster.RequireOutput(t, cluster.NewCommand(append(strings.Fields(command), name)...))

@@ -1,6 +1,7 @@
 """Failures with known causes. Usage: scenarios.py --list | scenarios.py SCENARIO ROLE
 
 The roles a, b and c are recorded scripts, and a fails. The role setup runs before them and is not recorded.
+The role bystander is a script of another run, which overlaps them.
 step(N) waits until step N - 1 has ended, which fixes the order without any message between the scripts.
 Each scenario starts with a harmless lost update, and a reads its result last where that is possible. No message names a key.
 """
@@ -20,6 +21,8 @@ SCENARIOS = {}
 NAME, ROLE = (sys.argv + [""])[1:3]
 A, B, SETUP = ROLE == "a", ROLE == "b", ROLE == "setup"
 NOISE_STEP_COUNT = 4
+# Where a step blocks. They are indexes of WAIT_FUNCTIONS in services.py.
+AT_REDIS, AT_POSTGRESQL, AT_DEVICE = 1, 2, 3
 local = threading.local()
 
 
@@ -31,10 +34,10 @@ def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consi
     return register
 
 
-def step(number, is_blocking=False):
+def step(number, blocks_at=0):
     if not hasattr(local, "sequencer"):
         local.sequencer = socket.create_connection(("127.0.0.1", int(os.environ["SEQUENCER_PORT"])))
-    local.sequencer.sendall(b"%d %d %d\n" % (list(SCENARIOS).index(NAME), number + NOISE_STEP_COUNT, is_blocking))
+    local.sequencer.sendall(b"%d %d %d\n" % (list(SCENARIOS).index(NAME), number + NOISE_STEP_COUNT, blocks_at))
     local.sequencer.recv(2)
 
 
@@ -400,7 +403,7 @@ def sql_deadlock():
     run_sql(f"set deadlock_timeout = {100 if A else 60000}; begin")
     step(0 if A else 1)
     run_sql("update ports set vlan = 5 where id = %s", 1 + A)
-    step(3 if A else 2, is_blocking=True)
+    step(3 if A else 2, blocks_at=AT_POSTGRESQL)
     with hide_errors():
         run_sql("update ports set vlan = 6 where id = %s", 2 - A)
         run_sql("commit")
@@ -631,7 +634,7 @@ def sqlite_counter():
 @scenario("timeout", "show", "b sent backup", quick=True)
 def timeout_busy_device():
     if B:
-        step(0, is_blocking=True)
+        step(0, blocks_at=AT_DEVICE)
         send_command(f"backup {NAME}")
     elif A:
         step(1)
@@ -945,7 +948,7 @@ def redis_lock_order():
         locks = [get_redis().lock(get_key(name), timeout=60, sleep=0.05) for name in ("first", "second")][::1 if A else -1]
         step(0 if A else 1)
         locks[0].acquire()
-        step(3 if A else 2, is_blocking=True)
+        step(3 if A else 2, blocks_at=AT_REDIS)
         try:
             check(locks[1].acquire(blocking_timeout=0.3 if A else 30))
         finally:
@@ -2133,8 +2136,23 @@ def run_harmless_race():
     end_step()
 
 
+def run_bystander():
+    """Uses its own key, row, document and file, before the scripts start and after its standard input has closed."""
+    table = f"public.bystander{list(SCENARIOS).index(NAME)}"
+    run_sql(f"create table {table}(id serial primary key, visit int)")
+    for visit in range(2):
+        get_redis().set("bystander", int(get_redis().get("bystander") or 0) + 1)
+        run_sql(f"insert into {table}(visit) values (%s)", visit)
+        call_api("PUT", "../bystander", json={"visit": visit})
+        write_file("bystander", str(visit))
+        print("started", flush=True)
+        sys.stdin.read()
+
+
 if NAME == "--list":
     print(json.dumps([description for _, description in SCENARIOS.values()]))
+elif ROLE == "bystander":
+    run_bystander()
 else:
     if not SETUP:
         run_harmless_race()

@@ -1,6 +1,8 @@
 """The services that the scenarios need besides Redis and PostgreSQL. Prints their ports as JSON, and runs until stdin closes."""
 
+import contextlib
 import json
+import os
 import socket
 import socketserver
 import sys
@@ -15,7 +17,8 @@ finished_steps = set()
 documents = {}
 versions = {}
 settings = {}
-device_lock = threading.Lock()
+backup_started = threading.Event()
+queued_client_disconnected = threading.Event()
 
 
 def finish_step(step):
@@ -24,20 +27,41 @@ def finish_step(step):
         condition.notify_all()
 
 
+def wait_until_update_blocks():
+    import psycopg2
+    with contextlib.closing(psycopg2.connect(os.environ["POSTGRES_URL"])) as connection:
+        connection.autocommit = True
+        cursor = connection.cursor()
+        while cursor.rowcount < 1:
+            time.sleep(0.02)
+            cursor.execute("select from pg_locks waiting join pg_locks held using (pid) "
+                           "where not waiting.granted and held.relation = 'sql_deadlock.ports'::regclass")
+
+
+# A client that polls a lock in Redis never blocks, and either order of the two polls is a deadlock.
+WAIT_FUNCTIONS = [None, lambda: None, wait_until_update_blocks, backup_started.wait]
+
+
+def finish_blocking_step(step, blocks_at):
+    WAIT_FUNCTIONS[blocks_at]()
+    time.sleep(BLOCKING_STEP_SECONDS)
+    finish_step(step)
+
+
 class Sequencer(socketserver.StreamRequestHandler):
-    """A line "SCENARIO STEP IS_BLOCKING" ends the client's previous step, and is answered when all earlier steps have ended."""
+    """A line "SCENARIO STEP BLOCKS_AT" ends the client's previous step, and is answered when all earlier steps have ended."""
 
     def handle(self):
         step = None
         try:
             for line in self.rfile:
                 finish_step(step)
-                scenario, number, is_blocking = map(int, line.split())
+                scenario, number, blocks_at = map(int, line.split())
                 step = (scenario, number)
                 with condition:
                     condition.wait_for(lambda: number == 0 or (scenario, number - 1) in finished_steps)
-                if is_blocking:
-                    threading.Timer(BLOCKING_STEP_SECONDS, finish_step, [step]).start()
+                if blocks_at:
+                    threading.Thread(target=finish_blocking_step, args=(step, blocks_at), daemon=True).start()
                 self.wfile.write(b"1\n")
         finally:
             finish_step(step)
@@ -109,19 +133,23 @@ class API(BaseHTTPRequestHandler):
 
 
 class Device(socketserver.StreamRequestHandler):
-    """A command line that executes one command at a time."""
+    """A command line that answers no other command during a backup, which lasts until a client has timed out."""
 
     def handle(self):
         for line in self.rfile:
             verb, *words = line.decode().split()
             if verb == "exit":  # a console server keeps the connection open
                 continue
-            with device_lock if words[0].startswith("timeout_busy") else threading.Lock():
-                self.wfile.write(self.execute_command(verb, words).encode() + b"\n")
+            if backup_started.is_set() and not queued_client_disconnected.is_set():
+                self.rfile.read()
+                return queued_client_disconnected.set()
+            self.wfile.write(self.execute_command(verb, words).encode() + b"\n")
 
     def execute_command(self, verb, words):
         if verb == "backup":
+            backup_started.set()
             time.sleep(3)
+            queued_client_disconnected.wait()
         elif words[0] == "flapping":
             versions["flapping"] = versions.get("flapping", 0) + 1
             return "down" if versions["flapping"] == 2 else "up"

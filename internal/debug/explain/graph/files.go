@@ -21,7 +21,7 @@ import (
 	"reprise/internal/model/event"
 )
 
-// maxFileReadDuration is the time within which calls on a file count as one read. Another actor can come between slower ones.
+// maxFileReadDuration is the time within which calls on a file always count as one read. For slower ones, see continuesRead.
 const maxFileReadDuration = 20 * time.Millisecond
 
 var fileRejections = map[syscall.Errno]protocol.Rejection{unix.EEXIST: protocol.RejectionDuplicate, unix.EAGAIN: protocol.RejectionLocked}
@@ -242,8 +242,8 @@ func trackFileWrites(requests []*Request, getTransfer func(*Request) *fileTransf
 // joinFileReads keeps the request that first returned content, with all of it as its value.
 func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer) (joined []*Request) {
 	var open *Operation // the read that the next calls continue
-	openIndex, isAtEnd := 0, false
-	for _, current := range requests {
+	openIndex, isAtEnd, writeTimes := 0, false, listFileWriteTimes(requests)
+	for index, current := range requests {
 		if !current.IsFile || len(current.Operations) != 1 || !current.Operations[0].IsRead() || current.Operations[0].IsOnLock() ||
 			current.Operations[0].IsRejected() {
 			current.FirstAccess = current.Access
@@ -257,7 +257,8 @@ func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer
 		isContinued := open != nil && open.ID.Process == read.ID.Process && open.Thread == read.Thread && open.Target == read.Target &&
 			open.Value.State != protocol.StateAbsent &&
 			read.Value.State != protocol.StateAbsent && (isRead || open.Received == nil && !isAtEnd) &&
-			current.SendTime.Sub(open.SendTime) < maxFileReadDuration
+			(current.SendTime.Sub(open.SendTime) < maxFileReadDuration ||
+				!isAtEnd && continuesRead(requests[index-1], current, isRead, writeTimes[read.Target]))
 		if !isContinued {
 			if read.Value.State != protocol.StateUnknown || !isRead {
 				current.FirstAccess = max(current.Access, 2) - 1 // a status check precedes its access
@@ -275,6 +276,30 @@ func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer
 		}
 	}
 	return joined
+}
+
+// listFileWriteTimes returns, by path, the sorted times at which the calls that changed a file began and returned.
+func listFileWriteTimes(requests []*Request) map[string][]time.Time {
+	writeTimes := map[string][]time.Time{}
+	for _, current := range requests {
+		for _, own := range current.Operations {
+			if own.IsFile && own.IsWrite() {
+				writeTimes[own.Target] = append(writeTimes[own.Target], own.SendTime, own.GetEndTime())
+			}
+		}
+	}
+	for _, times := range writeTimes {
+		slices.SortFunc(times, time.Time.Compare)
+	}
+	return writeTimes
+}
+
+// continuesRead reports whether current is the next call of the read that previous is part of, however long the process was
+// descheduled: no request, pause or change of the file lies between them, and current is no repeated status check.
+func continuesRead(previous, current *Request, returnsContent bool, writeTimes []time.Time) bool {
+	next, _ := slices.BinarySearchFunc(writeTimes, previous.SendTime, time.Time.Compare)
+	return previous.IsFile && previous.waitCount == current.waitCount && (returnsContent || previous.Call != current.Call) &&
+		!current.FollowsFile && (next == len(writeTimes) || writeTimes[next].After(current.GetEndTime()))
 }
 
 // isPause reports whether a record is a call by which a loop can wait between its attempts.
