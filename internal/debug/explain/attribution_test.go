@@ -107,7 +107,7 @@ func TestErrorBeforeFurtherWorkIsOnlyALead(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"no work": {addLoggedTimeout(func(inspecttest.Client) {}), `timeout \(confirmed`, ""},
+		"no work": {addLoggedTimeout(func(inspecttest.Client) {}), `timeout \(consistent`, ""},
 		"read":    {addLoggedTimeout(func(a inspecttest.Client) { a.ReadKey("step", "1") }), "went on after it", "Probable cause"},
 		"write":   {addLoggedTimeout(func(a inspecttest.Client) { a.WriteKey("step", "1") }), "went on after it", "Probable cause"},
 		"sleep":   {addLoggedTimeout(func(a inspecttest.Client) { script{a.Process}.sleepUntil(4) }), "went on after it", "Probable cause"},

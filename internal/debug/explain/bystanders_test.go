@@ -130,8 +130,8 @@ func TestOpenTransactionIsNoHolderOfAnUnrelatedRow(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"the same row":          {addStatement("UPDATE sites SET state = 'down' WHERE id = 7", "UPDATE 1"), `cause: lock wait \(confirmed`, "may cover"},
-		"another condition":     {addStatement("UPDATE sites SET state = 'down' WHERE name = 'fra'", "UPDATE 1"), "may cover a row", `\(confirmed`},
+		"the same row":          {addStatement("UPDATE sites SET state = 'down' WHERE id = 7", "UPDATE 1"), `cause: lock wait \(consistent`, "may cover"},
+		"another condition":     {addStatement("UPDATE sites SET state = 'down' WHERE name = 'fra'", "UPDATE 1"), "may cover a row", "Probable cause"},
 		"another table":         {addStatement("INSERT INTO notes VALUES ('hello')", "INSERT 0 1"), "cause: timeout .*" + unknownEffect, ""},
 		"an equal new value":    {addStatement("INSERT INTO notes VALUES ('up')", "INSERT 0 1"), "cause: timeout .*" + unknownEffect, ""},
 		"the table in a string": {addStatement("INSERT INTO notes VALUES ('all sites checked')", "INSERT 0 1"), "cause: timeout .*" + unknownEffect, ""},

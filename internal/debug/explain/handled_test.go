@@ -113,7 +113,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			a.setSecond(1).connectPeer(6, deviceAddress).SendPayload(6, "commit\n")
 			a.expirePoll(6, 2).CloseDescriptor(6)
 			a.connectPeer(socket, deviceAddress).runCommand(3, 3, "rollback", "ok").runCommand(4, 4, "commit", "ok").WritePayload(2, "commit timeout\n").ExitProcess(1)
-		}, `cause: timeout \(confirmed`, "later attempt"},
+		}, `cause: timeout \(consistent.* message matches this error`, "later attempt"},
 		"timeout before a message that merely has that word": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(socket, deviceAddress).SendPayload(socket, "show health\n")
 			a.expirePoll(socket, 2).CloseDescriptor(socket)
@@ -141,7 +141,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 		"output of a child stops after a line": {func(a, _, _ script) {
 			child := script{a.setSecond(1).CreatePipe(8, 9).ForkChild()}.connectPeer(socket, deviceAddress).runCommand(2, 2, "copy tftp flash", "Copying").expirePoll(socket, 3)
 			a.WaitChild(child.ExitProcess(0)).WritePayload(2, "timed out\n").ExitProcess(1)
-		}, `cause: timeout \(confirmed`, ""},
+		}, `cause: timeout \(consistent.* message matches this error`, "may have been complete"},
 		"retry that one page shows once": {func(a, _, _ script) {
 			client := inspecttest.Client{Process: a.Process}
 			connectDevices(client, 5000)

@@ -43,16 +43,3 @@ func TestPollOfTheTailOfAFileIsATimeout(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "poll-of-file-tail-not-named", "expected a timeout", err)
 }
-
-func TestLoggedErrorBeforeAnUnrelatedExitIsNotConfirmed(t *testing.T) {
-	log := eventtest.NewLog()
-	a := addScript(log, "a")
-	a.setSecond(1).connectPeer(socket, "10.1.0.1:80").SendPayload(socket, "GET /metrics HTTP/1.1\r\nHost: api\r\n\r\n")
-	a.expirePoll(socket, 2).WritePayload(2, "metrics skipped: timed out\n").WritePayload(1, "usage: a DEVICE\n").ExitProcess(2)
-	var err error
-	cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause
-	if cause != nil && cause.Confidence == finding.Confirmed {
-		err = fmt.Errorf("the cause is %+v, expected no confirmed one", cause)
-	}
-	knownissue.ExpectFailure(t, "logged-error-confirmed-as-cause", "expected no confirmed one", err)
-}

@@ -33,8 +33,11 @@ var basisTemplates = map[finding.Basis][]string{
 	finding.BasisDeadline:            {"That wait took more of the script's time than what followed it.", noReplay},
 	finding.BasisLateWrite:           {"The failure shows the wait, but no replay showed that the later write would have ended it."},
 	finding.BasisEndedInWait:         {"The process ended while it waited for this."},
-	finding.BasisQuotedThenContinued: {"The script's message reports this error, but the script went on after it.", noReplay},
-	finding.BasisQuotedError:         {"The script's message reports this error."},
+	finding.BasisQuotedThenContinued: {"The script's message matches this error, but the script went on after it.", noReplay},
+	finding.BasisQuotedError:         {"The script's message matches this error.", noReplay},
+	finding.BasisRaisedError:         {"The script ended with the exception that this error raised."},
+	finding.BasisExitStatusIgnored:   {"Replayed with the exit status 0 for that program, {script} fails in the same way."},
+	finding.BasisFollowsMessage:      {"That program started after the script's own message, so it may only have cleaned up.", noReplay},
 	finding.BasisLastThenContinued: {
 		"It is the last error that the script met, but the script went on and may have ignored it.", noReplay},
 	finding.BasisLast:         {"It is {recency} that the script learned before {failure}.", noReplay},
@@ -71,10 +74,16 @@ func (s *search) renderFinding(found *finding.Finding) *Cause {
 	if link := symptomLinks[decided.Basis]; link != "" {
 		description = slices.Concat(description, []string{link}, renderStatements(found.Feeds.Statements))
 	}
+	basisCount := len(grounds)
 	for _, known := range found.Evidence {
 		if known.Limit != "" && decided.Confidence != finding.Refuted {
 			grounds = append(grounds, known.Reason.String())
 		}
+	}
+	isFailureLinked := slices.Contains([]finding.Basis{finding.BasisAlternativePasses, finding.BasisRaisedError, finding.BasisEndedInWait},
+		decided.Basis)
+	if isFailureLinked && found.BlamesOtherRequest() && decided.Confidence == finding.Consistent && len(grounds) == basisCount {
+		grounds = append(grounds, "That shows that it mattered, but no replay tested what caused it.")
 	}
 	return &Cause{Kind: found.Kind, Key: found.Key, Channel: found.Channel, Description: strings.Join(description, " "),
 		Confidence: decided.Confidence, Evidence: strings.Join(grounds, " "), sentences: slices.Concat(description, grounds)}
@@ -121,7 +130,8 @@ func describeTrial(found *finding.Finding) string {
 	switch {
 	case found.Fault != nil && (found.Subject == nil || len(found.Alternatives) == 0 || found.Alternatives[0].IsSuccess):
 		return "a success in place of this error"
-	case hasNoOtherOrder || isUncertain || found.HasEvidence(finding.MutationTrial):
+	case hasNoOtherOrder || isUncertain || found.HasEvidence(finding.MutationTrial),
+		found.HasEvidence(finding.InventedReply):
 		return "another value in that reply"
 	default:
 		return "the reply that the other order would have given"

@@ -157,6 +157,7 @@ func (s *search) explainFindings(ctx context.Context, findings []*finding.Findin
 
 // addAssumptions adds the limits that hold for a finding whichever detector made it.
 func (s *search) addAssumptions(found *finding.Finding) {
+	found.SetEvidence(finding.NamesOtherScript, s.namesOtherScript(found))
 	hasPassed := found.HasEvidence(finding.AlternativeTrial) && found.GetEffect() == finding.EffectPassed
 	if found.Kind == finding.UnexpectedValue && found.Subject != nil && !hasPassed && s.MayComeFromRecordedWrite(found.Subject) {
 		found.AddAssumption(finding.Unconfirmed,
@@ -175,6 +176,16 @@ func (s *search) addAssumptions(found *finding.Finding) {
 	if slices.ContainsFunc(found.ListRequests(), isGuessedWrite) {
 		found.AddAssumption(finding.Confirmed, "This assumes that the undecoded commands do what their verbs say.")
 	}
+}
+
+// namesOtherScript reports whether a finding gives another script a role. A read that only shows the state of a peer has none.
+func (s *search) namesOtherScript(found *finding.Finding) bool {
+	for part, note := range found.Notes {
+		if !s.IsOwn(part.ID.Process) && (part.HasMutation() || note != finding.NoteHasChange && note != finding.NoteLacksChange) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(found.AccessSteps, func(step *graph.Step) bool { return !s.IsOwn(step.ID.Process) })
 }
 
 // involvesOtherActor reports whether the cause is supported, and is a defect or has requests of several actors.

@@ -101,7 +101,7 @@ func (d *FailureDetector) addListener(found *finding.Finding, call graph.FailedC
 		address = descriptor.ParseAddress(call.Access.Entry.Buffers.Find(event.RolePeerAddress))
 	}
 	waited := &graph.Wait{Process: call.Process, Thread: call.Thread, Start: call.GetTime(), End: call.GetTime()}
-	server := d.findListener(waited, address)
+	server := d.findListener(waited, call.Description, address, call.Errno == unix.EADDRINUSE)
 	if server == nil || call.Errno == unix.EADDRINUSE && server.kind != finding.Timeout {
 		return
 	}

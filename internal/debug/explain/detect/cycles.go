@@ -87,7 +87,8 @@ func (d *Detector) FindCycleOnOneFootprint(ctx context.Context, last *graph.Oper
 	}
 	other := graph.FindLast(between, func(other *graph.Operation) bool {
 		wasSeen := first.IsRead() && first.Value.State == protocol.StateKnown && first.HasObserved(other)
-		return other.IsWrite() && isForeign(other) && findMissing(other) != nil && !wasSeen
+		return other.IsWrite() && isForeign(other) && findMissing(other) != nil && !wasSeen &&
+			(!last.IsRejected() || d.rateConflict(last, other, first.Request) > linkExcluded)
 	})
 	if other != nil {
 		first = findMissing(other)
@@ -153,8 +154,14 @@ func hasAllTokens(text, part []byte) bool {
 // NewUpdateCycle names: A reads, B writes, A writes or tries to.
 func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.Finding {
 	name, otherName := d.GetActorName(write.Request, other.Request), d.GetActorName(other.Request, write.Request)
+	link := linkEstablished
+	if write.IsRejected() {
+		link = d.rateConflict(write, other, read.Request)
+	}
 	var found *finding.Finding
 	switch {
+	case link == linkExcluded:
+		return nil
 	case write.IsInsert() && other.Kind != protocol.KindDelete && (read.IsWide() || read.Value.State == protocol.StateAbsent):
 		if !write.IsRejected() && !d.haveCommonValue(write.Request, other.Request) && write.KeyColumns == "" {
 			return nil
@@ -166,8 +173,8 @@ func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.
 			d.FormatTarget(read), otherName, d.FormatKey(row))
 		found.AddNote(other, "inserts first").AddNote(write, "inserts too")
 	case write.IsRejected() && other.Kind != protocol.KindDelete:
-		found = finding.NewCycle(finding.WriteConflict, other, "%s %s %s after %s had read it, so %s's write was rejected.", otherName,
-			graph.DescribeChange(other, read, "changed"), d.FormatKey(other), name, name)
+		found = finding.NewCycle(finding.WriteConflict, other, "%s %s %s after %s had read it, %s %s's write was rejected.", otherName,
+			graph.DescribeChange(other, read, "changed"), d.FormatKey(other), name, link.getConjunction(), name)
 		found.AddNote(other, "changes it").AddNote(write, "is rejected")
 	case write.Kind == protocol.KindWrite && !write.IsUncertain && (!read.IsWide() || write.IsGuessed):
 		if other.Outcome != protocol.OutcomeAcknowledged {
@@ -186,6 +193,7 @@ func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.
 	}
 	found.Stale, found.Lost, found.Final = read, other, write
 	found.RequireCertainWrite(other, read)
+	limitByLink(found, link)
 	before, _ := d.ListNeighbors(other)
 	if otherRead, _ := d.FindOwnPrevious(other, before); otherRead != nil && otherRead.IsRead() {
 		found.AddNote(otherRead, "")

@@ -22,6 +22,9 @@ type Detector struct {
 	// HolderScanCount is the part of MaxHolderScanCount that is used, and isUnexamined holds the refused requests beyond it.
 	HolderScanCount int
 	isUnexamined    map[*graph.Request]bool
+	// rareTokens is the last result of listRareTokens, for rareTokensRequest.
+	rareTokens        []string
+	rareTokensRequest *graph.Request
 }
 
 // NewDetector returns a detector for requests.
@@ -62,6 +65,8 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 			found.SetEvidence(finding.QuotedInMessage, !d.Failure.IsKilled)
 			found.AddEvidence(finding.FollowedByWork)
 		}
+		found.SetEvidence(finding.EndedScript, d.hasEndedScript(found))
+		d.markCleanUp(found, found.Fault.ID.Process)
 	}
 	findings := slices.Concat(faults, d.listValueFindings(ctx, faults), d.ListInputFindings(ctx))
 	if graph.GetDefectPattern().MatchString(d.Failure.Summary) {

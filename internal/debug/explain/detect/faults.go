@@ -6,7 +6,6 @@ import (
 	"context"
 	"path"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -32,7 +31,7 @@ func (d *FailureDetector) listFaults(ctx context.Context) []*finding.Finding {
 			distance++
 		}
 		if !d.IsOwn(observed.ID.Process) ||
-			distance > maxRequestDistance && (!observed.IsFailed() || !graph.QuotesReply(d.Failure.Full, observed)) {
+			distance > maxRequestDistance && (!observed.IsFailed() || !d.quotesReply(observed)) {
 			continue
 		}
 		if found := d.explainRequestFault(ctx, observed); found != nil {
@@ -92,8 +91,7 @@ func (d *FailureDetector) explainRequestFault(ctx context.Context, subject *grap
 		return d.explainFailedReply(ctx, subject, name)
 	}
 	if isMissing := bytes.HasPrefix(subject.Received, []byte("HTTP/")) &&
-		graph.GetMainOperation(subject).Value.State == protocol.StateAbsent && !subject.HasMutation(); isMissing &&
-		graph.QuotesReply(d.Failure.Full, subject) {
+		graph.GetMainOperation(subject).Value.State == protocol.StateAbsent && !subject.HasMutation(); isMissing && d.quotesReply(subject) {
 		if findings := d.listFindings(ctx, graph.GetMainOperation(subject)); len(findings) > 0 {
 			findings[0].AddEvidence(finding.QuotedInMessage)
 			return findings[0]
@@ -180,9 +178,9 @@ func (d *FailureDetector) explainFailedReply(ctx context.Context, subject *graph
 	found.Subject, found.Alternatives = rejected,
 		[]finding.Alternative{{IsSuccess: true, IsExact: !subject.IsQuery() && !subject.IsOpaque && !isOccupied}}
 	found.SetEvidence(finding.QuotedInMessage,
-		(subject.IsFailed() || graph.GetStatusPattern().Match(subject.Received)) && graph.QuotesReply(d.Failure.Full, subject) ||
+		(subject.IsFailed() || graph.GetStatusPattern().Match(subject.Received)) && d.quotesReply(subject) ||
 			subject.IsFile && slices.ContainsFunc(d.FindTrace(subject.ID.Process).Errors, func(call graph.FailedCall) bool {
-				return call.AccessNumber == subject.Access && graph.QuotesErrno(d.Failure.Full, call.Errno)
+				return call.AccessNumber == subject.Access && d.quotesErrno(d.Failure.Full, call, rejected.Target)
 			}))
 	return found
 }
@@ -202,11 +200,7 @@ func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.T
 	if call.Access != nil && target == "" {
 		target = string(call.Access.Entry.Buffers.Find(event.RolePath))
 	}
-	isOnPath := !call.Description.IsSocket() && target != ""
-	isQuotedIn := func(text string) bool {
-		return graph.QuotesErrno(text, call.Errno) &&
-			(!isOnPath || strings.Contains(text, path.Base(target)) || call.Errno != unix.ENOENT && call.Errno != unix.EEXIST)
-	}
+	isQuotedIn := func(text string) bool { return d.quotesErrno(text, call, target) }
 	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH,
 		unix.ENOSYS, unix.EINVAL}, call.Errno) ||
 		call.GetCall() == unix.SYS_EXECVE && distance > 0 // a search along PATH
@@ -268,27 +262,42 @@ func (d *FailureDetector) explainFileError(ctx context.Context, call graph.Faile
 				return findings[0]
 			}
 			if call.Errno == unix.ENOENT {
-				return d.findRemovedDirectory(observed.Operations[0])
+				return d.findRemovedDirectory(observed.Operations[0], createsFile(call))
 			}
 		}
 	}
 	return nil
 }
 
+// createsFile reports whether a call needs only the directory of its path to exist.
+func createsFile(call graph.FailedCall) bool {
+	if call.GetCall().IsOpen() {
+		return call.Access != nil && call.Access.Entry.GetOpenFlags()&unix.O_CREAT != 0
+	}
+	return call.GetCall().IsRename() || slices.Contains(call.GetCall().GetEffects().Paths[:], event.FileCreate)
+}
+
 // findRemovedDirectory matches a path that was not found because another actor had removed a directory above it, or had not yet created it.
-func (d *Detector) findRemovedDirectory(missing *graph.Operation) *finding.Finding {
+// mkdir and rmdir concern only empty directories, so they explain only a call that was to create the path.
+func (d *Detector) findRemovedDirectory(missing *graph.Operation, isCreation bool) *finding.Finding {
+	isReason := func(change *graph.Operation) bool {
+		return !d.IsSameActor(change.Request, missing.Request) && (isCreation || change.Call.IsRename() || change.HasPathEffect(event.FileText))
+	}
 	for directory := path.Dir(missing.Target); len(directory) > 1; directory = path.Dir(directory) {
 		parent := *missing
 		parent.Key, parent.Target = []byte(directory), directory
 		before, after := d.ListNeighbors(&parent)
 		if removal := graph.FindLast(before, (*graph.Operation).IsWrite); removal != nil && removal.Kind == protocol.KindDelete &&
-			!d.IsSameActor(removal.Request, missing.Request) {
+			isReason(removal) {
 			found := finding.NewCycle(finding.CheckThenAct, removal, "%s removed the directory %s before %s used %s.",
 				d.GetActorName(removal.Request, missing.Request), d.FormatKey(removal),
 				d.GetActorName(missing.Request, removal.Request), d.FormatKey(missing))
+			if !d.HaveOverlapped(removal.Request, missing.Request) {
+				found.Kind, found.IsCycle, found.IsOrdered = finding.ObservedWrite, false, true
+			}
 			return found.AddNote(removal, "removes it").AddNote(missing, "finds nothing")
 		} else if creation := graph.FindFirst(after, (*graph.Operation).IsWrite); removal == nil && creation != nil &&
-			creation.Kind != protocol.KindDelete && !d.IsSameActor(creation.Request, missing.Request) {
+			creation.Kind != protocol.KindDelete && isReason(creation) {
 			found := finding.NewFinding(finding.EarlyRead, creation, "%s used %s before %s created its directory.",
 				d.GetActorName(missing.Request, creation.Request),
 				d.FormatKey(missing), d.GetActorName(creation.Request, missing.Request))

@@ -75,10 +75,12 @@ func (d *Detector) listListeners(client int, address descriptor.Address) []*insp
 }
 
 // findListener returns the recorded process that listened on an address: during a wait, too late, or no longer. It returns nil if there is
-// none.
-func (d *Detector) findListener(waited *graph.Wait, address descriptor.Address) (found *blocker) {
+// none. own is the socket of the wait. A stream socket that is only bound accepts no connection, so it counts only if isBind.
+func (d *Detector) findListener(waited *graph.Wait, own *descriptor.Description, address descriptor.Address, isBind bool) (found *blocker) {
+	isDatagram := own != nil && own.IsDatagram()
 	for _, handle := range d.listListeners(waited.Process, address) {
 		switch listenTime := handle.Setup.GetTime(); {
+		case handle.Description.IsDatagram() != isDatagram, !isDatagram && !isBind && handle.Setup.GetCall() != unix.SYS_LISTEN:
 		case listenTime.After(waited.End):
 			return d.newHandleBlocker(handle, finding.EarlyRead, strengthExact, "listens too late",
 				"came too late: %s connected %s before %s listened there",
@@ -206,7 +208,7 @@ func (d *Detector) listLateOpeners(waited *graph.Wait) []*blocker {
 	}
 	if listener := waited.Awaited; listener != nil && listener.Setup != nil && listener.Setup.GetCall() == unix.SYS_LISTEN {
 		verb, isOpener = "connected", func(handle *inspect.Handle) bool {
-			return d.isListeningOn(listener.Handle, handle.Process, handle.Peer)
+			return !handle.Description.IsDatagram() && d.isListeningOn(listener.Handle, handle.Process, handle.Peer)
 		}
 	} else if name == "" {
 		return nil

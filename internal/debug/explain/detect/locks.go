@@ -118,14 +118,33 @@ func (d *Detector) findSkippedRow(read *graph.Operation) *finding.Finding {
 		return nil
 	}
 	holders := d.newPeerActivity(d.NewRequestWait(read.Request, read.GetEndTime())).listLockHolders()
-	if len(holders) == 0 {
-		return nil
+	slices.SortStableFunc(holders, func(first, second *blocker) int { return cmp.Compare(second.strength, first.strength) })
+	for _, holder := range holders {
+		held := graph.FindFirst(holder.request.Operations, func(own *graph.Operation) bool { return own.Target == holder.key })
+		if excludesRowOf(read, held) {
+			continue
+		}
+		found := finding.NewFinding(finding.LockWait, held, "%s's query skips locked rows, and %s held %s.",
+			d.GetActorName(read.Request, held.Request), d.GetActorName(held.Request, read.Request), d.FormatKey(held))
+		if holder.doubt != "" {
+			found.AddNote(read, "may skip the row").AddAssumption(finding.Unconfirmed, "%s", holder.doubt)
+		}
+		found.AddAlternative(read, finding.Alternative{IsSuccess: true, Restored: held})
+		return found.AddNote(held, "takes the lock").AddNote(read, "skips the row")
 	}
-	held := graph.FindFirst(holders[0].request.Operations, func(own *graph.Operation) bool { return own.Target == holders[0].key })
-	found := finding.NewFinding(finding.LockWait, held, "%s's query skipped locked rows, and %s held %s.",
-		d.GetActorName(read.Request, held.Request), d.GetActorName(held.Request, read.Request), d.FormatKey(held))
-	return found.AddAlternative(read, finding.Alternative{IsSuccess: true, Restored: held}).AddNote(held, "takes the lock").AddNote(read,
-		"skips the row")
+	return nil
+}
+
+// excludesRowOf reports whether the request that took lock returned its row with a value that the condition of query rejects.
+func excludesRowOf(query, lock *graph.Operation) bool {
+	return len(lock.Key) > 0 && !lock.Action.HasAny(protocol.ActionUpdate) &&
+		slices.ContainsFunc(lock.ListKeyCandidates(lock.Key), func(column *graph.Operation) bool {
+			return column.IsRead() && column.Value.State == protocol.StateKnown && bytes.Equal(column.Key, lock.Key) &&
+				slices.ContainsFunc(query.Constraints, func(condition protocol.Constraint) bool {
+					return condition.Column == string(column.Field) && len(condition.Values) > 0 &&
+						!slices.ContainsFunc(condition.Values, func(value []byte) bool { return bytes.EqualFold(value, column.Value.Bytes) })
+				})
+		})
 }
 
 // findUndecodedLock matches a request for a lock whose name or result the decoder does not know, while another session held one.

@@ -3,6 +3,7 @@ package detect
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
@@ -125,13 +126,21 @@ func (d *Detector) listWorkers(waited *graph.Wait) []*blocker {
 		found.notes[push.Request] = "adds the job"
 		return []*blocker{found}
 	}
+	isStack := getListEnd(push) != "" && slices.ContainsFunc(operations, func(pop *graph.Operation) bool {
+		return pop.Kind == protocol.KindPop && getListEnd(pop) == getListEnd(push)
+	})
 	ahead := slices.DeleteFunc(slices.Clone(operations), func(other *graph.Operation) bool {
 		if other.Kind != protocol.KindPush || other.Position > push.Position || d.IsSameActor(other.Request, push.Request) {
 			return true
 		}
-		pop := findPop(other)
-		return pop != nil && pop.ReplyTime.Before(push.SendTime)
+		if pop := findPop(other); pop != nil {
+			return pop.ReplyTime.Before(push.SendTime) || taken != nil && taken.Position < pop.Position
+		}
+		return taken != nil || getListEnd(other) != getListEnd(push) || isStack
 	})
+	if push.Length > 0 { // an unrecorded consumer may have taken the others
+		ahead = ahead[max(len(ahead)-int(push.Length-1), 0):]
+	}
 	if len(ahead) == 0 {
 		return nil
 	}
@@ -140,6 +149,15 @@ func (d *Detector) listWorkers(waited *graph.Wait) []*blocker {
 		display.FormatCount(len(ahead), "element was", "elements were"), push.Text.Sent, d.FormatKey(push))
 	found.notes[push.Request], found.end = "adds the job", waited.End
 	return []*blocker{found}
+}
+
+// getListEnd returns "L" or "R" for a push or a pop of Redis, and otherwise "".
+func getListEnd(own *graph.Operation) string {
+	verb := strings.TrimPrefix(strings.ToUpper(own.GetFirstWord()), "B")
+	if slices.Contains([]string{"LPUSH", "RPUSH", "LPUSHX", "RPUSHX", "LPOP", "RPOP"}, verb) {
+		return verb[:1]
+	}
+	return ""
 }
 
 // listLateAppenders returns the actor that wrote to the file which a process had read last, after that process stopped watching it as tail

@@ -242,7 +242,10 @@ func (d *FailureDetector) explainFailedProgram(ctx context.Context) *finding.Fin
 			!d.IsInChain(last.ID.Process)
 	})
 	found.AddEvidence(finding.ChildError)
-	found.SetEvidence(finding.LastObservation, !hasInput && !isRetried && !d.IsFollowedByWork(last.ID.Process, end))
+	found.FailedChild = last
+	d.markCleanUp(found, last.ID.Process)
+	originStart, _ := d.GetLifetime(d.Failure.GetOrigin().ID.Process)
+	found.SetEvidence(finding.LastObservation, !hasInput && !isRetried && originStart.Before(end) && !d.IsFollowedByWork(last.ID.Process, end))
 	return found
 }
 

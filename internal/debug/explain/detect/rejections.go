@@ -104,9 +104,15 @@ func (d *Detector) findRejectingWrite(ctx context.Context, rejected *graph.Opera
 		return nil
 	}
 	// A value that two requests share need not be the one that the peer refused, unless they share all or the error quotes it.
-	isEstablished := !isVague || sharedCount > 0 && sharedCount == len(values) || hasWrittenValue(rejected.Request, write, values)
-	found := d.newWriteConflict(write, rejected, isEstablished)
-	if check := d.findCheck(rejected, write, values); check != nil {
+	check := d.findCheck(rejected, write, values)
+	link := d.rateConflict(rejected, write, check)
+	if link == linkExcluded {
+		return nil
+	} else if isVague && (sharedCount == 0 || sharedCount < len(values)) && !hasWrittenValue(rejected.Request, write, values) {
+		link = min(link, linkProbable)
+	}
+	found := d.newWriteConflict(write, rejected, link)
+	if check != nil {
 		d.addCheck(found, check, write, rejected)
 	} else if !d.mayHaveRaced(ctx, write, rejected) {
 		found.Kind = finding.KindError
@@ -156,8 +162,10 @@ func (d *Detector) hasSeenWrite(rejected, write *graph.Operation, before []*grap
 	})
 }
 
-// findWriteOfValues returns the last decoded change before rejected that has most of values, and their number. It may return nil.
+// findWriteOfValues returns the last decoded change before rejected that has the best link to it and then most of values, and their number.
+// It may return nil.
 func (d *Detector) findWriteOfValues(rejected *graph.Operation, values []string) (write *graph.Operation, bestCount int) {
+	bestLink := linkPossible
 	for _, earlier := range slices.Backward(d.Requests[max(rejected.Position-graph.MaxSearchDistance, 0):rejected.Position]) {
 		switch {
 		case earlier.ChannelID != rejected.ChannelID || earlier.IsOpaque || earlier.IsFailed() || !earlier.HasMutation():
@@ -167,8 +175,10 @@ func (d *Detector) findWriteOfValues(rejected *graph.Operation, values []string)
 			!slices.ContainsFunc(earlier.Operations, func(own *graph.Operation) bool { return !own.IsOnLock() }):
 			// The request for a lock names what it protects, and changes none of that.
 		default:
-			if count := countTokens(earlier, values); count > bestCount {
-				write, bestCount = graph.GetMainOperation(earlier), count
+			if count, main := countTokens(earlier, values), graph.GetMainOperation(earlier); count > 0 && (count > bestCount || rejected.IsSQL()) {
+				if link := d.rateConflict(rejected, main, nil); link > bestLink || link == bestLink && count > bestCount {
+					write, bestCount, bestLink = main, count, link
+				}
 			}
 		}
 	}
@@ -182,17 +192,15 @@ func hasWrittenValue(subject *graph.Request, write *graph.Operation, values []st
 	})
 }
 
-func (d *Detector) newWriteConflict(write, rejected *graph.Operation, isEstablished bool) *finding.Finding {
-	link := "which may be why"
-	if isEstablished && write.IsCertainWriteOf(write) {
-		link = "so"
+func (d *Detector) newWriteConflict(write, rejected *graph.Operation, link conflictLink) *finding.Finding {
+	conjunction := linkProbable.getConjunction()
+	if write.IsCertainWriteOf(write) {
+		conjunction = link.getConjunction()
 	}
 	found := finding.NewFinding(finding.WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.",
-		d.GetActorName(write.Request, rejected.Request), graph.DescribeChange(write, write, "changed"), d.FormatKey(write), link,
+		d.GetActorName(write.Request, rejected.Request), graph.DescribeChange(write, write, "changed"), d.FormatKey(write), conjunction,
 		d.GetActorName(rejected.Request, write.Request), rejected.Summary)
-	if !isEstablished {
-		found.AddAssumption(finding.Consistent, "The error does not say what the request conflicted with.")
-	}
+	limitByLink(found, link)
 	return found
 }
 
@@ -225,17 +233,27 @@ func (d *Detector) addCheck(found *finding.Finding, check *graph.Request, write,
 // that its error quotes, or that most recent requests to the component lack.
 func (d *Detector) listRareTokens(subject *graph.Request) []string {
 	const minTokenSize, sampleSize = 2, 64
+	if d.rareTokensRequest == subject {
+		return slices.Clip(d.rareTokens)
+	}
 	var sample []*graph.Request
 	for _, earlier := range slices.Backward(d.Requests[:subject.Position]) {
-		if earlier.ChannelID == subject.ChannelID && !d.IsSameActor(earlier, subject) && len(sample) < sampleSize {
+		if len(sample) == sampleSize {
+			break
+		} else if earlier.ChannelID == subject.ChannelID && !d.IsSameActor(earlier, subject) {
 			sample = append(sample, earlier)
 		}
 	}
-	tokens := graph.ListTokens(graph.GetBody(subject.Sent))
+	body := graph.GetBody(subject.Sent)
+	if subject.IsSQL() {
+		body = getSQLIdentifierPattern().ReplaceAll(body, []byte(" "))
+	}
+	tokens := graph.ListTokens(body)
 	if len(tokens) > 0 && !bytes.Contains(subject.Sent, []byte("HTTP/1.")) {
 		tokens = tokens[1:] // the verb
 	}
-	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(tokens))), func(token string) bool {
+	d.rareTokensRequest = subject
+	d.rareTokens = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(tokens))), func(token string) bool {
 		if len(token) < minTokenSize || bytes.Contains(subject.Sent, []byte(`"`+token+`":`)) || isSQLKeyword(token) {
 			return true
 		}
@@ -245,6 +263,7 @@ func (d *Detector) listRareTokens(subject *graph.Request) []string {
 		}
 		return useCount > max(3, len(sample)/2)
 	})
+	return slices.Clip(d.rareTokens)
 }
 
 var getSQLKeywordPattern = graph.CompileLazily(`(?i)^(insert|into|values|update|set|where|delete|from|and|or|null|returning|select)$`)

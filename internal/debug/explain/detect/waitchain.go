@@ -58,7 +58,7 @@ func (d *Detector) listBlockers(waited *graph.Wait) (blockers []*blocker, activi
 		blockers = append(blockers, d.listProducers(waited)...)
 	}
 	if waited.Awaited != nil && !d.IsHidden[activity.sent.ChannelID] && len(blockers) == 0 {
-		if server := d.findListener(waited, waited.Awaited.Peer); server != nil && server.process != waited.Process {
+		if server := d.findListener(waited, waited.Awaited.Description, waited.Awaited.Peer, false); server != nil && server.process != waited.Process {
 			blockers = append(blockers, server)
 		}
 	}

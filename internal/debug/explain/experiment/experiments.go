@@ -138,6 +138,7 @@ func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative,
 	if result > found.GetEffect() {
 		found.SetTrial(finding.AlternativeTrial, result)
 		found.Skipped, found.BestChanges, found.BestAlternative = outcome.skipped, &changes, other
+		found.SetEvidence(finding.InventedReply, !t.isDerived(found.Subject, other, changes))
 	}
 	found.Writes = append(found.Writes, outcome.writes...)
 	switch {
@@ -150,6 +151,18 @@ func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative,
 		found.AddEvidence(finding.RefutedByTrial)
 	}
 	return found.GetEffect() == finding.EffectPassed
+}
+
+// isDerived reports whether changes follow from the recorded requests of an alternative. A success, a guessed sum or a row that is added
+// to the result of a condition do not, unless an equal request got that reply.
+func (t *Tester) isDerived(subject *graph.Operation, other finding.Alternative, changes counterfactual.Changes) bool {
+	if other.IsSuccess {
+		return false
+	} else if len(changes.Streams) == 0 || !subject.IsAggregate() && (!subject.IsSQL() || !subject.IsWide()) {
+		return true
+	}
+	changed := changes.Streams[0].New
+	return !subject.IsAggregate() && len(changed) <= len(subject.Received) || bytes.Equal(changed, t.findRecordedReply(subject, other))
 }
 
 // isFinalError reports whether the finding is an error after which the script did no work.

@@ -56,6 +56,7 @@ func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding
 	trialContext, cancel := context.WithDeadline(ctx, t.Deadline)
 	defer cancel()
 	t.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
+	t.testExitStatuses(trialContext, findings[:min(len(findings), maxTestedCount)])
 	if len(findings) > maxTestedCount {
 		t.AddSearchLimit(graph.LimitExperiments)
 	}

@@ -10,7 +10,7 @@ type Effect uint8
 
 // The grades of a cause or suspect, from the highest.
 const (
-	// Confirmed means that the script passes in a replay with the reply of the other order, or that its message quotes the error.
+	// Confirmed means that each claim of the finding has a proof; see isConfirmed.
 	Confirmed Confidence = "confirmed"
 	// Consistent means that the failure is linked to it, and that no experiment contradicts it.
 	Consistent Confidence = "consistent"
@@ -48,6 +48,9 @@ const (
 	FollowedByWork                    // the script did further work after the error, or after the message that quotes it
 	ProbablyHandled                   // the script seems to have handled the error, so that only a trial can link it to the failure
 	PrivateFileConflict               // it concerns files that only the failing script uses
+	EndedScript                       // the script ended in the wait, or by the exception of the failed call
+	FollowsMessage                    // its process printed nothing, and started after the script's own message
+	NamesOtherScript                  // it gives a role to a call of another script
 	ChildError                        // it is the error with which a child ended
 )
 
@@ -63,6 +66,8 @@ const (
 	UnsimulatedRequests                                  // the trial changed requests on which a later reply may depend
 	UnfollowedChange                                     // the trial could not carry the change to the failure
 	LaterConflictUntested                                // a later input, which no trial could test, has a conflict
+	InventedReply                                        // the reply of the best trial does not follow from a recorded request
+	ExitStatusIgnored                                    // the script fails in the same way if the child that met the fault exits with 0
 	SentInFailedRequest                                  // the value is part of the request of the symptom that it feeds
 )
 

@@ -100,6 +100,8 @@ type Finding struct {
 	UnblockedWait *graph.Wait
 	// Fault is the error that the finding explains, or nil if it explains a value.
 	Fault *Fault
+	// FailedChild is the child of a finding with the evidence ChildError, or nil.
+	FailedChild *graph.Trace
 	// Feeds is the symptom that the finding leads to, or nil.
 	Feeds *Finding
 	// Evidence links the finding to the failure, or limits what it can claim.
@@ -221,6 +223,18 @@ func (f *Finding) GetTrialStart() causal.AccessID {
 		return causal.AccessID{Process: f.Fault.ID.Process, Number: f.Fault.SocketAccess}
 	default:
 		return causal.AccessID{}
+	}
+}
+
+// GetFailedProcess returns the process that met the error of the finding, or -1 if it explains a value.
+func (f *Finding) GetFailedProcess() int {
+	switch {
+	case f.Fault != nil:
+		return f.Fault.ID.Process
+	case f.FailedChild != nil:
+		return f.FailedChild.ID.Process
+	default:
+		return -1
 	}
 }
 

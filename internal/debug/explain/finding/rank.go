@@ -50,7 +50,10 @@ const (
 	BasisLateWrite
 	BasisEndedInWait
 	BasisQuotedThenContinued
+	BasisRaisedError
 	BasisQuotedError
+	BasisExitStatusIgnored
+	BasisFollowsMessage
 	BasisLastThenContinued
 	BasisLast
 	BasisAvoided
@@ -77,6 +80,7 @@ type rule struct {
 }
 
 // rules is the one table that ranks and grades findings. The first rule that gives a verdict counts.
+// None gives Confirmed; see isConfirmed.
 var rules = []rule{
 	group(feedsSymptom,
 		grade(isFault, tierPassed, Consistent, BasisAbortedTransaction),
@@ -90,6 +94,9 @@ var rules = []rule{
 	grade(has(LaterConflictUntested), TierPreceding, Unconfirmed, BasisLaterConflict),
 	group(lacks(RefutedByTrial),
 		grade(has(ToleratedInTrial), TierPreceding, Unconfirmed, BasisTolerated),
+		group(hasEffect(EffectUnknown, EffectNone),
+			grade(has(ExitStatusIgnored), TierPreceding, Unconfirmed, BasisExitStatusIgnored),
+			grade(has(FollowsMessage), TierPreceding, Unconfirmed, BasisFollowsMessage)),
 		group(matchAll(has(ProbablyHandled), hasEffect(EffectUnknown, EffectNone)),
 			grade(hasKind(ObservedWrite), tierSuspect, Unconfirmed, BasisUnlinked),
 			grade(matchAll(), TierPreceding, Unconfirmed, BasisUnlinked))),
@@ -99,9 +106,10 @@ var rules = []rule{
 		gradePassingTrials(TierQuotedError),
 		grade(has(EndedByDeadline), TierQuotedError, Consistent, BasisDeadline),
 		grade(isWaitForOtherValue, TierQuotedError, Consistent, BasisLateWrite),
-		grade(has(EndedInWait), TierQuotedError, Confirmed, BasisEndedInWait),
+		grade(has(EndedInWait), TierQuotedError, Consistent, BasisEndedInWait),
 		grade(has(FollowedByWork), TierQuotedError, Unconfirmed, BasisQuotedThenContinued),
-		grade(matchAll(), TierQuotedError, Confirmed, BasisQuotedError)),
+		grade(has(EndedScript), TierQuotedError, Consistent, BasisRaisedError),
+		grade(matchAll(), TierQuotedError, Consistent, BasisQuotedError)),
 	group(has(RefutedByTrial),
 		grade(has(StaleReadUnused), tierRefuted, Refuted, BasisStaleReadUnused),
 		grade(matchAll(), tierRefuted, Refuted, BasisRefuted)),
@@ -145,7 +153,7 @@ func group(test condition, subrules ...rule) rule { return rule{condition: test,
 
 func gradePassingTrials(rank Tier) rule {
 	return group(hasEffect(EffectPassed),
-		grade(has(AlternativeTrial), rank, Confirmed, BasisAlternativePasses),
+		grade(has(AlternativeTrial), rank, Consistent, BasisAlternativePasses),
 		grade(has(JointTrial), rank, Consistent, BasisJointPasses),
 		grade(matchAll(), rank, Consistent, BasisMutationPasses))
 }
@@ -206,6 +214,9 @@ func applyRules(table []rule, found *Finding) (decided Verdict, isDecided bool) 
 // GetVerdict applies the rules, and then the limits of the finding's evidence.
 func (f *Finding) GetVerdict() Verdict {
 	decided, _ := applyRules(rules, f) // the last rule matches all
+	if f.isConfirmed(decided.Basis) {
+		decided.Confidence = Confirmed
+	}
 	for _, known := range f.Evidence {
 		if known.Limit != "" && decided.Confidence.isAbove(known.Limit) {
 			decided.Confidence = known.Limit

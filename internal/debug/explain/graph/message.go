@@ -193,11 +193,12 @@ func QuotesErrno(text string, errno syscall.Errno) bool {
 }
 
 // GetStatusPattern matches the status line of an HTTP/1 response.
-var GetStatusPattern = CompileLazily(`^HTTP/\S+ (\d\d\d)`)
+var GetStatusPattern = CompileLazily(`^HTTP/\S+ (\d\d\d) ?([^\r\n]*)`)
 
-// QuotesReply reports whether a text has the status of an error reply, or three consecutive words of it.
+// QuotesReply reports whether a text has the status code and the reason phrase of an error reply, or three consecutive words of it.
 func QuotesReply(text string, rejected *Request) bool {
-	if status := GetStatusPattern().FindSubmatch(rejected.Received); status != nil && ContainsWord(text, string(status[1])) {
+	if status := GetStatusPattern().FindSubmatch(rejected.Received); status != nil && ContainsWord(text, string(status[1])) &&
+		ContainsWord(strings.ToLower(text), strings.ToLower(string(status[2]))) {
 		return true
 	}
 	const phraseLength = 3

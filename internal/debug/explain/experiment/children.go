@@ -1,0 +1,62 @@
+package experiment
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/replay/counterfactual"
+)
+
+// testExitStatuses gives the parent of each failed child with a finding the exit status 0. The recording does not tell a status
+// that ended the script from one that it ignored, as with `|| true` or in an exit trap.
+func (t *Tester) testExitStatuses(ctx context.Context, findings []*finding.Finding) {
+	var children []int
+	findingsByChild := map[int][]*finding.Finding{}
+	for _, found := range findings {
+		child := found.GetFailedProcess()
+		if child > t.Failure.ID.Process && t.Processes[child].WaitStatus > 0 && !graph.IsSignaled(&t.Processes[child]) &&
+			found.GetEffect() != finding.EffectPassed &&
+			(found.GetTier() < finding.TierPreceding || found.HasEvidence(finding.FollowsMessage)) {
+			if findingsByChild[child] == nil {
+				children = append(children, child)
+			}
+			findingsByChild[child] = append(findingsByChild[child], found)
+		}
+	}
+	t.runSeries(ctx, len(children), func(ctx context.Context, index int) {
+		child := children[index]
+		waits := t.listExitWaits(child)
+		if len(waits) == 0 {
+			return
+		}
+		outcome := t.followChange(ctx, waits[0].To, counterfactual.Changes{WaitStatuses: map[uint32]int64{t.Processes[child].PID: 0}})
+		isIgnored := outcome.effect == finding.EffectNone && !outcome.hasTakenNewPath && len(outcome.writes)+len(outcome.skipped) == 0 &&
+			!slices.ContainsFunc(t.GetTimeline(child).Handles, isCapturedOutput)
+		for _, found := range findingsByChild[child] {
+			found.SetEvidence(finding.ExitStatusIgnored, isIgnored)
+			if outcome.effect >= finding.EffectAvoided {
+				found.RemoveEvidence(finding.FollowsMessage)
+			}
+		}
+	})
+}
+
+// isCapturedOutput reports whether a process has a handle by which its script may have expected a result.
+func isCapturedOutput(handle *inspect.Handle) bool {
+	description := handle.Description
+	return description.Stream == descriptor.NoStream && (description.IsPair || description.Kind == descriptor.KindFile) &&
+		(description.IsSocket() || description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY)
+}
+
+// listExitWaits returns the edges from the end of a process to the calls that reaped it.
+func (t *Tester) listExitWaits(processIndex int) []causal.Edge {
+	return (&propagation{Tester: t}).listEdgesFrom(processIndex, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleExitWait })
+}
