@@ -91,13 +91,34 @@ func GetLastAccess(process *event.Process) uint64 {
 	return lastAccess
 }
 
-// HasFailedScript reports whether a script, not a child, exited nonzero or was killed.
+// Outcome says how a process ended.
+type Outcome uint8
+
+// The outcomes. That of a process is unknown while it runs, or if its last events are lost.
+const (
+	OutcomeUnknown Outcome = iota
+	OutcomePassed
+	OutcomeFailed
+)
+
+// GetOutcome returns OutcomeFailed for a process that exited nonzero or was killed.
+func GetOutcome(process *event.Process) Outcome {
+	switch {
+	case process.WaitStatus == 0:
+		return OutcomePassed
+	case process.WaitStatus != event.UnknownStatus:
+		return OutcomeFailed
+	// A recorded process that is known to have ended, yet did not exit, was killed.
+	case process.Recorded && !slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.AccessCount == event.UnknownCount }):
+		return OutcomeFailed
+	default:
+		return OutcomeUnknown
+	}
+}
+
+// HasFailedScript reports whether a script, not a child, has OutcomeFailed.
 func HasFailedScript(processes []event.Process) bool {
 	return slices.ContainsFunc(processes, func(process event.Process) bool {
-		if process.Parent != event.NoParent || process.WaitStatus != event.UnknownStatus {
-			return process.Parent == event.NoParent && process.WaitStatus != 0
-		}
-		// A recorded process that is known to have ended, yet did not exit, was killed.
-		return process.Recorded && !slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.AccessCount == event.UnknownCount })
+		return process.Parent == event.NoParent && GetOutcome(&process) == OutcomeFailed
 	})
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -132,6 +133,7 @@ func (s *Session) runCopy(ctx context.Context, processIndex int, kernel *counter
 	}
 	defer probe.Close()
 	copied := probe.process
+	kernel.ReadFutexTimeout = copied.readFutexTimeout
 	for callCount := 0; !kernel.IsFinished(); {
 		previousCount := callCount
 		for _, owner := range slices.Concat([]*thread{copied.thread}, copied.threads) {
@@ -188,6 +190,9 @@ func (p *Probe) serveThread(ctx context.Context, owner *thread, kernel *counterf
 			}
 		}
 		copied.finishCall(owner, answer.Result, answer.Buffers)
+		if answer.Signal != nil {
+			copied.enterHandler(owner, answer.Signal)
+		}
 		if answer.StackPointer != 0 {
 			copied.writeUint64(copied.channel.GetFrameAddress()+uint64(unsafe.Offsetof(shm.Frame{}.StackPointer)), answer.StackPointer)
 		}
@@ -202,4 +207,13 @@ func (p *Probe) serveThread(ctx context.Context, owner *thread, kernel *counterf
 	}
 	copied.resume()
 	return true, copied.awaitChecks()
+}
+
+// readFutexTimeout implements counterfactual.Kernel.ReadFutexTimeout.
+func (p *process) readFutexTimeout(timespec []byte) (hasTimeout bool) {
+	const timeoutArgument = 3
+	var pointer [8]byte
+	err := p.readScriptMemory(p.channel.GetFrameAddress()+timeoutArgument*uint64(len(pointer)), pointer[:])
+	address := binary.LittleEndian.Uint64(pointer[:])
+	return err == nil && address != 0 && p.readScriptMemory(address, timespec) == nil
 }

@@ -11,6 +11,7 @@ import (
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
+	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
@@ -35,7 +36,7 @@ func (n *NextStep) FormatCommand(run string) string {
 // addBlindSpots names the scripts of an explanation and their gaps. It also says what could not be seen or was not searched, if that can
 // change the explanation.
 func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
-	s.addScripts(explanation)
+	s.addScripts(ctx, explanation)
 	isConfirmed := explanation.Cause != nil && explanation.Cause.Confidence == finding.Confirmed
 	if isConfirmed && explanation.finding.IsCycle {
 		return
@@ -145,9 +146,28 @@ func (s *search) listUnrecordedPrograms() (names []string) {
 	return names
 }
 
+// hasHaltingGap reports whether a process has a gap that a replay does not pass.
+func (s *search) hasHaltingGap(ctx context.Context, processIndex int) (isHalting bool) {
+	var lastAccess uint64
+	for _, gap := range s.Processes[processIndex].Gaps {
+		if gap.Kind == event.GapUnsupportedCall {
+			lastAccess = max(lastAccess, gap.FirstAccess)
+		} else if gap.Kind != event.GapConcurrentThreads {
+			return true
+		}
+	}
+	if lastAccess > 0 {
+		s.KeepReadError(s.VisitRecords(ctx, processIndex, func(record *inspect.Record) (bool, error) {
+			isHalting = record.Gap != nil && !event.IsGapApproximated(record.Event)
+			return !isHalting && record.AccessNumber <= lastAccess, nil
+		}))
+	}
+	return isHalting
+}
+
 // addScripts names the scripts to replay and the gaps that are relevant. A script that halts at a gap is
 // left to its stand-in, since the failing one might wait for it.
-func (s *search) addScripts(explanation *Explanation) {
+func (s *search) addScripts(ctx context.Context, explanation *Explanation) {
 	const maxGapCount = 3
 	failing := s.GetScriptIndex(explanation.Failure.ID.Process)
 	isInvolved, isHalted := map[int]bool{failing: true}, map[int]bool{}
@@ -157,8 +177,8 @@ func (s *search) addScripts(explanation *Explanation) {
 	listedCount, unlistedCount := 0, 0
 	for index := range s.Processes {
 		script := s.GetScriptIndex(index)
+		isHalted[script] = isHalted[script] || isInvolved[script] && s.hasHaltingGap(ctx, index)
 		for _, gap := range s.Processes[index].Gaps {
-			isHalted[script] = isHalted[script] || gap.Kind != event.GapConcurrentThreads
 			if !isInvolved[script] || listedCount == maxGapCount {
 				unlistedCount++
 				continue

@@ -94,7 +94,7 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 			entries[index].After = append(entries[index].After, e.NewLink(&edge))
 		}
 	}
-	return entries, nil
+	return entries, loaded.GetReadError(ctx)
 }
 
 // loadHistory returns the requests to the selected peers that name options.Key. A second pass adds those that may have changed

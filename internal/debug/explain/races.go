@@ -92,6 +92,9 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 		for ; len(batch) > 0 && !isFull(); batch, ranked = batch[1:], ranked[1:] {
 			ranker.addRace(ctx, list, loaded, batch[0], operations[[2]string{batch[0].channel, batch[0].key}])
 		}
+		if err := loaded.GetReadError(ctx); err != nil {
+			return nil, err
+		}
 		limits.AddSearchLimit(loaded.SearchLimits)
 		holderScanCount = loaded.HolderScanCount
 	}

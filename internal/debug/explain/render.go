@@ -19,7 +19,7 @@ var basisTemplates = map[finding.Basis][]string{
 	finding.BasisSentInFailedRequest:   {"That request has the value, or changes with it in a replay."},
 	finding.BasisPrecedesFailedRequest: {"That request followed others to the same peer, which differ in a replay with another reply."},
 	finding.BasisFeedsLaterRequests:    {"Replayed with another reply there, the script no longer fails in this way."},
-	finding.BasisDefect:                {"Such an error comes from the code, and no other order of the requests was found to avoid it."},
+	finding.BasisDefect:                {"Such an error usually comes from the code, and no other order of the requests was found to avoid it."},
 	finding.BasisPassesDespite:         {"{script} exits with 0 in a replay in which this error occurs too."},
 	finding.BasisRefuted:               {"Replayed with {change}, {script} fails in the same way."},
 	finding.BasisStaleReadUnused:       {"Replayed with a fresh read, the script that made it does the same."},
@@ -111,6 +111,9 @@ func (s *search) renderBasis(found *finding.Finding, basis finding.Basis) (sente
 	}
 	if s.Failure.IsChosen {
 		failure = "this access"
+		if basis == finding.BasisLast && s.getLearningTime(found).After(s.Failure.Time) {
+			templates = []string{"It concerns the reply that the script got after this access.", noReplay}
+		}
 	}
 	replacer := strings.NewReplacer("{script}", s.GetProcessName(s.Failure.ID.Process), "{change}", describeTrial(found),
 		"{recency}", s.describeRecency(found), "{failure}", failure)
@@ -138,12 +141,14 @@ func describeTrial(found *finding.Finding) string {
 	}
 }
 
-// describeRecency says whether the script got replies after those of a finding.
-func (s *search) describeRecency(found *finding.Finding) string {
-	var end time.Time
-	if found.Fault != nil {
+// getLearningTime returns when the script got the last reply or the error of a finding.
+func (s *search) getLearningTime(found *finding.Finding) (end time.Time) {
+	switch {
+	case found.Fault != nil:
 		end = found.Fault.Time
-	} else if len(found.Notes) == 0 {
+	case found.FailedChild != nil:
+		_, end = s.GetLifetime(found.FailedChild.ID.Process)
+	case len(found.Notes) == 0:
 		end = s.Failure.Time
 	}
 	for part := range found.Notes {
@@ -151,7 +156,19 @@ func (s *search) describeRecency(found *finding.Finding) string {
 			end = part.GetEndTime()
 		}
 	}
-	if slices.ContainsFunc(s.Observations, func(later *graph.Request) bool {
+	return end
+}
+
+// describeRecency says whether the script got replies, errors or the results of other children after those of a finding.
+func (s *search) describeRecency(found *finding.Finding) string {
+	end := s.getLearningTime(found)
+	hasLaterResult := slices.ContainsFunc(s.Traces, func(source *graph.Trace) bool {
+		start, _ := s.GetLifetime(source.ID.Process)
+		return start.After(end) || slices.ContainsFunc(source.Errors, func(call graph.FailedCall) bool {
+			return call.Errno != 0 && call.GetTime().After(end)
+		})
+	})
+	if hasLaterResult || slices.ContainsFunc(s.Observations, func(later *graph.Request) bool {
 		return s.IsOwn(later.ID.Process) && later.ReplyTime.After(end) &&
 			(later.IsFile && len(later.Received) > 0 || !later.IsFile && !later.IsSessionEnd())
 	}) {

@@ -152,7 +152,7 @@ func (s *search) explainFindings(ctx context.Context, findings []*finding.Findin
 		return nil, err
 	}
 	s.addBlindSpots(ctx, explanation)
-	return explanation, nil
+	return explanation, s.GetReadError(ctx)
 }
 
 // addAssumptions adds the limits that hold for a finding whichever detector made it.

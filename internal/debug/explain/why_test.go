@@ -16,7 +16,20 @@ import (
 
 func newTestExplainer(t *testing.T, log event.Log) *Explainer {
 	t.Helper()
-	return New(inspecttest.NewAnalyzer(t, log))
+	return New(inspecttest.NewAnalyzer(t, passingByDefault{log}))
+}
+
+// passingByDefault gives the exit status 0 to each script to which a test has added neither an end nor a gap.
+type passingByDefault struct{ event.Log }
+
+func (l passingByDefault) ListProcesses() []event.Process {
+	processes := l.Log.ListProcesses()
+	for index, process := range processes {
+		if process.Parent == event.NoParent && process.WaitStatus == event.UnknownStatus && len(process.Gaps) == 0 {
+			processes[index].WaitStatus = 0
+		}
+	}
+	return processes
 }
 
 // summarizeExplanation returns the cause, and then each step with its note and the origins of its links.

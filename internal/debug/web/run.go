@@ -8,6 +8,7 @@ import (
 	"reprise/internal/debug/explain"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
+	"reprise/internal/recording"
 )
 
 type runResponse struct {
@@ -59,7 +60,7 @@ func (s *Server) getRun(context.Context, *query) (any, error) {
 		response.Processes = append(response.Processes, processResponse{
 			Index: index, Script: s.timeline.GetScriptIndex(index), Name: s.timeline.GetProcessName(index), Host: display.Escape(process.Script.Host),
 			Start: s.getOffset(start), End: s.getOffset(end), Status: display.FormatWaitStatus(process.WaitStatus),
-			HasFailed: process.WaitStatus > 0, GapCount: len(process.Gaps),
+			HasFailed: recording.GetOutcome(process) == recording.OutcomeFailed, GapCount: len(process.Gaps),
 		})
 	}
 	for _, component := range s.timeline.Index.ListComponents() {

@@ -20,6 +20,8 @@ type Answer struct {
 	Buffers event.Buffers
 	// Mapping is the recorded mmap of a file, which the caller repeats.
 	Mapping *event.Event
+	// Signal, if not nil, is the recorded Entry of a handler that runs after the call.
+	Signal *event.Event
 	// IsBlocked means that the thread waits. The caller asks again later.
 	IsBlocked bool
 	// IsChild means that the thread returns from a fork as the child, in which no other thread runs. StackPointer is 0 unless it gets a new stack.
@@ -40,10 +42,15 @@ type openFile struct {
 	replaced  *FileChange
 	offset    int64
 	interests map[int][]byte
+	// eventCount is the value of an eventfd.
+	eventCount uint64
 }
 
 // Kernel serves the copy of a process in one trial.
 type Kernel struct {
+	// ReadFutexTimeout, if not nil, reads the struct timespec of the running thread's futex call, which its Entry lacks.
+	ReadFutexTimeout func(timespec []byte) (hasTimeout bool)
+
 	resolver   *event.Resolver
 	tail       *Tail
 	childTails []*Tail
@@ -81,6 +88,7 @@ func NewKernel(tail *Tail, childTails []*Tail, trial *Trial) *Kernel {
 
 func (k *Kernel) startProcess(tail *Tail) {
 	k.tail, k.queries, k.result = tail, new(edit.Sources).NewProcess(tail.process.PID), Result{}
+	k.alarms, k.isAlarmCanceled = tail.alarms, false
 	k.usedCounts, k.connectionCounts, k.unreaped = map[string]int{}, map[descriptor.Address]int{}, slices.Clone(tail.waits)
 }
 
@@ -93,7 +101,8 @@ func (k *Kernel) newOpenFile(description *descriptor.Description) *openFile {
 
 func (k *Kernel) bindFile(file *openFile, description *descriptor.Description) {
 	*file = openFile{Description: description, calls: k.tail.calls[description.ID], interests: k.tail.interests[description.ID],
-		stream: stream{transfers: k.tail.transfers[description.ID]}, replaced: k.findChangedFile(description.Path)}
+		stream: stream{transfers: k.tail.transfers[description.ID]}, replaced: k.findChangedFile(description.Path),
+		eventCount: k.tail.eventCounts[description.ID]}
 	for _, change := range k.changedFiles {
 		if change.Opening != 0 && change.Opening == description.ID.Access && change.Path == description.Path {
 			file.replaced = &change
@@ -166,7 +175,7 @@ func (k *Kernel) GetResult() *Result {
 
 // ServeCall answers a call other than those that manage private memory and threads.
 func (k *Kernel) ServeCall(ctx context.Context, call *event.Event) (Answer, error) {
-	answer := k.dispatchCall(call)
+	answer := k.interruptCall(call, k.dispatchCall(call))
 	if !answer.IsBlocked {
 		k.finishWait(call.Thread)
 	}
@@ -202,6 +211,10 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 			}
 		}
 		return k.StopTrial("it executed a program")
+	case (number == unix.SYS_PAUSE || number == unix.SYS_RT_SIGSUSPEND) && len(k.unreaped) > 0:
+		return newFailure(unix.EINTR) // SIGCHLD, for which timeout(1) and dash wait
+	case (number == unix.SYS_PAUSE || number == unix.SYS_RT_SIGSUSPEND) && k.getNextAlarm() != nil:
+		return k.blockThread(call.Thread, event.NoTimeout, Answer{})
 	case number == event.CallFault, number == unix.SYS_TGKILL, number == unix.SYS_PAUSE, number == unix.SYS_RT_SIGSUSPEND:
 		return k.StopTrial("it called %s", number)
 	case call.GetSpec().Flags&event.FlagDisabled != 0:
@@ -254,6 +267,9 @@ func (k *Kernel) reapChild(call *event.Event) Answer {
 	})
 	if index < 0 {
 		return newFailure(unix.ECHILD)
+	}
+	if call.Arguments[2]&unix.WNOHANG != 0 && k.awaitsSignal(k.unreaped[index].exit.Result) {
+		return Answer{}
 	}
 	answer := newRecordedAnswer(k.unreaped[index])
 	k.unreaped = slices.Delete(k.unreaped, index, index+1)
@@ -344,6 +360,8 @@ func (k *Kernel) serveDescriptorCall(call *event.Event, number int) Answer {
 		return Answer{}
 	case call.Call == unix.SYS_CONNECT:
 		return k.connectSocket(call, file)
+	case flags&(event.FlagSend|event.FlagReceive) != 0 && file.Path == descriptor.EventCounterPath:
+		return k.serveEventCounter(call, file)
 	case flags&event.FlagSend != 0:
 		return k.serveSend(call, file)
 	case flags&event.FlagReceive != 0 && isStream(file.Description):
@@ -388,4 +406,10 @@ func (k *Kernel) serveRecordedCall(call *event.Event, f *openFile) Answer {
 	default:
 		return Answer{}
 	}
+}
+
+// awaitsSignal reports whether the recorded process had yet to kill the child with the process ID pid, which was then still running.
+func (k *Kernel) awaitsSignal(pid int64) bool {
+	index := slices.IndexFunc(k.tail.kills, func(kill *recordedCall) bool { return int64(kill.entry.Arguments[0]) == pid })
+	return index >= 0 && k.isPending(k.tail.kills[index])
 }

@@ -53,6 +53,12 @@ type Tail struct {
 	interests map[descriptor.ID]map[int][]byte
 	// isNonBlocking marks the descriptions on which a receive ever failed with EAGAIN.
 	isNonBlocking map[descriptor.ID]bool
+	// eventCounts holds what the process had written to each eventfd at the start, and had not read.
+	eventCounts map[descriptor.ID]uint64
+	// kills holds the calls that sent a signal to another process.
+	kills []*recordedCall
+	// alarms holds the Entry of each handler of SIGALRM.
+	alarms []*event.Event
 }
 
 // LoadTail reads a process from the Entry of startAccess to its end or its next exec.
@@ -64,7 +70,7 @@ func LoadTail(ctx context.Context, log event.Log, source *access.Source, process
 	defer reader.Close()
 	tail := &Tail{log: log, process: &log.ListProcesses()[processIndex],
 		transfers: map[descriptor.ID][]*recordedCall{}, calls: map[descriptor.ID][]*recordedCall{},
-		processCalls: map[string][]*recordedCall{}, earlierInputs: map[string]*recordedCall{},
+		processCalls: map[string][]*recordedCall{}, earlierInputs: map[string]*recordedCall{}, eventCounts: map[descriptor.ID]uint64{},
 		connections: map[descriptor.Address][]*descriptor.Description{}, interests: map[descriptor.ID]map[int][]byte{}, isNonBlocking: map[descriptor.ID]bool{}}
 	for callCount := 0; callCount < maxTailCallCount; {
 		current, made, err := reader.ReadEvent()
@@ -100,6 +106,10 @@ func (t *Tail) addEarlierCall(current *event.Event, made *access.Access) {
 	case made.Description == nil:
 	case made.GetErrno() == unix.EAGAIN:
 		t.isNonBlocking[made.Description.ID] = true
+	case made.Description.Path == descriptor.EventCounterPath && made.IsSend():
+		t.eventCounts[made.Description.ID] += parseEventCount(made.Entry)
+	case made.Description.Path == descriptor.EventCounterPath && made.IsReceive():
+		delete(t.eventCounts, made.Description.ID)
 	case made.Entry.Call == unix.SYS_EPOLL_CTL && made.GetErrno() == 0:
 		t.interests[made.Description.ID] = updateInterests(t.interests[made.Description.ID], made.Entry)
 	}
@@ -128,7 +138,12 @@ func (t *Tail) addCall(ctx context.Context, current *event.Event, made *access.A
 	} else if index >= 0 {
 		target = table.Get(int(call.entry.Arguments[index]))
 	}
+	if call.entry.Call == unix.SYS_KILL && call.entry.Arguments[1] != 0 && call.entry.Arguments[0] != uint64(t.process.PID) {
+		t.kills = append(t.kills, call)
+	}
 	switch number := call.entry.Call; {
+	case number == event.CallSignal && call.entry.Arguments[0] == uint64(unix.SIGALRM):
+		t.alarms = append(t.alarms, call.entry)
 	case number.IsFork():
 		t.forks = append(t.forks, call)
 	case number == unix.SYS_WAIT4:

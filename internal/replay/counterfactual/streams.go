@@ -2,7 +2,9 @@ package counterfactual
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+	"time"
 	"unicode"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +23,7 @@ type stream struct {
 	available []*recordedCall
 	// changes holds those whose access has been passed and whose bytes have not arrived.
 	changes   []StreamChange
+	isChanged bool // one of them has arrived
 	madeSends []uint64
 	// changedRequests holds the sends on a socket that differ, and written what was sent on anything else.
 	changedRequests []Write
@@ -76,6 +79,7 @@ func (k *Kernel) deliverReceives(file *openFile) {
 			return false
 		}
 		k.result.AppliedCount++
+		file.isChanged = true
 		if len(change.Old) == 0 {
 			content = change.New
 		} else {
@@ -105,7 +109,8 @@ func newReceives(content []byte, recorded []*recordedCall) []*recordedCall {
 
 func (k *Kernel) isReadable(file *openFile) bool {
 	k.deliverReceives(file)
-	return len(file.available) > 0 || !isStream(file.Description) && file.Kind != descriptor.KindOther && file.Kind != descriptor.KindEpoll
+	return len(file.available) > 0 || file.eventCount > 0 ||
+		!isStream(file.Description) && file.Kind != descriptor.KindOther && file.Kind != descriptor.KindEpoll
 }
 
 func (k *Kernel) serveReceive(call *event.Event, file *openFile) Answer {
@@ -142,6 +147,50 @@ func (k *Kernel) serveReceive(call *event.Event, file *openFile) Answer {
 	return answer
 }
 
+// serveEventCounter answers a read or a write of an eventfd, by which the threads of libuv wake each other.
+func (k *Kernel) serveEventCounter(call *event.Event, file *openFile) Answer {
+	switch {
+	case call.GetSpec().Flags&event.FlagSend != 0:
+		file.eventCount += parseEventCount(call)
+		return Answer{Result: eventCountSize}
+	case file.eventCount > 0:
+		count := binary.LittleEndian.AppendUint64(nil, file.eventCount)
+		file.eventCount = 0
+		return Answer{Result: eventCountSize, Buffers: event.Buffers(nil).Append(event.RolePayload, count)}
+	case k.tail.isNonBlocking[file.ID]:
+		return newFailure(unix.EAGAIN)
+	default:
+		return k.blockThread(call.Thread, event.NoTimeout, Answer{})
+	}
+}
+
+const eventCountSize = 8
+
+func parseEventCount(write *event.Event) uint64 {
+	var count [eventCountSize]byte
+	copy(count[:], write.Buffers.Find(event.RolePayload))
+	return binary.LittleEndian.Uint64(count[:])
+}
+
+// awaitsKill reports whether the next input of a pipe was read only after a signal that the copy has yet to send, as when a parent kills
+// its child at a timeout. It stops a trial that waits much longer than the recording did, which cannot show what the child would have done.
+func (k *Kernel) awaitsKill(file *openFile) bool {
+	const timeMargin = 100 * time.Millisecond
+	index := slices.IndexFunc(k.tail.kills, k.isPending)
+	if index < 0 || !file.IsPair || len(file.available) == 0 || file.available[0].entry.Access < k.tail.kills[index].entry.Access ||
+		file.isChanged || len(k.trial.WaitStatuses) > 0 {
+		return false
+	}
+	if k.now > k.tail.kills[index].entry.Time+int64(timeMargin) {
+		k.StopTrial("it waited for a child that the recording had killed by then")
+	}
+	return true
+}
+
+func (k *Kernel) isPending(kill *recordedCall) bool {
+	return k.usedCounts[formatCallKey(kill.entry)] == 0
+}
+
 // serveSend accepts what the Entry holds of the payload, so a very large send is a short one.
 func (k *Kernel) serveSend(call *event.Event, file *openFile) Answer {
 	payload := call.Buffers.Find(event.RolePayload)
@@ -152,6 +201,8 @@ func (k *Kernel) serveSend(call *event.Event, file *openFile) Answer {
 		k.result.Stderr = append(k.result.Stderr, payload...)
 	case file.isConversation() || file.IsTerminalMaster:
 		return k.sendRequest(file, payload)
+	case len(file.written) == 0 && len(file.transfers) > 0 && file.transfers[0].isSend() && file.transfers[0].exit.GetErrno() != 0:
+		return Answer{Result: file.transfers[0].exit.Result}
 	default:
 		for index := 0; index < len(file.transfers) && len(file.written) == 0; index++ {
 			file.madeSends = append(file.madeSends, file.transfers[index].entry.Access) // they are compared as a whole

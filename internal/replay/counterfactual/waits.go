@@ -22,6 +22,9 @@ type scheduler struct {
 	futexes map[uint32]uint64
 	// hasRun marks the threads that have got an answer. The first wait of any other may have been woken before the copy.
 	hasRun map[uint32]bool
+	// alarms is the rest of Tail.alarms. isAlarmCanceled means that the copy has stopped its timer.
+	alarms          []*event.Event
+	isAlarmCanceled bool
 }
 
 func newScheduler(startTime int64) scheduler {
@@ -54,6 +57,9 @@ func (s *scheduler) finishWait(thread uint32) {
 // AdvanceTime moves to the next deadline, and reports whether there is one.
 func (s *scheduler) AdvanceTime() bool {
 	next := slices.Min(append(slices.Collect(maps.Values(s.deadlines)), math.MaxInt64))
+	if alarm := s.getNextAlarm(); alarm != nil && alarm.Time > s.now {
+		next = min(next, alarm.Time)
+	}
 	if next == math.MaxInt64 {
 		return false
 	}
@@ -61,25 +67,37 @@ func (s *scheduler) AdvanceTime() bool {
 	return true
 }
 
+// getNextAlarm returns the next recorded SIGALRM, or nil if there is none or the timer is stopped.
+func (s *scheduler) getNextAlarm() *event.Event {
+	if len(s.alarms) == 0 || s.isAlarmCanceled {
+		return nil
+	}
+	return s.alarms[0]
+}
+
+// interruptCall returns answer, or EINTR with the recorded SIGALRM if the thread is still blocked at the time of that signal.
+func (s *scheduler) interruptCall(call *event.Event, answer Answer) Answer {
+	const timerValueOffset = 16 // of it_value in a struct itimerval
+	if timer := call.Buffers.Find(event.RoleStruct); call.Call == unix.SYS_SETITIMER && len(timer) > timerValueOffset {
+		s.isAlarmCanceled = len(bytes.Trim(timer[timerValueOffset:], "\x00")) == 0
+	} else if call.Call == unix.SYS_ALARM {
+		s.isAlarmCanceled = call.Arguments[0] == 0
+	}
+	alarm := s.getNextAlarm()
+	if _, isWaiting := s.deadlines[call.Thread]; !answer.IsBlocked || !isWaiting || alarm == nil || alarm.Thread != call.Thread || alarm.Time > s.now {
+		return answer
+	}
+	s.alarms = s.alarms[1:]
+	return Answer{Result: -int64(unix.EINTR), Signal: alarm}
+}
+
 // WakeFutex ends the waits on an address. A waiter checks its condition again, so waking all is correct.
 func (s *scheduler) WakeFutex(address uint64) {
 	for thread, awaited := range s.futexes {
 		if awaited == address {
-			s.deadlines[thread] = s.now
+			delete(s.futexes, thread)
 		}
 	}
-}
-
-func (s *scheduler) serveFutex(call *event.Event) Answer {
-	if call.GetSpec().Flags&event.FlagBlocking == 0 {
-		s.WakeFutex(call.Arguments[0])
-		return Answer{}
-	}
-	if !s.hasRun[call.Thread] {
-		return Answer{}
-	}
-	s.futexes[call.Thread] = call.Arguments[0]
-	return s.blockThread(call.Thread, event.NoTimeout, Answer{})
 }
 
 func listBuffers(call *event.Event) (buffers [][]byte) {
@@ -129,13 +147,13 @@ func (k *Kernel) getSleepOrigin(call *event.Event) time.Duration {
 	}
 }
 
-// getReadyEvents returns those of POLLIN and POLLOUT that are requested and hold. Every descriptor is writable.
+// getReadyEvents returns those of POLLIN and POLLOUT that are requested and hold. Every connected descriptor is writable.
 func (k *Kernel) getReadyEvents(number int, requested uint32) uint32 {
 	file := k.files[number]
 	switch {
-	case file == nil:
+	case file == nil || file.isConnecting():
 		return 0
-	case requested&unix.POLLIN != 0 && k.isReadable(file):
+	case requested&unix.POLLIN != 0 && k.isReadable(file) && !k.awaitsKill(file):
 		return requested & (unix.POLLIN | unix.POLLOUT)
 	default:
 		return requested & unix.POLLOUT
@@ -192,4 +210,47 @@ func (k *Kernel) collectEpollEvents(call *event.Event) (answer Answer) {
 	}
 	answer.Buffers = answer.Buffers.Append(event.RoleStruct, events)
 	return answer
+}
+
+func (k *Kernel) serveFutex(call *event.Event) Answer {
+	if call.GetSpec().Flags&event.FlagBlocking == 0 {
+		k.WakeFutex(call.Arguments[0])
+		return Answer{}
+	}
+	_, isBlocked := k.deadlines[call.Thread]
+	if _, isWaiting := k.futexes[call.Thread]; !k.hasRun[call.Thread] || isBlocked && !isWaiting {
+		return Answer{}
+	}
+	k.futexes[call.Thread] = call.Arguments[0]
+	timeout := event.NoTimeout
+	if !isBlocked {
+		timeout = k.readFutexTimeout(call)
+	}
+	return k.blockThread(call.Thread, timeout, newFailure(unix.ETIMEDOUT))
+}
+
+// readFutexTimeout returns the time for which a futex wait may block. That of FUTEX_WAIT_BITSET is absolute; see futex(2).
+func (k *Kernel) readFutexTimeout(call *event.Event) time.Duration {
+	const commandMask, waitBitset, clockRealtime = 0x7f, 9, 0x100
+	var timespec [16]byte
+	if k.ReadFutexTimeout == nil || !k.ReadFutexTimeout(timespec[:]) {
+		return event.NoTimeout
+	}
+	timeout := time.Duration(binary.LittleEndian.Uint64(timespec[:]))*time.Second + time.Duration(binary.LittleEndian.Uint64(timespec[8:]))
+	switch {
+	case call.Arguments[1]&commandMask != waitBitset:
+		return timeout
+	case call.Arguments[1]&clockRealtime != 0:
+		return max(timeout-time.Duration(k.clock.GetWallTime(k.now).UnixNano()), 0)
+	default:
+		return max(timeout-time.Duration(k.now), 0)
+	}
+}
+
+// isConnecting reports whether the recording left a non-blocking connect of the socket without learning its result.
+func (f *openFile) isConnecting() bool {
+	isConnect := func(call *recordedCall) bool { return call.entry.Call == unix.SYS_CONNECT }
+	index := slices.IndexFunc(f.calls, isConnect)
+	return index >= 0 && f.calls[index].exit.GetErrno() == unix.EINPROGRESS && len(f.transfers) == 0 &&
+		!slices.ContainsFunc(f.calls[index+1:], func(call *recordedCall) bool { return isConnect(call) || call.entry.Call == unix.SYS_GETSOCKOPT })
 }

@@ -11,6 +11,8 @@ import fcntl
 import functools
 import json
 import os
+import queue
+import signal
 import socket
 import subprocess
 import sys
@@ -2123,6 +2125,31 @@ def message_names_a_setting_after_a_lost_change():
         get_device().recv(100)
     if int(get_redis().get(get_key("limit"))) < 0:
         sys.exit("invalid timeout setting")
+
+
+def add_expiring_wait(name, wait):
+    """Registers a scenario in which b overwrites a key, so that a calls wait, which raises an exception."""
+    def run():
+        if not SETUP:
+            step(0 if A else 1)
+            get_redis().set(get_key("state"), "ready" if A else "busy")
+        if A:
+            step(2)
+            if get_redis().get(get_key("state")) != "ready":
+                with hide_errors():
+                    wait()
+    run.__name__ = name
+    scenario("overwritten_write", "state", quick=True, confidence="confirmed")(run)
+
+
+def sleep_until_alarm():
+    signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
+    signal.alarm(1)
+    time.sleep(600)
+
+
+add_expiring_wait("alarm_ends_sleep", sleep_until_alarm)
+add_expiring_wait("futex_times_out", lambda: queue.Queue().get(timeout=0.2))
 
 
 def run_harmless_race():

@@ -180,6 +180,9 @@ func (d *shellDecoder) decodeReplies(isFinal bool) {
 func (d *shellDecoder) findPrompt(line []byte, isLast, isFinal bool) (prompt, int) {
 	start, _ := skipPager(line[:min(len(line), maxPromptSize)])
 	found, size := parsePrompt(line[start:])
+	if found.kind == promptNone {
+		found, size = parseMarkedPrompt(line[start:], d.name)
+	}
 	rest, isAccepted := line[start+size:], false
 	switch found.kind {
 	case promptCommand:

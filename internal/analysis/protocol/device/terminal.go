@@ -135,6 +135,24 @@ var (
 	getConfirmationPattern = compileLazily(`(?i)(?:\[confirm\]|[\[(]y(?:es)?[/,]no?[\])][^\n]{0,16}|\]\?|\[(?:cancel|no|yes)\]:) ?$`)
 )
 
+// getMarkedPromptPattern matches a command prompt with a mark for unsaved changes. Its groups are the parts without the mark.
+var getMarkedPromptPattern = compileLazily(`^[*!+~]? ?([\w.:/@-]+) ?[*!+~]? ?(\([^()\s]+\))?[*!+~]? ?([#>]) ?`)
+
+// parseMarkedPrompt is parsePrompt for a prompt of the device name that has such a mark.
+func parseMarkedPrompt(line []byte, name string) (prompt, int) {
+	line = line[:min(len(line), maxPromptSize)]
+	if name == "" || !bytes.Contains(line, []byte(name)) {
+		return prompt{}, 0
+	}
+	match := getMarkedPromptPattern().FindSubmatch(line)
+	if match == nil || string(match[1]) != name || !bytes.ContainsAny(match[0], "*!+~") {
+		return prompt{}, 0
+	}
+	found, _ := parsePrompt(bytes.Join(match[1:], nil))
+	found.text = string(bytes.TrimSpace(match[0]))
+	return found, len(match[0])
+}
+
 // parsePrompt returns the command or login prompt at the start of line, and its size.
 func parsePrompt(line []byte) (prompt, int) {
 	line = line[:min(len(line), maxPromptSize)]

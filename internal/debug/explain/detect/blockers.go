@@ -42,6 +42,8 @@ type blocker struct {
 	isOutstanding bool
 	// isCapacity means that the hold is one of several interchangeable ones, so that it closes no cycle.
 	isCapacity bool
+	// isSleeping means that the actor waited for nobody, so that the chain ends with it.
+	isSleeping bool
 	// isPossibility means that text states a hold which the requests suggest and do not show.
 	isPossibility bool
 	// doubt, if not empty, is a sentence on why a hold that certainly existed may not have delayed the wait.

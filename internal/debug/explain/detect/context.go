@@ -184,9 +184,10 @@ func (d *Detector) DescribeOtherClients(shown *graph.Request) []finding.Statemen
 // That covers the state which no request of the graph shows, such as the kernel's routes or the queues of an undecoded broker.
 func (d *FailureDetector) DescribePredecessors(ctx context.Context, end causal.AccessID) (statements []finding.Statement,
 	steps []*graph.Step) {
-	edges, _ := d.ListRecentEdges(end, end.Number, func(edge *causal.Edge) bool {
+	edges, err := d.ListRecentEdges(end, end.Number, func(edge *causal.Edge) bool {
 		return edge.IsInferred() && !d.IsOwn(edge.From.Process)
-	}) // the commands report an unreadable index when they read its edges
+	})
+	d.KeepReadError(err)
 	isListed := map[int]bool{}
 	for _, edge := range edges {
 		script := d.GetScriptIndex(edge.From.Process)
@@ -194,7 +195,7 @@ func (d *FailureDetector) DescribePredecessors(ctx context.Context, end causal.A
 			continue
 		}
 		step, err := d.ReadAccessStep(ctx, edge.From)
-		if err != nil {
+		if d.KeepReadError(err); err != nil {
 			break
 		}
 		isListed[script], step.Note = true, "precedes it"

@@ -49,9 +49,7 @@ func NewFailureDetector(subject *graph.Investigation) *FailureDetector {
 // ListCandidates returns the findings of a failure, ranked without experiments.
 func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Finding, error) {
 	faults := d.listFaults(ctx)
-	if signal, err := d.explainSignal(); err != nil {
-		return nil, err
-	} else if signal != nil {
+	if signal := d.explainSignal(ctx); signal != nil {
 		faults = append(faults, signal)
 	}
 	faults = slices.DeleteFunc(faults, func(found *finding.Finding) bool { return d.isSuperseded(found) || isSystemProbe(found) })
@@ -69,7 +67,7 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 		d.markCleanUp(found, found.Fault.ID.Process)
 	}
 	findings := slices.Concat(faults, d.listValueFindings(ctx, faults), d.ListInputFindings(ctx))
-	if graph.GetDefectPattern().MatchString(d.Failure.Summary) {
+	if d.reportsDefect() {
 		exception, _, _ := strings.Cut(d.Failure.Summary, "\n")
 		found := finding.NewKeylessFinding(finding.ScriptError, "", "%s ended with %s", d.GetProcessName(d.Failure.GetOrigin().ID.Process),
 			d.Formatter.FormatText(exception))
@@ -79,8 +77,19 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 	if found := d.explainFailedProgram(ctx); found != nil && !slices.ContainsFunc(faults, (*finding.Finding).IsSymptom) {
 		findings = append(findings, found)
 	}
+	if d.Failure.IsChosen {
+		findings = slices.DeleteFunc(findings, d.needsLaterRequest)
+	}
 	d.RankFindings(findings)
-	return findings, nil
+	return findings, d.GetReadError(ctx)
+}
+
+// needsLaterRequest reports whether the finding of a value has a request that was sent after the access in question, and so cannot have
+// led to it.
+func (d *FailureDetector) needsLaterRequest(found *finding.Finding) bool {
+	return found.Fault == nil && slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool {
+		return part.SendTime.After(d.Failure.Time) && (found.Kind != finding.EarlyRead || found.Subject.GetEndTime().After(d.Failure.Time))
+	})
 }
 
 // listValueFindings returns the findings for the values that the failing script and its sources read, latest first.

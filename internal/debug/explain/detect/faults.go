@@ -53,7 +53,7 @@ func (d *FailureDetector) listFaults(ctx context.Context) []*finding.Finding {
 	slices.SortStableFunc(findings, func(first, second *finding.Finding) int { return second.Fault.Time.Compare(first.Fault.Time) })
 	var distinct []*finding.Finding
 	for _, found := range findings {
-		d.reviseUsualWait(found)
+		d.reviseUsualWait(ctx, found)
 		isRepeated := slices.ContainsFunc(distinct, func(later *finding.Finding) bool {
 			return later.Fault.Text == found.Fault.Text && later.Kind == found.Kind
 		})
@@ -308,11 +308,11 @@ func (d *Detector) findRemovedDirectory(missing *graph.Operation, isCreation boo
 }
 
 // explainSignal returns the finding for a process that ended inside a call or by a signal, or nil.
-func (d *FailureDetector) explainSignal() (*finding.Finding, error) {
+func (d *FailureDetector) explainSignal(ctx context.Context) *finding.Finding {
 	origin := d.Failure.GetOrigin()
 	process := &d.Processes[origin.ID.Process]
 	if d.Failure.IsChosen || !graph.IsSignaled(process) && process.WaitStatus != event.UnknownStatus {
-		return nil, nil
+		return nil
 	}
 	name := d.GetProcessName(origin.ID.Process)
 	found := finding.NewKeylessFinding(finding.Killed, "", "%s %s.", name, inspect.FormatEnd(process.WaitStatus))
@@ -323,13 +323,12 @@ func (d *FailureDetector) explainSignal() (*finding.Finding, error) {
 		step.Note, found.AccessSteps = noteUnfinished, []*graph.Step{step}
 		found.SetStatement("%s ended inside %s", name, step.Text)
 	} else if process.WaitStatus == event.UnknownStatus {
-		return nil, nil
+		return nil
 	}
 	// A process that crashes was not waiting for anything.
 	found.Fault.IsIdleWait = len(origin.Unfinished) > 0 || d.ListInterruptedAttempts() != nil
-	sender, err := d.FindSignalSender(origin.ID.Process)
-	if sender != nil {
+	if sender := d.FindFatalSender(ctx, origin.ID.Process); sender != nil {
 		found.AddStatement("%s sent it a signal.", d.FormatAccess(sender.Process, sender.Number))
 	}
-	return found, err
+	return found
 }

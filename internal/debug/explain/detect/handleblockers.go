@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -115,9 +116,22 @@ func (d *Detector) describeServedClient(listener *inspect.Handle, waited *graph.
 }
 
 // listFileLockHolders returns the processes that had a lock which excluded the one that a wait was for.
-func (d *Detector) listFileLockHolders(waited *graph.Wait) (blockers []*blocker) {
+// Of successive holders, those at the end of a wait that failed count.
+func (d *Detector) listFileLockHolders(waited *graph.Wait) []*blocker {
+	blockers := d.listFileLockHoldersAt(waited, waited.GetMiddle())
+	end := waited.End.Add(-graph.TimeTolerance)
+	if waited.Block.IsSatisfied || !end.After(waited.GetMiddle()) ||
+		slices.ContainsFunc(blockers, func(held *blocker) bool { return held.end.After(end) }) {
+		return blockers
+	}
+	if last := d.listFileLockHoldersAt(waited, end); len(last) > 0 {
+		return last
+	}
+	return blockers
+}
+
+func (d *Detector) listFileLockHoldersAt(waited *graph.Wait, instant time.Time) (blockers []*blocker) {
 	needed, _ := waited.Block.Record.ParseFileLock()
-	instant := waited.GetMiddle()
 	isUser, isUserScript := map[int]bool{}, map[int]bool{}
 	for _, use := range d.Requests {
 		if use.IsFile && string(use.Operations[0].Key) == needed.Path && d.IsOnSameHost(use.ID.Process, waited.Process) {
@@ -256,6 +270,11 @@ func (d *Detector) listThreadBlockers(waited *graph.Wait) (blockers []*blocker) 
 		case inner.Request != nil && inner.Request.IsBinary() && inner.HasBlock(inspect.BlockOnDescriptors) &&
 			(inner.Request.Thread != block.Thread || len(inner.Block.Awaited) > 1):
 			// A library's I/O thread watches its socket whether or not a reply is due.
+		case inner.HasBlock(inspect.BlockOnThread) && inner.Request == nil && !inner.Block.IsSatisfied:
+			// A wait that ends by its own timeout is also a way to sleep.
+			found.strength, found.text = strengthCircumstantial, "was in a wait that ended by its own timeout, and can have held what it needed"
+			blockers = append(blockers, found)
+			found.isSleeping = true
 		case inner.HasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) && inner.Request == nil:
 			found.kind, found.text = finding.Deadlock, "was blocked in the same way, and no thread was left to wake them"
 			parked = append(parked, found)

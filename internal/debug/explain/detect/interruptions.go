@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ func (d *Detector) getUsualDuration(waited *graph.Wait) time.Duration {
 }
 
 // reviseUsualWait corrects the finding of a wait that had only just begun, or had not lasted much longer than earlier ones.
-func (d *FailureDetector) reviseUsualWait(found *finding.Finding) {
+func (d *FailureDetector) reviseUsualWait(ctx context.Context, found *finding.Finding) {
 	waited := found.UnblockedWait
 	if waited == nil || waited.AttemptCount > 1 || found.Kind != finding.Timeout {
 		return
@@ -43,7 +44,7 @@ func (d *FailureDetector) reviseUsualWait(found *finding.Finding) {
 		if start, end := d.GetLifetime(victim); duration < 2*usual && 2*duration < end.Sub(start) ||
 			duration < graph.TimeTolerance && 8*duration < end.Sub(start) {
 			found.Fault.IsIdleWait = true
-			d.describeTermination(found, waited, victim)
+			d.describeTermination(ctx, found, waited, victim)
 		}
 	} else if duration < usual {
 		found.AddAssumption(finding.Consistent,
@@ -53,7 +54,7 @@ func (d *FailureDetector) reviseUsualWait(found *finding.Finding) {
 
 // reviseUsualPause corrects the finding of a wait for a child that slept, and not much longer than an earlier child with the same
 // command had run. The time limit was then that of the whole loop.
-func (d *FailureDetector) reviseUsualPause(found *finding.Finding, waited *graph.Wait) {
+func (d *FailureDetector) reviseUsualPause(ctx context.Context, found *finding.Finding, waited *graph.Wait) {
 	victim := d.FindTerminatedAncestor(waited.Process)
 	if victim == event.NoParent || !waited.HasBlock(inspect.BlockOnChild) || !d.isForSleepingChild(waited) {
 		return
@@ -65,13 +66,13 @@ func (d *FailureDetector) reviseUsualPause(found *finding.Finding, waited *graph
 			end.Before(waited.Start) && waited.GetDuration() < 2*end.Sub(start)
 	}
 	if slices.ContainsFunc(d.ListProcessIndexes()[:child], isEarlierPause) {
-		d.describeTermination(found, waited, victim)
+		d.describeTermination(ctx, found, waited, victim)
 	}
 }
 
 // describeTermination replaces the sentences on the wait of found by one on the end of the process victim. Those on the outcome of a
 // change stay.
-func (d *FailureDetector) describeTermination(found *finding.Finding, waited *graph.Wait, victim int) {
+func (d *FailureDetector) describeTermination(ctx context.Context, found *finding.Finding, waited *graph.Wait, victim int) {
 	start, end := d.GetLifetime(victim)
 	found.SetStatement("%s was %s after %s. At that time %s had only %s.", d.GetProcessName(victim),
 		inspect.FormatEnd(d.Processes[victim].WaitStatus),
@@ -82,7 +83,7 @@ func (d *FailureDetector) describeTermination(found *finding.Finding, waited *gr
 		}
 		found.Notes[waited.Request] = "is interrupted"
 	}
-	sender, _ := d.FindSignalSender(victim) // the commands report an unreadable index when they read its edges
+	sender := d.FindFatalSender(ctx, victim)
 	if sender != nil {
 		found.AddStatement("%s sent it a signal.", d.FormatAccess(sender.Process, sender.Number))
 	}

@@ -49,7 +49,7 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 		isSuperseded[held.Target] = !held.IsOnLock()
 		if interval.Release != nil && interval.Release.GetEndTime().Before(end) ||
 			a.GetRelation(held.Request, a.sent) == graph.SameConnection && (held.IsOnLock() || !held.Expires) ||
-			isPlainRead && (!held.IsWide() || len(held.Constraints) > 0 || !held.LocksTable()) {
+			isPlainRead && (!held.IsWide() || len(held.Constraints) > 0 || !held.LocksTable()) || !a.sent.MayWaitFor(held.Request) {
 			continue
 		}
 		if !held.IsOnLock() && a.HasLostKey(held, end) {
@@ -188,7 +188,7 @@ func (a *peerActivity) listConflictingStatements() (blockers []*blocker) {
 
 // findConflictingUse returns the operation by which an SQL statement can lock what the waiter needs, and names that. It may return nil.
 func (a *peerActivity) findConflictingUse(statement *graph.Request) (use *graph.Operation, lock string) {
-	if !statement.IsSQL() {
+	if !statement.IsSQL() || !a.sent.MayWaitFor(statement) {
 		return nil, ""
 	}
 	locksTable := a.sent.LocksTable() || statement.LocksTable()

@@ -111,3 +111,9 @@ func (d *FailureDetector) markCleanUp(found *finding.Finding, processIndex int) 
 	start, _ := d.GetLifetime(processIndex)
 	found.SetEvidence(finding.FollowsMessage, start.After(last.Time) && graph.IsOnStderr(last))
 }
+
+// reportsDefect reports whether the message is that of an error in the code. A syntax error after any input may be about that input.
+func (d *FailureDetector) reportsDefect() bool {
+	return graph.GetDefectPattern().MatchString(d.Failure.Summary) || graph.GetSyntaxErrorPattern().MatchString(d.Failure.Summary) &&
+		(len(d.ListInputs(1)) == 0 && len(d.Failure.GetOrigin().ReceiveTimes) == 0 || graph.GetCompiledFilePattern().MatchString(d.Failure.Recent))
+}

@@ -72,8 +72,16 @@ func (d *Detector) listProducers(waited *graph.Wait) []*blocker {
 			return []*blocker{newRequestBlocker(last.Request, finding.MissedMessage, strengthRelated, "comes too early",
 				"had written %s %s before the subscription began, with %s", d.FormatKey(last),
 				d.DescribeDuration(last.SendTime, sent.SendTime), last.Text.Sent)}
+		} else if pop := graph.FindLast(operations, func(other *graph.Operation) bool {
+			return other.IsWrite() && other.GetEndTime().Before(waited.End)
+		}); isForeign && pop != nil && pop.Kind == protocol.KindPop && !d.IsSameActor(pop.Request, sent) {
+			found := newRequestBlocker(pop.Request, finding.Timeout, strengthRelated, "takes the element",
+				"had taken an element of %s, with %s", d.FormatKey(pop), pop.Text.Sent)
+			found.notes[last.Request], found.end = "adds an element", pop.GetEndTime()
+			return []*blocker{found}
 		} else if isForeign && graph.FindFirst(operations, func(other *graph.Operation) bool {
-			return isProduction(other) && !d.IsSameActor(other.Request, last.Request)
+			return isProduction(other) && !d.IsSameActor(other.Request, last.Request) || other.IsWrite() && other.Position > last.Position &&
+				(other.Kind == protocol.KindPop || !other.HasEqualValue(last))
 		}) == nil { // several writers may have raced
 			return []*blocker{newRequestBlocker(last.Request, finding.Timeout, strengthRelated, "last write",
 				"had written %s with %s, and no later change was found", d.FormatKey(last), last.Text.Sent)}

@@ -229,7 +229,8 @@ func (d *FailureDetector) explainFailedProgram(ctx context.Context) *finding.Fin
 	received, err := d.ListRecentEdges(last.ID, last.ID.Number, func(edge *causal.Edge) bool {
 		return edge.Rule != infer.RuleForkStart && edge.Rule != infer.RuleExecReturn && edge.Confidence != infer.Guess
 	})
-	hasInput := err != nil || len(received) > 0 || slices.ContainsFunc(d.ListInputs(graph.MaxSpanLength), func(read *graph.Operation) bool {
+	d.KeepReadError(err)
+	hasInput := len(received) > 0 || slices.ContainsFunc(d.ListInputs(graph.MaxSpanLength), func(read *graph.Operation) bool {
 		return read.ID.Process == last.ID.Process && (!read.IsFile || d.HasOtherWriter(read)) || len(read.Value.Bytes) > 1 &&
 			graph.ContainsWord(strings.Join(process.Argv, " "), strings.TrimSpace(string(read.Value.Bytes)))
 	})

@@ -132,8 +132,7 @@ func (d *FailureDetector) isIdleThread(waited *graph.Wait) bool {
 
 // hasGivenUp reports whether the script's message, a signal or the end of its process shows that a wait took too long.
 func (d *FailureDetector) hasGivenUp(waited *graph.Wait) bool {
-	sender, _ := d.FindSignalSender(waited.Process) // the commands report an unreadable index when they read its edges
-	return d.ReportsTimeout() || d.wasEndedDuring(waited) || sender != nil
+	return d.ReportsTimeout() || d.wasEndedDuring(waited) || len(d.ListRecentSignals(waited.Process)) > 0
 }
 
 // addReplyEvidence adds what links the timeout of a request to the failure.

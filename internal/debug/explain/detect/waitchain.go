@@ -149,7 +149,7 @@ func (c *waitChain) followWait(waited *graph.Wait) {
 		c.found.AddAssumption(finding.Consistent, "The role of %s is inferred from what it did at the time.",
 			c.getBlockerName(held, waited))
 	}
-	if held.kind == finding.Deadlock {
+	if held.kind == finding.Deadlock || held.isSleeping {
 		return
 	}
 	// Of several holders, the one that closes a cycle matters.

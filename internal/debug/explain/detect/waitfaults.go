@@ -55,7 +55,7 @@ func (d *FailureDetector) addWaitFaults(ctx context.Context, known []*finding.Fi
 		// A message that came before its subscription has a finding of its own.
 		if waited := d.findLastWait(source); waited != nil && (waited.Request == nil || graph.FindSubscription(waited.Request) == nil ||
 			d.findMessageRace(ctx, graph.FindSubscription(waited.Request)) == nil) {
-			known = d.addWaitFault(known, waited)
+			known = d.addWaitFault(ctx, known, waited)
 		}
 		if found := d.findDroppedConnection(source.ID.Process); found != nil {
 			known = append(known, found)
@@ -79,7 +79,7 @@ func (d *FailureDetector) addWaitFaults(ctx context.Context, known []*finding.Fi
 				found.Kind)
 		}) {
 			count := len(known)
-			if known = d.addWaitFault(known, waited); len(known) > count && len(dependencies) > 0 {
+			if known = d.addWaitFault(ctx, known, waited); len(known) > count && len(dependencies) > 0 {
 				known[count].Subject = read
 				for _, dependency := range slices.Backward(dependencies) {
 					known[count].Alternatives = append(known[count].Alternatives, dependency.Alternatives...)
@@ -91,7 +91,7 @@ func (d *FailureDetector) addWaitFaults(ctx context.Context, known []*finding.Fi
 }
 
 // addWaitFault leaves out a wait whose chain ends at a request or a call that has its own fault, unless it finds more.
-func (d *FailureDetector) addWaitFault(known []*finding.Finding, waited *graph.Wait) []*finding.Finding {
+func (d *FailureDetector) addWaitFault(ctx context.Context, known []*finding.Finding, waited *graph.Wait) []*finding.Finding {
 	found, hasBlocker := d.explainWait(waited, d.describeEndOfWait(waited))
 	found.Fault = newWaitFault(waited)
 	known = slices.DeleteFunc(known, func(other *finding.Finding) bool { return d.isAnsweredAfter(other.Fault.Request, waited) })
@@ -118,7 +118,7 @@ func (d *FailureDetector) addWaitFault(known []*finding.Finding, waited *graph.W
 	}
 	found.Fault.IsWait, found.Fault.IsIdleWait = !isVague, isVague
 	d.addWaitEvidence(found, waited)
-	d.reviseUsualPause(found, waited)
+	d.reviseUsualPause(ctx, found, waited)
 	return append(known, found)
 }
 

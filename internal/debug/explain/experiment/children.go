@@ -6,8 +6,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/analysis/causal"
-	"reprise/internal/analysis/infer"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
@@ -33,11 +31,11 @@ func (t *Tester) testExitStatuses(ctx context.Context, findings []*finding.Findi
 	}
 	t.runSeries(ctx, len(children), func(ctx context.Context, index int) {
 		child := children[index]
-		waits := t.listExitWaits(child)
+		waits := (&propagation{Tester: t}).listExitWaits(ctx, child)
 		if len(waits) == 0 {
 			return
 		}
-		outcome := t.followChange(ctx, waits[0].To, counterfactual.Changes{WaitStatuses: map[uint32]int64{t.Processes[child].PID: 0}})
+		outcome := t.followChange(ctx, waits[0], counterfactual.Changes{WaitStatuses: map[uint32]int64{t.Processes[child].PID: 0}})
 		isIgnored := outcome.effect == finding.EffectNone && !outcome.hasTakenNewPath && len(outcome.writes)+len(outcome.skipped) == 0 &&
 			!slices.ContainsFunc(t.GetTimeline(child).Handles, isCapturedOutput)
 		for _, found := range findingsByChild[child] {
@@ -54,9 +52,4 @@ func isCapturedOutput(handle *inspect.Handle) bool {
 	description := handle.Description
 	return description.Stream == descriptor.NoStream && (description.IsPair || description.Kind == descriptor.KindFile) &&
 		(description.IsSocket() || description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY)
-}
-
-// listExitWaits returns the edges from the end of a process to the calls that reaped it.
-func (t *Tester) listExitWaits(processIndex int) []causal.Edge {
-	return (&propagation{Tester: t}).listEdgesFrom(processIndex, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleExitWait })
 }

@@ -16,6 +16,7 @@ import (
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/replay/counterfactual"
 )
@@ -164,7 +165,7 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	}
 	if result.HasExited && control.HasExited && result.ExitCode != control.ExitCode {
 		p.hasTakenNewPath = p.hasTakenNewPath || control.ExitCode == 0
-		p.passExitCode(processIndex, result.ExitCode)
+		p.passExitCode(ctx, processIndex, result.ExitCode)
 	}
 	for index := processIndex + 1; index < len(p.Processes) && p.effects[p.Failure.ID.Process] != finding.EffectPassed; index++ {
 		if child := &p.Processes[index]; child.Parent == processIndex && slices.Contains(control.Forks, child.ForkAccess) {
@@ -245,6 +246,7 @@ func (p *propagation) listEdgesFrom(sender int, isSelected func(*causal.Edge) bo
 			maxAccessDistance, func(edge *causal.Edge) bool {
 				return edge.From.Process == sender && isSelected(edge)
 			})
+		p.KeepReadError(err)
 		slices.Reverse(found)
 		edges, p.isComplete = append(edges, found...), p.isComplete && err == nil
 	}
@@ -261,9 +263,21 @@ func (p *propagation) changeTrial(id causal.AccessID, change func(*counterfactua
 	}
 }
 
-func (p *propagation) passExitCode(sender, exitCode int) {
+// listExitWaits returns the accesses from which a trial can change the exit status that a process passed on.
+func (p *propagation) listExitWaits(ctx context.Context, sender int) (waits []causal.AccessID) {
 	for _, edge := range p.listEdgesFrom(sender, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleExitWait }) {
-		p.changeTrial(edge.To, func(trial *counterfactual.Trial) {
+		// A copy cannot start at the delivery of SIGCHLD. A trial reports a recording that cannot be read.
+		if record, _ := p.ReadAccess(ctx, edge.To); record != nil && record.GetCall() == event.CallSignal {
+			edge.To.Number++
+		}
+		waits = append(waits, edge.To)
+	}
+	return waits
+}
+
+func (p *propagation) passExitCode(ctx context.Context, sender, exitCode int) {
+	for _, wait := range p.listExitWaits(ctx, sender) {
+		p.changeTrial(wait, func(trial *counterfactual.Trial) {
 			if trial.WaitStatuses == nil {
 				trial.WaitStatuses = map[uint32]int64{}
 			}

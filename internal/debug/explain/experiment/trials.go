@@ -63,7 +63,7 @@ func (t *Tester) runWithControl(ctx context.Context, trial counterfactual.Trial)
 			Descendants: trial.Descendants, Respond: t.answerRequest})
 		status := unix.WaitStatus(t.Processes[processIndex].WaitStatus)
 		if control != nil && (control.HasExited && control.ExitCode != status.ExitStatus() ||
-			t.IsInChain(processIndex) && !control.HasExited && control.Arguments == nil) {
+			t.IsInChain(processIndex) && (!control.HasExited && control.Arguments == nil || t.hasOtherError(processIndex, control))) {
 			t.TrialProblem, control = "a replay without any change did not end as recorded, so none with a change could be trusted", nil
 		}
 		t.controls[key] = control
@@ -76,6 +76,16 @@ func (t *Tester) runWithControl(ctx context.Context, trial counterfactual.Trial)
 		return &comparison{control, result}
 	}
 	return nil
+}
+
+// hasOtherError reports whether a control printed an error that its process did not. Every exception gives the same exit status.
+func (t *Tester) hasOtherError(processIndex int, control *counterfactual.Result) bool {
+	lines := t.FindTrace(processIndex).Lines
+	isRecorded := func(line inspect.OutputLine) bool {
+		return counterfactual.IsSimilar(line.Payload, getLastLine(control))
+	}
+	return len(bytes.TrimSpace(control.Stderr)) > 0 && !slices.ContainsFunc(lines, isRecorded) &&
+		(len(lines) == 0 || !(&comparison{result: control}).hasPrinted(lines[len(lines)-1].Payload))
 }
 
 // getLastProcess returns the process whose result a trial gives.

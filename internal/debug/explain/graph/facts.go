@@ -6,6 +6,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/device"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/counterfactual/reply"
@@ -140,7 +141,7 @@ func (r *Request) HasEmptyResult() bool {
 // IsFailed reports whether the peer answered with an error.
 func (r *Request) IsFailed() bool {
 	return r.Outcome == protocol.OutcomeFailed || r.Outcome == protocol.OutcomeUnknown && r.ReplyAccess != 0 && !r.IsOpaque &&
-		!r.IsAccepted() || r.IsOpaque && r.hasTextError()
+		!r.IsAccepted() && (r.errorClass != protocol.ErrorNone || r.ProtocolName != device.Name) || r.IsOpaque && r.hasTextError()
 }
 
 // IsConflict reports whether the peer refused a request because of its state, which another actor can have changed.

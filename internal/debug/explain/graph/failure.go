@@ -32,7 +32,7 @@ type Failure struct {
 	Output []string `json:"output"`
 
 	message `json:"-"`
-	// IsKilled marks the end of a process by a signal, and IsChosen an access that is not its end.
+	// IsKilled marks the end of a process by a signal, and IsChosen an access that is not a failed end.
 	IsKilled, IsChosen bool `json:"-"`
 	// Chain holds the traces from the process down to the descendant whose failure it passed on.
 	Chain []*Trace `json:"-"`
@@ -90,7 +90,7 @@ func (r *Reader) ListFailures() []causal.AccessID {
 		end := causal.AccessID{Process: index, Number: recording.GetLastAccess(process)}
 		switch {
 		case process.Parent != event.NoParent:
-		case process.WaitStatus > 0:
+		case recording.GetOutcome(process) == recording.OutcomeFailed:
 			failed = append(failed, end)
 		case slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapLostTail }):
 			lost = append(lost, end)
@@ -180,7 +180,7 @@ func (r *Reader) readTrace(ctx context.Context, id causal.AccessID) (*Trace, err
 }
 
 func (r *Reader) isChosen(id causal.AccessID) bool {
-	return id.Number < recording.GetLastAccess(&r.Processes[id.Process])
+	return id.Number < recording.GetLastAccess(&r.Processes[id.Process]) || r.Processes[id.Process].WaitStatus == 0
 }
 
 // ReadFailure reads a process up to an access. The message of a child whose failure it passed on is part of the failure.

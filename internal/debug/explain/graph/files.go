@@ -241,7 +241,8 @@ func trackFileWrites(requests []*Request, getTransfer func(*Request) *fileTransf
 
 // joinFileReads keeps the request that first returned content, with all of it as its value.
 func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer) (joined []*Request) {
-	var open *Operation // the read that the next calls continue
+	var open *Operation         // the read that the next calls continue
+	var droppedCalls []*Request // since open, before any content
 	openIndex, isAtEnd, writeTimes := 0, false, listFileWriteTimes(requests)
 	for index, current := range requests {
 		if !current.IsFile || len(current.Operations) != 1 || !current.Operations[0].IsRead() || current.Operations[0].IsOnLock() ||
@@ -263,7 +264,7 @@ func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer
 			if read.Value.State != protocol.StateUnknown || !isRead {
 				current.FirstAccess = max(current.Access, 2) - 1 // a status check precedes its access
 			}
-			joined, open, openIndex, isAtEnd = append(joined, current), read, len(joined), false
+			joined, open, openIndex, isAtEnd, droppedCalls = append(joined, current), read, len(joined), false, nil
 		}
 		open.linkPath = cmp.Or(open.linkPath, current.linkPath)
 		if transfer.isSequential && !isAtEnd {
@@ -272,7 +273,10 @@ func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer
 		}
 		if isContinued && isRead && len(open.Received) == len(transfer.payload) && open.Call != current.Call {
 			current.FirstAccess, current.Received, current.linkPath, read.Value = open.FirstAccess, open.Received, open.linkPath, open.Value
-			joined[openIndex], open = current, read
+			current.leadingCalls = slices.Concat(open.leadingCalls, []*Request{open.Request}, droppedCalls)
+			joined[openIndex], open, droppedCalls = current, read, nil
+		} else if isContinued && !isRead {
+			droppedCalls = append(droppedCalls, current)
 		}
 	}
 	return joined

@@ -51,7 +51,14 @@ type Graph struct {
 	SearchLimits
 	// hasReportedTimeout means that the message of the failure reports one, so that a loop without pauses may be a wait.
 	hasReportedTimeout bool
+	readError          error
 }
+
+// KeepReadError keeps the first error of the reads that searches make on their way. err may be nil.
+func (g *Graph) KeepReadError(err error) { g.readError = cmp.Or(g.readError, err) }
+
+// GetReadError returns the error that KeepReadError kept, or that of ctx. No result of the graph is valid unless it is nil.
+func (g *Graph) GetReadError(ctx context.Context) error { return cmp.Or(g.readError, ctx.Err()) }
 
 // NamespaceID has no name for the operations that cover a whole component.
 type NamespaceID struct {
@@ -158,6 +165,7 @@ func (g *Graph) findSnapshotPosition(position int) int {
 // rest.
 func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 	byID, byProcess := map[traffic.RequestID]*Request{}, map[int][]*Request{}
+	leadingCalls, accesses := map[traffic.RequestID]*Request{}, map[int][]uint64{}
 	for _, current := range requests {
 		earlier := byProcess[current.ID.Process]
 		// A request may take effect after the next one, unless its reply came first.
@@ -166,13 +174,21 @@ func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 			g.predecessors[current] = []*Request{earlier[last]}
 		}
 		byID[current.ID], byProcess[current.ID.Process] = current, append(earlier, current)
+		for _, call := range current.leadingCalls {
+			leadingCalls[call.ID], accesses[call.ID.Process] = current, append(accesses[call.ID.Process], call.Access)
+		}
+		accesses[current.ID.Process] = append(accesses[current.ID.Process], current.Access)
 	}
 	edgesByProcess, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(byProcess)),
 		func(_ context.Context, processIndex int) (edges []causal.Edge, _ error) {
-			own := byProcess[processIndex]
-			for edge, err := range g.ReadEdgesToAccesses(processIndex, len(own), func(index int) uint64 { return own[index].Access }) {
+			own := accesses[processIndex]
+			slices.Sort(own)
+			for edge, err := range g.ReadEdgesToAccesses(processIndex, len(own), func(index int) uint64 { return own[index] }) {
 				if err != nil {
 					return nil, err
+				}
+				if read := leadingCalls[edge.ToRequest]; read != nil {
+					edge.ToRequest = read.ID
 				}
 				if (!edge.IsRejected || edge.Rule == infer.RuleStaleRead) && edge.Rule != infer.RuleUnseenConflict &&
 					byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
@@ -378,13 +394,15 @@ func (g *Graph) hasPath(from, to *Request) bool {
 
 // IsRecordedBefore reports whether the scripts' own messages put the reply of one request, and so its effect,
 // before the send of another. A recorded server orders all of its requests, which says nothing of intent.
-// An index that cannot be read orders nothing; the commands then fail when they read its edges.
 func (g *Graph) IsRecordedBefore(ctx context.Context, before, after *Request) bool {
 	if before.ReplyAccess == 0 || before.ID.Process == after.ID.Process || !before.IsFile && !g.IsHidden[before.ChannelID] {
 		return false
 	}
 	isOrdered, err := g.recorded.IsOrdered(ctx, causal.AccessID{Process: before.ID.Process, Number: before.ReplyAccess},
 		after.GetAccessID())
+	if ctx.Err() == nil { // the end of the time for experiments fails no command
+		g.KeepReadError(err)
+	}
 	return isOrdered && err == nil
 }
 

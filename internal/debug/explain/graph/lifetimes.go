@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -141,12 +142,33 @@ func (r *Reader) FindTerminatedAncestor(processIndex int) int {
 	return outermost
 }
 
-// FindSignalSender returns the last access that sent a signal to a process shortly before its end, or nil.
-func (r *Reader) FindSignalSender(processIndex int) (*causal.AccessID, error) {
-	end := causal.AccessID{Process: processIndex, Number: recording.GetLastAccess(&r.Processes[processIndex])}
-	signals, err := r.ListRecentEdges(end, maxRecentEdgeCount, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleKillSignal })
-	if len(signals) == 0 {
-		return nil, err
+// ListRecentSignals returns the edges of the signals that a process got shortly before its end, latest first.
+func (g *Graph) ListRecentSignals(processIndex int) []causal.Edge {
+	end := causal.AccessID{Process: processIndex, Number: recording.GetLastAccess(&g.Processes[processIndex])}
+	signals, err := g.ListRecentEdges(end, maxRecentEdgeCount, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleKillSignal })
+	g.KeepReadError(err)
+	return signals
+}
+
+// FindFatalSender returns the last access that sent a process the signal by which it ended, or nil.
+func (g *Graph) FindFatalSender(ctx context.Context, processIndex int) *causal.AccessID {
+	for _, edge := range g.ListRecentSignals(processIndex) {
+		sent, err := g.ReadAccess(ctx, edge.From)
+		if g.KeepReadError(err); sent == nil {
+			continue
+		}
+		fatal, signalIndex := unix.SIGKILL, 1 // only that signal leaves no status
+		if IsSignaled(&g.Processes[processIndex]) {
+			fatal = unix.WaitStatus(g.Processes[processIndex].WaitStatus).Signal()
+		}
+		if call := sent.GetCall(); call == unix.SYS_TGKILL || call == unix.SYS_RT_TGSIGQUEUEINFO {
+			signalIndex = 2
+		}
+		isFromTerminal := sent.Description != nil && sent.Description.IsTerminalMaster
+		if isFromTerminal && slices.Contains([]unix.Signal{unix.SIGINT, unix.SIGQUIT, unix.SIGHUP}, fatal) ||
+			!isFromTerminal && sent.Access.Entry.Arguments[signalIndex] == uint64(fatal) {
+			return &edge.From
+		}
 	}
-	return &signals[0].From, err
+	return nil
 }

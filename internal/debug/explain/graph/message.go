@@ -36,9 +36,13 @@ var (
 	getErrorPattern   = CompileLazily(`(?i)error|fail(ed|ure)?\b([^=]|$)|fatal`)
 	// GetDefectPattern matches the exceptions that no input should cause.
 	GetDefectPattern = CompileLazily(
-		`(?m)^(NameError|SyntaxError|IndentationError|ImportError|ModuleNotFoundError|ReferenceError|AttributeError: module|` +
-			`TypeError: [\w.<>]+\(\) (takes|missing|got an))\b|: command not found$|: unbound variable$|: syntax error|` +
+		`(?m)^(NameError|ImportError|ModuleNotFoundError|ReferenceError|AttributeError: module|` +
+			`TypeError: [\w.<>]+\(\) (takes|missing|got an))\b|: command not found$|: unbound variable$|: syntax error(: unexpected| near| at or near) |` +
 			`^Undefined subroutine|^invalid command name`)
+	// GetSyntaxErrorPattern matches the exceptions of a parser, which may have read code or data.
+	GetSyntaxErrorPattern = CompileLazily(`(?m)^(SyntaxError|IndentationError)\b|: syntax error`)
+	// GetCompiledFilePattern matches the frame of a Python file that could not be compiled.
+	GetCompiledFilePattern = CompileLazily(`(?m)^  File "[^"]+\.py", line \d+$`)
 	// getTrailerPattern matches the lines that follow an error message: the frames of Node, Java and Ruby, and the advice of git.
 	getTrailerPattern = CompileLazily(`^(\s+(at|from) |hint: |Node\.js v|\s*[}\]]\s*$)`)
 	// getSecondaryPattern matches the line before a traceback that did not end the script.

@@ -50,6 +50,8 @@ type Request struct {
 	Operations       []*Operation
 	// Opening is the access that opened the file, or zero.
 	Opening causal.AccessID
+	// leadingCalls are the status checks and the open that were joined with this read of a file.
+	leadingCalls []*Request
 	// MayBeImport marks a listing that the interpreter may have made, and that is therefore no check by the script.
 	MayBeImport bool
 	// FollowsFile means that the process met the end of the file or returned to its start several times through opening, as a poll does.

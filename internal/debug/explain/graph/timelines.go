@@ -21,14 +21,14 @@ type timelineCache struct {
 // EnableTimelines lets the graph read the blocks and handles that began before until. Without it, waits are explained from requests alone.
 func (g *Graph) EnableTimelines(ctx context.Context, until time.Time) {
 	g.timelines = timelineCache{byProcess: map[int]*inspect.Timeline{}, read: func(processIndexes []int) []*inspect.Timeline {
-		// The index was built from these processes, so only a cancellation fails here, which the caller reports.
-		timelines, _ := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (*inspect.Timeline, error) {
+		timelines, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (*inspect.Timeline, error) {
 			timeline, err := g.ReadTimeline(ctx, processIndex, until)
 			if err == nil {
 				g.extendTimeline(timeline, processIndex)
 			}
 			return timeline, err
 		})
+		g.KeepReadError(err)
 		return timelines
 	}}
 }
@@ -52,7 +52,7 @@ func (g *Graph) loadTimelines(processIndexes []int) {
 	}
 }
 
-// GetTimeline returns an empty timeline for a process that could not be read.
+// GetTimeline returns an empty timeline for a process that could not be read; see GetReadError.
 func (g *Graph) GetTimeline(processIndex int) *inspect.Timeline {
 	g.loadTimelines([]int{processIndex})
 	return cmp.Or(g.timelines.byProcess[processIndex], &inspect.Timeline{})
