@@ -16,7 +16,6 @@ import (
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
 	"reprise/internal/recording/export"
-	"reprise/internal/replay"
 )
 
 func init() { registerCommand(newExportCommand) }
@@ -54,9 +53,6 @@ nothing that the others sent, received or were started with.`,
 			}
 		}
 		options.Inspect = func(opened *recording.Recording, err error) {
-			if err == nil {
-				record.CheckpointedProcesses, err = listCheckpointedNames(ctx, opened)
-			}
 			if err = cmp.Or(err, wholeError); err == nil {
 				record.Secrets, err = listSecretSources(ctx, opened, wholeSecrets)
 			}
@@ -65,9 +61,10 @@ nothing that the others sent, received or were started with.`,
 			} else {
 				printSecretSources(record.Secrets)
 			}
-			if names := record.CheckpointedProcesses; len(names) > 0 {
-				printNotice("the file also holds a checkpoint with the whole memory of " + display.Escape(strings.Join(names, ", ")) + "; the secrets in that memory are not listed")
-			}
+		}
+		options.ReportUnsearched = func(unsearched export.Unsearched, err error) {
+			record.Unsearched = unsearched
+			printUnsearched(unsearched, err)
 		}
 		var result export.Result
 		switch *path {
@@ -97,8 +94,7 @@ type exportRecord struct {
 	FileBytes int64 `json:"file_bytes"`
 	// Secrets is null if they could not be listed.
 	Secrets []secretSource `json:"secrets"`
-	// CheckpointedProcesses names those whose whole memory is in the file.
-	CheckpointedProcesses []string `json:"checkpointed_processes,omitempty"`
+	export.Unsearched
 }
 
 // secretSource says where a script got or used secrets, without their values.
@@ -130,12 +126,18 @@ func listSecretSources(ctx context.Context, opened *recording.Recording, wholeSe
 	return sources, nil
 }
 
-func listCheckpointedNames(ctx context.Context, opened *recording.Recording) (names []string, err error) {
-	indexes, err := replay.ListCheckpointedProcesses(ctx, opened)
-	for _, index := range indexes {
-		names = append(names, opened.ListProcesses()[index].Name)
+func printUnsearched(unsearched export.Unsearched, err error) {
+	if err != nil {
+		printNotice(fmt.Sprintf("the file may hold the memory of processes, which could not be listed: %v", err))
 	}
-	return names, err
+	if names := unsearched.CheckpointedProcesses; len(names) > 0 {
+		printNotice("the file also holds a checkpoint with the whole memory of " + display.Escape(strings.Join(names, ", ")) +
+			"; the secrets in that memory are not listed")
+	}
+	if names := unsearched.ProcessesWithUnreadBytes; len(names) > 0 {
+		printNotice("the file also holds unread bytes of the large files of " + display.Escape(strings.Join(names, ", ")) +
+			"; the secrets in them are not listed, and an export with -p omits them")
+	}
 }
 
 func printSecretSources(sources []secretSource) {

@@ -77,20 +77,31 @@ func (c *Catalog) OpenFileContent(ctx context.Context, path string) (*Content, e
 func (c *Catalog) CreateScratchFile() (*os.File, error) { return c.cache.CreateScratchFile() }
 
 // References collects the blobs, peers and resources that ranges name.
-type References struct{ scan *streamScan }
+type References struct {
+	scan      *streamScan
+	isDerived map[event.Hash]bool
+}
 
 // NewReferences returns an empty collection.
-func NewReferences() References { return References{newStreamScan(StreamKey{})} }
+func NewReferences() References { return References{newStreamScan(StreamKey{}), map[event.Hash]bool{}} }
 
 // AddRange adds what summary names.
 func (r References) AddRange(summary *segment.Range) { r.scan.addReferences(summary) }
+
+// AddDerivedBlob says that the derived recording has a blob that the original lacks.
+func (r References) AddDerivedBlob(hash event.Hash) { r.isDerived[hash] = true }
+
+// HasBlob reports whether the manifest lists a blob. It omits one that is lost.
+func (t *Content) HasBlob(hash event.Hash) bool {
+	_, isListed := slices.BinarySearchFunc(t.Manifest.Blobs, Hash(hash), compareHashes)
+	return isListed
+}
 
 // DeriveContent completes manifest with references, and returns it as a temporary recording, whose streams and blobs come from the result of newSource.
 func (t *Content) DeriveContent(manifest *Manifest, references References, newSource func(*archive.Contents) archive.Source) (*Content, error) {
 	manifest.setReferences([]*streamScan{references.scan})
 	manifest.Blobs = slices.DeleteFunc(manifest.Blobs, func(hash Hash) bool { // those that no store has
-		_, isListed := slices.BinarySearchFunc(t.Manifest.Blobs, hash, compareHashes)
-		return !isListed
+		return !t.HasBlob(event.Hash(hash)) && !references.isDerived[event.Hash(hash)]
 	})
 	sealed, err := sealManifest(manifest)
 	if err != nil {

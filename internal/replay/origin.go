@@ -224,25 +224,6 @@ func isMarker(e *event.Event) bool {
 	return e.Call == event.CallCheckpoint && len(e.Buffers.Find(event.RoleFileContent|event.RoleReference)) == len(event.Hash{})
 }
 
-// ListCheckpointedProcesses returns the indexes of the processes whose memory the recording holds. A checkpoint always follows a gap.
-func ListCheckpointedProcesses(ctx context.Context, log event.Log) (indexes []int, err error) {
-	for index, summary := range log.ListProcesses() {
-		if len(summary.Gaps) == 0 || summary.Gaps[0].EventIndex >= summary.EventCount {
-			continue
-		}
-		err := scanEvents(ctx, log, index, summary.Gaps[0].EventIndex, func(e *event.Event) bool {
-			if isMarker(e) {
-				indexes = append(indexes, index)
-			}
-			return !isMarker(e)
-		})
-		if err != nil {
-			return nil, fmt.Errorf("find the checkpoints of %s: %w", summary.Name, err)
-		}
-	}
-	return indexes, nil
-}
-
 // skipIfPassed skips a process without a checkpoint that the replay cannot create, because it starts after that.
 func (f *originFinder) skipIfPassed(ctx context.Context, index int) error {
 	summary := &f.processes[index]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -60,9 +61,25 @@ func (r Reference) ListBlobs(yield func(Hash) bool) {
 		yield(Hash(r))
 		return
 	}
-	for _, extent, rest, ok := r.cutPiece(); ok && (extent.Size == 0 || yield(extent.Blob)); {
+	r.ListExtents(func(extent Extent) bool { return yield(extent.Blob) })
+}
+
+// ListExtents iterates over the extents of r. The Hash of a whole blob has none.
+func (r Reference) ListExtents(yield func(Extent) bool) {
+	for _, extent, rest, ok := r.cutPiece(); ok && r.HasPieces() && (extent.Size == 0 || yield(extent)); {
 		_, extent, rest, ok = rest.cutPiece()
 	}
+}
+
+// ReplaceBlobs returns a copy of r in which each extent names the blob that replace returns.
+func (r Reference) ReplaceBlobs(replace func(Hash) Hash) Reference {
+	replaced := slices.Clone(r)
+	for _, extent, rest, ok := r.cutPiece(); ok && r.HasPieces(); _, extent, rest, ok = rest.cutPiece() {
+		if hash := replace(extent.Blob); extent.Size != 0 {
+			copy(replaced[len(r)-len(rest)-extentSize:], hash[:])
+		}
+	}
+	return replaced
 }
 
 // IsPayloadReference reports whether a buffer with the role is a Reference to anything but a mapped file or a checkpoint.

@@ -30,6 +30,8 @@ type Options struct {
 	// Inspect, if it is not nil, receives the exported recording, or the error of opening it, before anything is written.
 	// InspectWhole first receives the recording from which Patterns select.
 	Inspect, InspectWhole func(*recording.Recording, error)
+	// ReportUnsearched, if it is not nil, is called after Inspect.
+	ReportUnsearched func(Unsearched, error)
 }
 
 func inspectContent(ctx context.Context, content *recording.Content, inspect func(*recording.Recording, error)) {
@@ -103,6 +105,9 @@ func writeOnce(ctx context.Context, catalog *recording.Catalog, name string, opt
 		defer exported.Close()
 	}
 	inspectContent(ctx, exported, options.Inspect)
+	if options.ReportUnsearched != nil {
+		options.ReportUnsearched(findUnsearched(ctx, exported))
+	}
 	result.Summary = exported.GetSummary()
 	result.FileSize, err = writeContent(exported)
 	return result, err

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -18,16 +19,16 @@ import (
 
 // A subset is a new recording that has some scripts of another. A segment mixes the processes of a
 // host, so each is encoded again without the other scripts' events, registrations and commands.
-// Process names and access numbers stay the same.
+// Process names and access numbers stay the same. A block of a large file loses the bytes that these scripts did not read.
 type subsetWriter struct {
 	original   *recording.Content
 	manifest   *recording.Manifest
 	isKept     map[event.ScriptID]bool
 	references recording.References
+	usage      *usageScan
 
 	output  *bufio.Writer
-	decoder segment.Decoder
-	chain   segment.Chain
+	decoder rangeDecoder
 }
 
 var rangeEncoders = sync.Pool{New: func() any { return new(segment.RangeEncoder) }}
@@ -36,10 +37,16 @@ var rangeEncoders = sync.Pool{New: func() any { return new(segment.RangeEncoder)
 type subsetSource struct {
 	*archive.File
 	original archive.Source
+	trimmed  map[event.Hash]*blobUsage // by trimmedHash
 }
 
 func (s subsetSource) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
-	return s.original.ReadBlob(ctx, hash)
+	usage := s.trimmed[hash]
+	if usage == nil {
+		return s.original.ReadBlob(ctx, hash)
+	}
+	content, err := s.original.ReadBlob(ctx, usage.extents[0].Blob)
+	return usage.trimContent(content), err
 }
 
 // selectScripts returns the subset of original that patterns select. It needs original and the empty file streams to stay open.
@@ -48,11 +55,15 @@ func selectScripts(ctx context.Context, original *recording.Content, patterns []
 	if err := writer.selectProcesses(patterns); err != nil {
 		return nil, err
 	}
+	trimmed, err := writer.findTrimmedBlobs(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := writer.writeStreams(ctx, streams); err != nil {
 		return nil, err
 	}
 	return original.DeriveContent(writer.manifest, writer.references, func(contents *archive.Contents) archive.Source {
-		return subsetSource{archive.NewStreamFile("of the selected scripts", streams, contents), original}
+		return subsetSource{archive.NewStreamFile("of the selected scripts", streams, contents), original, trimmed}
 	})
 }
 
@@ -88,6 +99,28 @@ func (w *subsetWriter) selectProcesses(patterns []string) error {
 	return nil
 }
 
+// findTrimmedBlobs sets w.usage, and returns its entries that have a trimmedHash.
+func (w *subsetWriter) findTrimmedBlobs(ctx context.Context) (trimmed map[event.Hash]*blobUsage, err error) {
+	isUsed := map[int]bool{}
+	for _, process := range w.manifest.Processes {
+		for _, span := range process.Spans {
+			isUsed[span.Stream] = true
+		}
+	}
+	w.usage, err = scanUsage(ctx, w.original, slices.Sorted(maps.Keys(isUsed)), func(script event.ScriptID) bool { return w.isKept[script] })
+	if err != nil {
+		return nil, err
+	}
+	trimmed = map[event.Hash]*blobUsage{}
+	for hash, usage := range w.usage.blobs {
+		if w.usage.getTrimmedHash(hash) != hash {
+			trimmed[usage.trimmedHash] = usage
+			w.references.AddDerivedBlob(usage.trimmedHash)
+		}
+	}
+	return trimmed, nil
+}
+
 // writeStreams writes each stream that a span names, and adds it to the manifest.
 func (w *subsetWriter) writeStreams(ctx context.Context, file *os.File) error {
 	w.output = bufio.NewWriterSize(file, 1<<20)
@@ -110,7 +143,7 @@ func (w *subsetWriter) writeStreams(ctx context.Context, file *os.File) error {
 
 func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (recording.Stream, error) {
 	stream, end := w.original.Manifest.Streams[streamIndex], object.Position{}
-	w.chain = segment.Chain{}
+	w.decoder.chain = segment.Chain{}
 	err := w.original.ReadStream(ctx, streamIndex, func(stored quorum.Segment, _ quorum.Position) error {
 		encoded, err := w.filterSegment(stored)
 		if encoded != nil {
@@ -125,24 +158,13 @@ func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (record
 
 // filterSegment returns nil if nothing of the segment is kept.
 func (w *subsetWriter) filterSegment(stored quorum.Segment) ([]byte, error) {
-	w.decoder.Reset()
-	header, body, err := w.decoder.DecodeEntry(&w.chain, stored.Metadata, stored.Data)
+	var ranges []*segment.RangeEncoder
+	header, err := w.decoder.visitRanges(stored, func(summary *segment.Range) bool { return w.isKept[summary.Key.Script] },
+		func(summary *segment.Range, events []event.Event) {
+			ranges = append(ranges, w.encodeRange(summary, events))
+		})
 	if err != nil {
 		return nil, err
-	}
-	var ranges []*segment.RangeEncoder
-	if header.IsChained() || slices.ContainsFunc(header.Ranges, func(summary segment.Range) bool { return w.isKept[summary.Key.Script] }) {
-		events, err := w.decoder.DecodeBody(header, body)
-		if err != nil {
-			return nil, err
-		}
-		for index := range header.Ranges {
-			summary := &header.Ranges[index]
-			if w.isKept[summary.Key.Script] && summary.EventCount > 0 {
-				ranges = append(ranges, w.encodeRange(summary, events[:summary.EventCount]))
-			}
-			events = events[summary.EventCount:]
-		}
 	}
 	if len(ranges) == 0 && len(header.ClockSamples) == 0 {
 		return nil, nil
@@ -156,11 +178,33 @@ func (w *subsetWriter) filterSegment(stored quorum.Segment) ([]byte, error) {
 }
 
 func (w *subsetWriter) encodeRange(summary *segment.Range, events []event.Event) *segment.RangeEncoder {
-	w.references.AddRange(summary)
+	trimmed := *summary
+	trimmed.Blobs = make([]event.Hash, len(summary.Blobs))
+	for index, hash := range summary.Blobs {
+		trimmed.Blobs[index] = w.usage.getTrimmedHash(hash)
+	}
+	w.references.AddRange(&trimmed)
+	hasTrimmedBlob := !slices.Equal(trimmed.Blobs, summary.Blobs)
 	encoder := rangeEncoders.Get().(*segment.RangeEncoder)
 	encoder.Reset(summary.Key, summary.FirstAccessCount)
 	for index := range events {
-		encoder.Append(&events[index])
+		e := &events[index]
+		if hasTrimmedBlob {
+			e = w.replaceBlobs(*e)
+		}
+		encoder.Append(e)
 	}
 	return encoder
+}
+
+func (w *subsetWriter) replaceBlobs(e event.Event) *event.Event {
+	var replaced event.Buffers
+	for role, content := range e.Buffers.All() {
+		if role.IsPayloadReference() {
+			content = event.Reference(content).ReplaceBlobs(w.usage.getTrimmedHash)
+		}
+		replaced = replaced.Append(role, content)
+	}
+	e.Buffers = replaced
+	return &e
 }
