@@ -49,7 +49,6 @@ type checkpointState struct {
 	attemptCount       int
 	token              uint64 // of the attempt in progress, or 0
 	blob               *blob  // that waits for its event
-	isResumed          bool   // resumeCheckpoint has run
 	isDisplaced        bool   // its last request was withdrawn
 	// activeTime is when the process was seen to reach eventCount, and idleTime the length of its last pause of over checkpointSpacing.
 	activeTime time.Time
@@ -88,7 +87,7 @@ func (a *Agent) applyCheckpointEvent(p *process, e *event.Event) {
 		e.Buffers = event.Buffers(nil).Append(event.RoleFileContent|event.RoleReference, state.blob.hash[:])
 		a.chargeScriptQuota(p.script, int64(state.blob.size))
 		a.metrics.checkpoints.Inc()
-		*state = checkpointState{savedTime: time.Now(), isResumed: true}
+		*state = checkpointState{savedTime: time.Now()}
 		p.script.run.batch.checkpointed = append(p.script.run.batch.checkpointed, p) // it stays due in the ring until it is durable
 	} else if e.Kind == event.KindEnd {
 		if !state.dueTime.IsZero() {
@@ -105,7 +104,9 @@ func (a *Agent) applyCheckpointEvent(p *process, e *event.Event) {
 
 // resumeCheckpoint schedules the checkpoint that an earlier agent has not taken.
 func (a *Agent) resumeCheckpoint(p *process) {
-	if p.checkpoint.isResumed = true; a.options.MaxCheckpointDelay > 0 && p.checkpoint.dueTime.IsZero() && p.script.reader.IsCheckpointDue(p.source.Number) {
+	// The list in the ring may be full.
+	isDue := p.script.reader.IsCheckpointDue(p.source.Number) || p.batchedState != nil && p.batchedState.IsCheckpointDue
+	if a.options.MaxCheckpointDelay > 0 && isDue {
 		p.checkpoint.dueTime = time.Now().Add(checkpointCalmTime)
 	}
 }
@@ -114,9 +115,6 @@ func (a *Agent) resumeCheckpoint(p *process) {
 // that an idle process has not taken gives way to that of another.
 func (a *Agent) requestCheckpoint(p *process) {
 	state, reader := &p.checkpoint, p.script.reader
-	if !state.isResumed {
-		a.resumeCheckpoint(p)
-	}
 	if state.dueTime.IsZero() || p.watchedPID == 0 {
 		return
 	}

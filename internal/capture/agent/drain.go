@@ -59,10 +59,13 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 		if p == nil {
 			p = &process{script: s, source: source, position: source.GetPosition()}
 			s.processes[source] = p
+			p.restoreState()
+			a.resumeCheckpoint(p)
 		}
 		hasBacklog = a.drainProcess(p) || hasBacklog
 	}
 	a.advanceReferences(s)
+	s.saveLatestOrigin()
 	a.endIdleTransfer(s)
 	if len(sources) == 0 && !s.hasUnsavedCounters {
 		a.removeScript(s)

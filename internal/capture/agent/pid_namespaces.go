@@ -88,7 +88,9 @@ func (p *process) markReapedChild(e *event.Event) {
 	}
 	// The script's processes may lack a child that was forked during this pass.
 	for _, child := range p.script.reader.ListProcesses() {
-		if child.Number == p.childNumbers[wait.PID] && child.PID != 1 {
+		number, isKnown := p.childNumbers[wait.PID]
+		isReaped := child.Number == number || !isKnown && p.hasLostState && child.Parent == p.source.Number && child.PID == wait.PID
+		if isReaped && child.PID != 1 {
 			child.MarkExited(event.UnknownStatus)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -31,8 +32,24 @@ func writeOldRefusal(t *testing.T) (a *Agent, path string) {
 	return a, path
 }
 
-// The limit applies to the whole process, so this test must not be parallel.
+// runInOwnProcess runs the calling test in a child, and returns false there. Other tests leave goroutines and finalizers that use descriptors.
+func runInOwnProcess(t *testing.T) (hasRun bool) {
+	const variable = "REPRISE_TEST_IS_CHILD"
+	if os.Getenv(variable) != "" {
+		return false
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=1m")
+	child.Env = append(os.Environ(), variable+"=1")
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
+	return true
+}
+
 func TestRefusalOutlastsAShortageOfDescriptors(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
 	a, _ := writeOldRefusal(t)
 	var limit syscall.Rlimit
 	lowestFree, err := syscall.Dup(0)

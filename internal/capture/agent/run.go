@@ -57,6 +57,7 @@ type run struct {
 type batch struct {
 	processes     []*process      // those that have an encoder
 	positions     []ring.Position // of the processes, at the flush
+	states        []*stateRecord  // likewise, or nil if unchanged
 	lostChildren  []*script
 	closingSample *event.ClockSample
 	references    []batchedReferences
@@ -119,12 +120,12 @@ func (a *Agent) resendSpoolFile(file *spoolFile) {
 	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
 }
 
-// holdBackEvents makes the events of r follow its recovered spool files.
-func (a *Agent) holdBackEvents(r *run) {
-	if r.recovered == nil || r.events.isHeldBack.Swap(true) {
+// holdBackEvents makes the events of r follow the spool files of recovered, which may be nil.
+func (a *Agent) holdBackEvents(r *run, recovered *stream) {
+	if recovered == nil || r.events.isHeldBack.Swap(true) {
 		return
 	}
-	saved := r.recovered.notifyWhenSaved()
+	saved := recovered.notifyWhenSaved()
 	a.uploader.goroutines.Go(func() {
 		select {
 		case <-saved:
@@ -262,6 +263,7 @@ func (a *Agent) flushRun(r *run) {
 	flushed.positions = make([]ring.Position, len(flushed.processes))
 	for index, p := range flushed.processes {
 		a.metrics.countRange(p.encoder.GetSummary())
+		flushed.states = append(flushed.states, p.takeStateRecord())
 		next.ranges, flushed.positions[index] = append(next.ranges, p.encoder), p.position
 		next.scripts, p.encoder = append(next.scripts, &p.script.Script), nil
 	}
@@ -294,6 +296,9 @@ func releaseBatch(durable *batch) {
 	for index, p := range durable.processes {
 		if p.script.processes[p.source] == nil {
 			continue // the script was refused, and its ring is gone
+		}
+		if record := durable.states[index]; record != nil {
+			p.script.saveStateRecord(record)
 		}
 		if p.source.Release(durable.positions[index]); p.source.IsReleased() {
 			delete(p.script.processes, p.source)

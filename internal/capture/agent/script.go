@@ -21,11 +21,12 @@ import (
 	"reprise/internal/model/resource"
 )
 
-// Each script has two files in the ring directory, named by its ID.
+// Each script has these files in the ring directory, named by its ID.
 const (
 	ringSuffix         = ".ring"
 	registrationSuffix = ".json"
-	sizeSuffix         = ".size" // a third, only with a ScriptQuota
+	sizeSuffix         = ".size"  // only with a ScriptQuota
+	stateSuffix        = ".state" // see saved_state.go
 )
 
 const registrationVersion = 1
@@ -46,7 +47,7 @@ type registration struct {
 type script struct {
 	exclusion *exclusion // the latest that applyExclusion has given to the ring
 	registration
-	pathPrefix string // of its two files
+	pathPrefix string // of its files
 	origin     string // of a resumed script: the spoolContent.Origin at its admission
 	mapping    ring.Mapping
 	reader     *ring.Reader
@@ -65,20 +66,22 @@ type script struct {
 	chunkLimit         int
 	recordedSize       int64
 	trackers           resource.ScriptTrackers
+	stateLog           stateLog
 	references         referenceState
 	transfer           transferState
 }
 
 // process is the agent's state for a process of a script.
 type process struct {
-	script     *script
-	source     *ring.Process
-	position   ring.Position         // after the last event that entered a batch
-	encoder    *segment.RangeEncoder // nil unless the run's open batch has a range of this process
-	code       codeTracker
-	checkpoint checkpointState
-	mappedCode []mappedCode
-	codeCheck  *heldTask[event.Buffers]
+	script      *script
+	source      *ring.Process
+	position    ring.Position         // after the last event that entered a batch
+	encoder     *segment.RangeEncoder // nil unless the run's open batch has a range of this process
+	code        codeTracker
+	checkpoint  checkpointState
+	mappedCode  []mappedCode
+	resumedCode []savedCode // mapped under an earlier agent
+	codeCheck   *heldTask[event.Buffers]
 	// heldEvent was read and waits for a file to be hashed or, since endReadTime, for a clock sample.
 	heldEvent   *event.Event
 	endReadTime int64
@@ -88,6 +91,9 @@ type process struct {
 	eventTime, drainedTime int64
 	// drainedPass is the latest pass that left none of the process's events in the ring.
 	drainedPass uint64
+
+	batchedState *stateRecord // the latest that has entered a batch
+	hasLostState bool         // an earlier agent has released events and left no stateRecord
 
 	childNumbers map[uint32]uint32 // in a PID namespace, by PID, until the wait
 	orphanSearch orphanSearch
@@ -166,17 +172,13 @@ func openScript(pathPrefix string) (*script, error) {
 		return nil, errors.Join(err, s.mapping.Unmap())
 	}
 	s.reader.RecoverFromTrim()
+	s.loadStateLog()
 	return s, nil
 }
 
 // saveOrigin adds a second line to the registration file, for the spool files that a later agent writes.
 func (s *script) saveOrigin(origin string) error {
-	file, err := os.OpenFile(s.pathPrefix+registrationSuffix, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString("\n" + origin)
-	return errors.Join(err, file.Close())
+	return appendToFile(s.pathPrefix+registrationSuffix, []byte("\n"+origin))
 }
 
 func (s *script) openReader() (err error) {
@@ -190,7 +192,8 @@ func (s *script) remove() error {
 }
 
 func removeScriptFiles(pathPrefix string) error {
-	return errors.Join(os.RemoveAll(pathPrefix+sizeSuffix), os.RemoveAll(pathPrefix+registrationSuffix), os.RemoveAll(pathPrefix+ringSuffix))
+	return errors.Join(os.RemoveAll(pathPrefix+sizeSuffix), os.RemoveAll(pathPrefix+stateSuffix),
+		os.RemoveAll(pathPrefix+registrationSuffix), os.RemoveAll(pathPrefix+ringSuffix))
 }
 
 // resumeScripts takes over the rings in the ring directory.
@@ -199,6 +202,7 @@ func (a *Agent) resumeScripts() error {
 	if err != nil {
 		return err
 	}
+	var resumed []*script
 	for _, entry := range entries {
 		pathPrefix, isRing := strings.CutSuffix(filepath.Join(a.options.RingDirectory, entry.Name()), ringSuffix)
 		if !isRing {
@@ -207,22 +211,42 @@ func (a *Agent) resumeScripts() error {
 		s, err := openScript(pathPrefix)
 		switch {
 		case err == nil:
-			a.addScript(s)
-			a.chargeScriptQuota(s, s.readRecordedSize())
-			a.logger.Info("resumed a script", "run", s.Script.Run, "script", s.Script.Name)
+			resumed = append(resumed, s)
 		case errors.Is(err, os.ErrNotExist): // it was never admitted, or all of it was saved
 			a.logIfFailed("cannot remove a ring", removeScriptFiles(pathPrefix))
 		default: // the ring may be the only copy of its events, so it stays
 			a.logger.Error("cannot resume a script; its run will show a lost tail", "ring", pathPrefix+ringSuffix, "error", err)
 		}
 	}
-	byAdmission := func(a, b *script) int { return cmp.Compare(a.AdmissionTime, b.AdmissionTime) }
-	for _, s := range slices.SortedFunc(slices.Values(a.scripts), byAdmission) {
-		s.run.events.origin.Store(&s.origin)
-		a.holdBackEvents(s.run)
-		s.run.wasReset.Store(true) // its stream of admissions is empty, so no rejection of that would show a removal
+	// Scripts with different origins had different streams, and some may have been removed since.
+	getStart := func(s *script) [2]string { return [2]string{s.Script.Run, s.origin} }
+	starts, recovered := map[[2]string][]*script{}, map[string]*stream{}
+	slices.SortFunc(resumed, func(a, b *script) int { return cmp.Compare(a.AdmissionTime, b.AdmissionTime) })
+	for _, s := range resumed {
+		starts[getStart(s)] = append(starts[getStart(s)], s)
+	}
+	for name, r := range a.runs {
+		recovered[name] = r.recovered
+	}
+	for _, s := range resumed {
+		if scripts := starts[getStart(s)]; s == scripts[0] {
+			a.resumeStart(scripts, recovered[s.Script.Run])
+		}
 	}
 	return nil
+}
+
+// resumeStart gives scripts streams of their own, whose events follow those of recovered.
+func (a *Agent) resumeStart(scripts []*script, recovered *stream) {
+	for _, s := range scripts {
+		a.addScript(s)
+		a.chargeScriptQuota(s, s.readRecordedSize())
+		a.logger.Info("resumed a script", "run", s.Script.Run, "script", s.Script.Name)
+	}
+	last := scripts[len(scripts)-1]
+	last.run.events.origin.Store(new(last.getLatestOrigin()))
+	a.holdBackEvents(last.run, recovered)
+	last.run.wasReset.Store(true) // its stream of admissions is empty, so no rejection of that would show a removal
 }
 
 // addScript starts to drain s.

@@ -51,8 +51,10 @@ func TestStoppedStreamRemovesSpoolFileOfSavedUploads(t *testing.T) {
 	}
 }
 
-// The test is not parallel, because it lowers a limit of the whole process.
 func TestSpoolFileIsReadAgainAfterDescriptorShortage(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
 	files := &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: newMetrics(nil, 0)}
 	file := files.writeFile(&spoolContent{Run: "run", segments: [][]byte{{1}}}, nil)
 	var limit unix.Rlimit

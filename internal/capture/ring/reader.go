@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -62,6 +63,7 @@ func NewReader(mapping Mapping) (*Reader, error) {
 		r.processes = append(r.processes, newProcess(r, key, r.unread[key]))
 		delete(r.unread, key)
 	}
+	slices.SortFunc(r.processes, func(a, b *Process) int { return cmp.Compare(a.Number, b.Number) }) // a parent precedes its children
 	return r, nil
 }
 

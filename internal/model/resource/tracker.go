@@ -30,6 +30,8 @@ type Tracker struct {
 	creations []creation
 	// pid is set by ScriptTrackers.
 	pid int32
+	// hasUnknownFiles says that the tracker has missed earlier events of the process or of an ancestor.
+	hasUnknownFiles bool
 }
 
 type creation struct {
@@ -83,6 +85,8 @@ func (t *Tracker) applyCall(e *event.Event, addUse func(Use)) {
 	isChange := effect == event.FileChangeStatus || effect == event.FileLock || e.Call == unix.SYS_PIDFD_SEND_SIGNAL
 	if isChange && t.getFile(number) != 0 {
 		addUse(t.getFile(number)&^flagListing | flagWrite)
+	} else if isChange && t.hasUnknownFiles && number >= 0 && number < maxTrackedDescriptor {
+		addUse(Any)
 	}
 	protocol, isNetlink := t.netlinkProtocols[number]
 	if isNetlink && e.Call.GetSpec().Flags&event.FlagSend != 0 {
@@ -161,6 +165,7 @@ func (s *ScriptTrackers) GetTracker(number uint32, e *event.Event) *Tracker {
 		tracker = &Tracker{}
 		if parent := s.byNumber[uint32(e.Arguments[event.StartParent])]; e.Kind == event.KindStart && parent != nil {
 			tracker.files, tracker.netlinkProtocols = slices.Clone(parent.files), maps.Clone(parent.netlinkProtocols)
+			tracker.hasUnknownFiles = parent.hasUnknownFiles
 		}
 		if s.byNumber == nil {
 			s.byNumber = map[uint32]*Tracker{}
