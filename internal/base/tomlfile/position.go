@@ -19,6 +19,10 @@ type keyIndex struct {
 	// duplicate is the first key that has two values. In valid TOML they differ in letter case.
 	duplicate       string
 	duplicateOffset uint32
+	// arrayNames has the first spelling of each array of tables.
+	arrayNames map[string][]byte
+	// unifiedText has that spelling in all headers, since the decoder starts an array again at each new one.
+	unifiedText []byte
 }
 
 type expressionPosition struct {
@@ -41,7 +45,7 @@ func (d *Document) findLine(key string) int {
 }
 
 func buildKeyIndex(text []byte) *keyIndex {
-	index := &keyIndex{offsets: map[string]uint32{}, elementCounts: map[string]int{}}
+	index := &keyIndex{offsets: map[string]uint32{}, elementCounts: map[string]int{}, arrayNames: map[string][]byte{}, unifiedText: slices.Clone(text)}
 	var parser unstable.Parser
 	parser.Reset(text)
 	table := ""
@@ -67,7 +71,8 @@ func buildKeyIndex(text []byte) *keyIndex {
 func (index *keyIndex) addKey(path string, node *unstable.Node) string {
 	for parts := node.Key(); parts.Next(); {
 		path += "." + strings.ToLower(string(parts.Node().Data))
-		if _, isPresent := index.offsets[path]; isPresent && node.Kind == unstable.KeyValue && parts.IsLast() && index.duplicate == "" {
+		isDefinition := node.Kind == unstable.KeyValue || node.Kind == unstable.ArrayTable && index.elementCounts[path] == 0
+		if _, isPresent := index.offsets[path]; isPresent && isDefinition && parts.IsLast() && index.duplicate == "" {
 			index.duplicate, index.duplicateOffset = path[1:], parts.Node().Raw.Offset
 		}
 		index.addOffset(path, parts.Node())
@@ -75,11 +80,22 @@ func (index *keyIndex) addKey(path string, node *unstable.Node) string {
 			index.elementCounts[path]++
 		}
 		if count := index.elementCounts[path]; count > 0 {
+			index.unifyArrayName(path, parts.Node())
 			path += "." + strconv.Itoa(count-1)
 			index.addOffset(path, parts.Node())
 		}
 	}
 	return path
+}
+
+func (index *keyIndex) unifyArrayName(path string, key *unstable.Node) {
+	if index.arrayNames[path] == nil {
+		index.arrayNames[path] = slices.Clone(key.Data)
+	}
+	raw := index.unifiedText[key.Raw.Offset:][:key.Raw.Length] // it may have quotes
+	if offset := bytes.Index(raw, key.Data); offset >= 0 && len(key.Data) == len(index.arrayNames[path]) {
+		copy(raw[offset:], index.arrayNames[path])
+	}
 }
 
 func (index *keyIndex) addValue(path string, value *unstable.Node) {

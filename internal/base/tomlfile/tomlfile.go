@@ -67,7 +67,7 @@ func Decode(path string, content []byte, target any) (*Document, error) {
 		return nil, &Error{Path: path, Cause: err.Error()}
 	}
 	document := &Document{path: path, text: text, index: buildKeyIndex(text)}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); err != nil {
+	if err := toml.NewDecoder(bytes.NewReader(document.index.unifiedText)).DisallowUnknownFields().Decode(target); err != nil {
 		return nil, document.convertError(err, target)
 	}
 	if key := document.index.duplicate; key != "" {

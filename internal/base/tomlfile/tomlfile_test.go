@@ -41,10 +41,11 @@ func TestEncodingsDecodeAlike(t *testing.T) {
 	}
 	utf16Text, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(sampleText)
 	for name, text := range map[string]string{
-		"CRLF":            strings.ReplaceAll(sampleText, "\n", "\r\n"),
-		"byte order mark": "\ufeff" + sampleText,
-		"UTF-16":          utf16Text,
-		"letter case":     strings.NewReplacer("title", "Title", "count", "COUNT", "groups", "Groups").Replace(sampleText),
+		"CRLF":              strings.ReplaceAll(sampleText, "\n", "\r\n"),
+		"byte order mark":   "\ufeff" + sampleText,
+		"mixed letter case": strings.Replace(strings.Replace(sampleText, "[[groups]]", `[["Groups"]]`, 1), "groups.members", "GROUPS.Members", 1),
+		"UTF-16":            utf16Text,
+		"letter case":       strings.NewReplacer("title", "Title", "count", "COUNT", "groups", "Groups").Replace(sampleText),
 	} {
 		var actual sampleFile
 		if _, err := Decode("f", []byte(text), &actual); err != nil || !reflect.DeepEqual(actual, expected) {
@@ -93,4 +94,11 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("error %v does not locate a line of the input", err)
 		}
 	})
+}
+
+func TestInlineArrayIsNotReplacedByTablesInAnotherLetterCase(t *testing.T) {
+	_, err := Decode("f", []byte("Groups = [{count = 1}]\n[[groups]]\ncount = 2\n"), new(sampleFile))
+	if err == nil || !strings.Contains(err.Error(), "f:2: key \"groups\" is already defined") {
+		t.Errorf("the error is %v, expected a duplicate key in line 2", err)
+	}
 }
