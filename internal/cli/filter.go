@@ -21,13 +21,27 @@ type runFilterFlags struct {
 	since, until, peer string
 }
 
+// singleString is a flag whose repetition is an error. Using only the last value would omit runs in silence.
+type singleString string
+
+func (s *singleString) String() string { return string(*s) }
+func (*singleString) Type() string     { return "string" }
+
+func (s *singleString) Set(value string) error {
+	if *s != "" && string(*s) != value {
+		return fmt.Errorf("it takes one value, and already has %q", *s)
+	}
+	*s = singleString(value)
+	return nil
+}
+
 func addRunFilterFlags(command *cobra.Command) *runFilterFlags {
 	values, flags := &runFilterFlags{}, command.Flags()
-	flags.StringVar(&values.filter.RunPattern, "runs", "", "only runs whose name matches `GLOB`")
+	flags.Var((*singleString)(&values.filter.RunPattern), "runs", "only runs whose name matches `GLOB`")
 	flags.StringVar(&values.since, "since", "", "only runs that were active at or after `TIME`")
 	flags.StringVar(&values.until, "until", "", "only runs that started at or before `TIME`")
-	flags.StringVar(&values.filter.HostPattern, "host", "", "only runs with a script on `HOST` (a name or glob)")
-	flags.StringVar(&values.peer, "peer", "", "only runs that used or served `PEER` (HOST, HOST:PORT, :PORT, CIDR or socket path)")
+	flags.Var((*singleString)(&values.filter.HostPattern), "host", "only runs with a script on `HOST` (a name or glob)")
+	flags.Var((*singleString)(&values.peer), "peer", "only runs that used or served `PEER` (HOST, HOST:PORT, :PORT, CIDR or socket path)")
 	flags.StringArrayVar(&values.filter.Labels, "label", nil, "only runs with a script that has the label `KEY[=VALUE]`; may be repeated")
 	return values
 }

@@ -61,3 +61,11 @@ func TestResolvePeerNormalizesLiterals(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedRunFilterIsAnError(t *testing.T) {
+	for _, flag := range []string{"--runs", "--host", "--peer"} {
+		if err := newSealCommand().ParseFlags([]string{flag, "a", flag, "b"}); err == nil || !strings.Contains(err.Error(), "takes one value") {
+			t.Errorf("the error for a repeated %s is %v", flag, err)
+		}
+	}
+}

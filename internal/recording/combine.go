@@ -49,11 +49,23 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 			return c.client.PutRecord(ctx, runs[index].Name, getUnnamedRecordName(summary.Recording), nil)
 		})
 	}
+	if err := c.extendCombinationPin(ctx, &target{runs: runs, manifest: manifest, alias: name}); err != nil {
+		return Summary{}, err
+	}
 	encoded, err := json.Marshal(summary)
 	if err != nil {
 		return Summary{}, err
 	}
 	return summary, c.client.PutRecord(ctx, name, fmt.Sprintf("%s%020d", aliasPrefix, time.Now().UnixNano()), encoded)
+}
+
+// extendCombinationPin pins the runs that the name of a pinned combination is about to stand for.
+func (c *Catalog) extendCombinationPin(ctx context.Context, combination *target) error {
+	named, err := c.getVerifiedRun(ctx, combination.alias)
+	if err != nil || !named.IsPinned || !hasRecord(named, aliasPrefix) {
+		return err
+	}
+	return c.pinTarget(ctx, combination)
 }
 
 func getCoveragePrefix(alias string) string { return coverageRecord + getStreamTag(alias) + "/" }

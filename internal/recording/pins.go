@@ -59,6 +59,10 @@ func (c *Catalog) PinRun(ctx context.Context, name string) error {
 	if found.isImported {
 		return atomicfile.WriteFile(getSibling(found.archivePath, pinExtension), nil, privateFileMode)
 	}
+	return c.pinTarget(ctx, found)
+}
+
+func (c *Catalog) pinTarget(ctx context.Context, found *target) error {
 	tag := found.getPinTag()
 	return found.changeRuns(ctx, func(ctx context.Context, runName string) error {
 		_, err := c.pinMember(ctx, found, runName, tag)

@@ -237,3 +237,16 @@ func TestCombinationHasRepetitionsOnlyIfOneOfItsRunsHas(t *testing.T) {
 	f.saveScript("job2", "job", 0, time.Hour)
 	requireEqual(t, "HasRepeatedScript", f.getListedStatus("incident").HasRepeatedScript, true)
 }
+
+func TestPinnedCombinationKeepsTheRunsOfALaterSeal(t *testing.T) {
+	f := startFixture(t)
+	f.saveRuns(3, 0)
+	f.combineRuns("incident", "run0[01]")
+	requireNoError(t, f.newCatalog().PinRun(f.ctx, "incident"))
+	f.combineRuns("incident", "run*")
+	f.expireRuns()
+	f.requireRuns("incident", "run00", "run01", "run02")
+	requireNoError(t, f.newCatalog().UnpinRun(f.ctx, "incident"))
+	f.expireRuns()
+	f.requireRuns()
+}
