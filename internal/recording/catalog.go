@@ -67,6 +67,8 @@ type timeouts struct {
 	lag     time.Duration // for one store to catch up with the other two
 	// follower is how long a run's Follower may take to show that it has seen a request.
 	follower time.Duration
+	// publication, plus publicationTimePerEvent, is how long a Follower that shows progress may take for a request.
+	publication time.Duration
 }
 
 // Catalog finds, seals and manages recordings. It is safe for concurrent use.
@@ -96,7 +98,7 @@ func NewCatalog(options Options) *Catalog {
 		cache: blobCache,
 		timeouts: timeouts{
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
-			follower: 3 * time.Second,
+			follower: 3 * time.Second, publication: time.Minute,
 		},
 		silentStreamAge:    silentStreamAge,
 		downloadSlots:      make(chan struct{}, maxDownloadCount),

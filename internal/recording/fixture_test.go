@@ -138,7 +138,7 @@ func newFixture(t testing.TB, stores *storetest.Cluster) *fixture {
 // for heartbeats or for lagging stores.
 func (f *fixture) newCatalog() *Catalog {
 	catalog := NewCatalog(Options{Client: f.client, CacheDirectory: f.t.TempDir(), CacheSize: 1 << 30, ImportDirectory: f.t.TempDir()})
-	catalog.timeouts = timeouts{}
+	catalog.timeouts = timeouts{publication: time.Hour}
 	return catalog
 }
 

@@ -234,3 +234,22 @@ func TestWindowThatIsSavedAfterRemovalIsGarbageUnderAReusedName(t *testing.T) {
 	}
 	requireEqual(t, "garbage", names, follower.packWindows)
 }
+
+// After an agent's restart two streams have the same events, and the longer one supplies them.
+func TestFollowerKeepsEventsWhoseSupplyingStreamChanges(t *testing.T) {
+	t.Parallel()
+	run := newGrowingRun(t)
+	run.scripts = run.scripts[:1]
+	follower, script := run.newFollower(), run.scripts[0]
+	resent := (&recordingtest.StreamBuilder{Name: "resent"}).AddScript(script)
+	run.saveEvents(func() int { return 20 })
+	run.SaveStream(growingRunName, resent.AddEvents(script, 0, 10, 3))
+	run.extendWindows(follower)
+	run.SaveStream(growingRunName, resent.AddEvents(script, 10, 30, 3))
+	id := run.sealRun()
+	requireNoError(t, follower.publishRecording(run.ctx, id))
+	catalog := run.newCatalog()
+	run.requireEvents(run.openRecording(catalog, id.String()), []int{30})
+	readSize, _ := catalog.GetRepackProgress()
+	requireEqual(t, "bytes of segments that the reader repacked", readSize, 0)
+}

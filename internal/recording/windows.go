@@ -134,7 +134,7 @@ func (r *Recording) OpenTransientEventsAt(ctx context.Context, processIndex int,
 }
 
 // awaitRecord returns the rest of the name of the first run's record that starts with prefix. If the run has a
-// follower, it asks for the recording to be published, and waits for as long as the follower shows progress.
+// follower, it asks for the recording to be published, and waits for as long as the follower shows progress, up to getPublicationTimeout.
 func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix string, err error) {
 	if r.runs == nil {
 		return "", errNotPublished
@@ -145,6 +145,7 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		r.listing.run = r.runs[0]
 	}
 	request, progressTime, progressCount := repackPrefix+r.ID.String(), time.Now(), 0
+	deadline := time.Now().Add(r.getPublicationTimeout())
 	for run := r.listing.run; ; run = r.listing.run {
 		if suffix, isPresent := findRecord(run, prefix); isPresent {
 			return suffix, nil
@@ -155,7 +156,7 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		} else if count > 0 {
 			timeout += 2 * progressInterval
 		}
-		r.listing.isAbandoned = r.listing.isAbandoned || time.Since(progressTime) > timeout
+		r.listing.isAbandoned = r.listing.isAbandoned || time.Since(progressTime) > timeout || time.Now().After(deadline)
 		if r.listing.isAbandoned || len(r.runs) > 1 || r.saveErr != nil || hasRecord(run, request+doneSuffix) || len(ListWindows(run)) == 0 {
 			return "", errNotPublished
 		}
@@ -173,6 +174,17 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		}
 		r.listing.run = run
 	}
+}
+
+// publicationTimePerEvent is about what a command needs to build the pack and the index itself.
+const publicationTimePerEvent = 5 * time.Microsecond
+
+func (r *Recording) getPublicationTimeout() time.Duration {
+	timeout := r.catalog.timeouts.publication
+	for index := range r.processes {
+		timeout += time.Duration(r.processes[index].EventCount) * publicationTimePerEvent
+	}
+	return timeout
 }
 
 func countRecords(run *quorum.Run, prefix string) (count int) {

@@ -2,7 +2,6 @@ package pack
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"slices"
 	"sort"
@@ -22,13 +21,8 @@ type Growing struct {
 	blockEnds []int64
 	coreCount int
 	streams   map[string]*streamState
-	blocks    map[supplier][]StoredBlock // in event order
-}
-
-// supplier is a stream that has events of a process.
-type supplier struct {
-	process    event.ProcessKey
-	streamName string
+	// blocks are in event order. An event is equal in all streams that have it, so it is packed once, whichever supplies it later.
+	blocks map[event.ProcessKey][]StoredBlock
 }
 
 // streamState is what has been read of one stream.
@@ -42,7 +36,7 @@ type streamState struct {
 
 // NewGrowing returns an empty pack that writes its blocks to file.
 func NewGrowing(file *os.File, coreCount int) *Growing {
-	return &Growing{file: file, coreCount: coreCount, streams: map[string]*streamState{}, blocks: map[supplier][]StoredBlock{}}
+	return &Growing{file: file, coreCount: coreCount, streams: map[string]*streamState{}, blocks: map[event.ProcessKey][]StoredBlock{}}
 }
 
 // GetSize returns the size of the blocks in the file.
@@ -69,13 +63,7 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 	missing := &Input{Streams: input.Streams, Processes: slices.Clone(input.Processes)}
 	for index := range missing.Processes {
 		process := &missing.Processes[index]
-		process.Spans = slices.Clone(process.Spans)
-		for spanIndex := range process.Spans {
-			span := &process.Spans[spanIndex]
-			if blocks := g.selectBlocks(input, process.Key, span); len(blocks) > 0 {
-				span.FirstIndex = min(blocks[len(blocks)-1].NextIndex, span.NextIndex)
-			}
-		}
+		process.Spans = g.listMissingSpans(process)
 	}
 	packer := newRepacker(missing, g.file, g.coreCount, new(atomic.Uint64))
 	packer.fileSize = g.size
@@ -88,8 +76,9 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 			for _, block := range writer.blocks {
 				g.blockEnds = append(g.blockEnds, block.Offset+int64(block.Size))
 			}
-			key := supplier{writer.key, input.Streams[writer.Stream].Name}
-			g.blocks[key] = append(g.blocks[key], writer.blocks...)
+			blocks := g.blocks[writer.key]
+			position := sort.Search(len(blocks), func(index int) bool { return blocks[index].FirstIndex > writer.FirstIndex })
+			g.blocks[writer.key] = slices.Insert(blocks, position, writer.blocks...)
 		}
 	}
 	slices.Sort(g.blockEnds[knownCount:])
@@ -97,9 +86,37 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 	return g.buildIndex(input, packer, states)
 }
 
+// listMissingSpans returns the parts of the spans of process that no block has.
+func (g *Growing) listMissingSpans(process *Process) (missing []Span) {
+	for _, span := range process.Spans {
+		for _, block := range g.selectBlocks(process.Key, span) {
+			if block.FirstIndex > span.FirstIndex {
+				missing = append(missing, Span{Stream: span.Stream, FirstIndex: span.FirstIndex, NextIndex: block.FirstIndex})
+			}
+			span.FirstIndex = block.NextIndex
+		}
+		if span.FirstIndex < span.NextIndex {
+			missing = append(missing, span)
+		}
+	}
+	return missing
+}
+
+// joinSpans ignores their streams, so that a block is cut only at a gap.
+func joinSpans(spans []Span) (joined []Span) {
+	for _, span := range spans {
+		if last := len(joined) - 1; last >= 0 && joined[last].NextIndex == span.FirstIndex {
+			joined[last].NextIndex = span.NextIndex
+		} else {
+			joined = append(joined, span)
+		}
+	}
+	return joined
+}
+
 // selectBlocks returns the blocks that overlap a span.
-func (g *Growing) selectBlocks(input *Input, process event.ProcessKey, span *Span) []StoredBlock {
-	blocks := g.blocks[supplier{process, input.Streams[span.Stream].Name}]
+func (g *Growing) selectBlocks(process event.ProcessKey, span Span) []StoredBlock {
+	blocks := g.blocks[process]
 	blocks = blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].NextIndex > span.FirstIndex }):]
 	return blocks[:sort.Search(len(blocks), func(index int) bool { return blocks[index].FirstIndex >= span.NextIndex })]
 }
@@ -107,22 +124,15 @@ func (g *Growing) selectBlocks(input *Input, process event.ProcessKey, span *Spa
 func (g *Growing) buildIndex(input *Input, packer *repacker, states []*streamState) (*Index, error) {
 	index := &Index{Blocks: make([][]StoredBlock, len(input.Processes)), ClockSamples: listClockSamples(input, states)}
 	for processIndex, process := range input.Processes {
-		for _, span := range process.Spans {
-			cursor := span.FirstIndex
-			for _, block := range g.selectBlocks(input, process.Key, &span) {
-				if block.FirstIndex > cursor {
-					break
-				}
+		for _, span := range joinSpans(process.Spans) {
+			for _, block := range g.selectBlocks(process.Key, span) {
 				if block.FirstIndex < span.FirstIndex || block.NextIndex > span.NextIndex {
 					var err error
 					if block, err = g.cutBlock(packer, process.Key, &block, span); err != nil {
 						return nil, err
 					}
 				}
-				index.Blocks[processIndex], cursor = append(index.Blocks[processIndex], block), block.NextIndex
-			}
-			if cursor != span.NextIndex {
-				return nil, fmt.Errorf("event %d of process %s is in a segment that was packed while another stream supplied it", cursor, process.Name)
+				index.Blocks[processIndex] = append(index.Blocks[processIndex], block)
 			}
 		}
 	}
