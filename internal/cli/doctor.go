@@ -13,6 +13,7 @@ import (
 	"reprise/internal/base/cmdline"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/doctor"
+	"reprise/internal/fleet/pki"
 	"reprise/internal/model/display"
 )
 
@@ -74,7 +75,14 @@ func checkHome(ctx context.Context, arguments []string) []doctor.Finding {
 		return append(findings, doctor.NewFinding("quorum", doctor.StatusFailed, "%v", err))
 	}
 	defer client.Close()
-	return append(findings, doctor.CheckStores(ctx, configuration, client)...)
+	storeFindings := doctor.CheckStores(ctx, configuration, client)
+	lacksQuorum := func(finding doctor.Finding) bool {
+		return finding.Check == "quorum" && finding.Status == doctor.StatusFailed
+	}
+	if identityName == config.ClientName && pki.HasAuthority(configuration.GetAuthorityDirectory()) && !slices.ContainsFunc(storeFindings, lacksQuorum) {
+		storeFindings = append(storeFindings, doctor.RestoreRevocations(ctx, configuration, client)...)
+	}
+	return append(findings, storeFindings...)
 }
 
 func describeScript(configuration *config.Config, arguments []string) config.Script {

@@ -70,7 +70,7 @@ func runStore(command *cobra.Command, name string) error {
 		RevocationPath:   pki.GetRevocationPath(configuration.GetAuthorityDirectory()),
 		ReserveFileCount: storeReserveFileCount,
 		MaxStoredBytes:   uint64(configuration.Store.DiskQuota),
-		ReadsNeedPeer:    configuration.Store.ReadsNeedPeer,
+		ReadsNeedPeer:    configuration.Store.ReadsNeedPeer && !pki.HasAuthority(configuration.GetAuthorityDirectory()),
 		Groups:           quorum.ConvertGroups(configuration.Groups),
 		Retention:        configuration.Store.Retention.Duration,
 	}

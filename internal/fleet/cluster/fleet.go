@@ -89,11 +89,34 @@ func IssueHome(configuration *config.Config, name string, role pki.Role, outputD
 	if path == configuration.GetIdentityPath(config.ClientName) && role != pki.RoleAdmin {
 		return nil, "", fmt.Errorf("a %s identity would replace the admin identity %s: choose another output directory", role, path)
 	}
-	if existing, err := pki.LoadIdentity(path); err == nil && existing.Name != name && output.Home != configuration.Home && !isInHome(output, path) {
+	if existing, err := pki.LoadIdentity(path); err == nil && existing.Name != name {
+		if output.Home == configuration.Home || isInHome(output, path) {
+			return nil, "", fmt.Errorf("%s is the identity of %s: choose another output directory, or delete that identity", path, existing.Name)
+		}
 		return nil, "", fmt.Errorf("%s is the identity of %s, and other homes may use it: remove certificate_directory from %s, or delete that identity", path, existing.Name, output.GetFilePath())
+	}
+	if role == pki.RoleStore && !pki.HasAuthority(output.GetAuthorityDirectory()) {
+		if err := copyRevocations(configuration, output); err != nil {
+			return nil, "", err
+		}
 	}
 	identity, err := issueIdentity(authority, name, role, path)
 	return identity, path, err
+}
+
+// copyRevocations lets a store on a new machine refuse the certificates that were revoked after its backup.
+func copyRevocations(source, destination *config.Config) error {
+	path := pki.GetRevocationPath(destination.GetAuthorityDirectory())
+	revocations, sourceErr := pki.LoadRevocations(pki.GetRevocationPath(source.GetAuthorityDirectory()))
+	existing, err := pki.LoadRevocations(path)
+	if err = errors.Join(sourceErr, err); err != nil || len(revocations) == 0 {
+		return err
+	}
+	if err := atomicfile.MakeTraversableDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	revocations = slices.Compact(slices.Sorted(slices.Values(append(revocations, existing...))))
+	return atomicfile.WriteFile(path, []byte(strings.Join(revocations, "\n")+"\n"), 0o644)
 }
 
 // LoadAuthority opens the certificate authority of the home.

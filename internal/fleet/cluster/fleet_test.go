@@ -46,3 +46,17 @@ func TestIssuedHomesShareNoCertificateDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestIssueReplacesOnlyTheIdentityOfTheSameName(t *testing.T) {
+	stores := []config.Member{{Name: "a", Address: "127.0.0.1:1"}, {Name: "b", Address: "127.0.0.1:2"}, {Name: "c", Address: "127.0.0.1:3"}}
+	admin, err := InitializeFleet(t.TempDir(), stores)
+	if err != nil {
+		t.Fatal(err)
+	}
+	home := t.TempDir()
+	for _, name := range []string{"operations", "support", "operations"} {
+		if _, _, err := IssueHome(admin, name, pki.RoleReader, home); (err == nil) != (name == "operations") {
+			t.Errorf("issuing %s to the home of operations returned %v", name, err)
+		}
+	}
+}

@@ -72,8 +72,8 @@ type Store struct {
 	Retention Duration `toml:"retention"`
 	// DiskQuota bounds the data of one store. 0 means no bound.
 	DiskQuota Size `toml:"disk_quota"`
-	// ReadsNeedPeer keeps a store that has missed a revocation from serving that certificate. It is off because the last running store
-	// of a group then serves nobody. Turn it on if access control matters more (journal/bugs/isolated-store-misses-revocation.md).
+	// ReadsNeedPeer keeps a store that has missed a revocation from serving that certificate, and a client from trusting a revoked store.
+	// The last running store of a group then serves nobody (journal/bugs/isolated-store-misses-revocation.md).
 	ReadsNeedPeer  bool   `toml:"reads_need_peer"`
 	MetricsAddress string `toml:"metrics_address"`
 }
@@ -125,7 +125,7 @@ func newDefaultConfig(home string) *Config {
 		CertificateDirectory: "certificates",
 		CacheSize:            32 * GiB,
 		LogLevel:             "info",
-		Store:                Store{Retention: Duration{72 * time.Hour}},
+		Store:                Store{Retention: Duration{72 * time.Hour}, ReadsNeedPeer: true},
 		Agent: Agent{
 			SpoolQuota:         4 * GiB,
 			RingQuota:          maxRingQuota,

@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/quorum"
 )
 
 const (
@@ -35,6 +37,10 @@ func CheckIdentities(configuration *config.Config, now time.Time) (findings []Fi
 			continue
 		}
 		information, statError := os.Stat(path)
+		var authority *x509.Certificate
+		if err == nil {
+			authority, err = x509.ParseCertificate(certificate.Certificate[len(certificate.Certificate)-1])
+		}
 		switch leaf := certificate.Leaf; {
 		case err != nil || statError != nil:
 			findings = append(findings, NewFinding(check, StatusFailed, "%s: %v", path, errors.Join(err, statError)))
@@ -43,6 +49,13 @@ func CheckIdentities(configuration *config.Config, now time.Time) (findings []Fi
 			findings = append(findings, NewFinding(check, StatusFailed, "%s is valid only from %s to %s: check the clock, or issue a new identity",
 				path, leaf.NotBefore.Format(time.DateOnly), leaf.NotAfter.Format(time.DateOnly)))
 			continue
+		case now.After(authority.NotAfter):
+			findings = append(findings, NewFinding(check, StatusFailed, "the authority of %s expired on %s: check the clock, or issue all identities from a new authority",
+				path, authority.NotAfter.Format(time.DateOnly)))
+			continue
+		case authority.NotAfter.Sub(now) < expiryWarningPeriod:
+			findings = append(findings, NewFinding(check, StatusWarning, "the authority of %s expires on %s: issue all identities from a new authority",
+				path, authority.NotAfter.Format(time.DateOnly)))
 		case leaf.NotAfter.Sub(now) < expiryWarningPeriod:
 			findings = append(findings, NewFinding(check, StatusWarning, "%s expires on %s: issue a new identity", path, leaf.NotAfter.Format(time.DateOnly)))
 		case information.Mode()&0o004 != 0:
@@ -62,6 +75,24 @@ func CheckIdentities(configuration *config.Config, now time.Time) (findings []Fi
 		findings = append(findings, NewFinding(check, StatusWarning, "this user can read no identity in %s, so the stores were not checked", configuration.CertificateDirectory))
 	}
 	return findings, validName
+}
+
+// RestoreRevocations saves again those revocations of the home's authority that the stores lack, as after a restore.
+func RestoreRevocations(ctx context.Context, configuration *config.Config, client *quorum.Client) []Finding {
+	const check = "revocations"
+	revocations, err := pki.LoadRevocations(pki.GetRevocationPath(configuration.GetAuthorityDirectory()))
+	var count int
+	if err == nil {
+		count, err = client.SaveMissingRevocations(ctx, revocations)
+	}
+	switch {
+	case err != nil:
+		return []Finding{NewFinding(check, StatusWarning, "the stores may accept a revoked certificate: %v", err)}
+	case count > 0:
+		return []Finding{NewFinding(check, StatusWarning, "the stores lacked %d revocations of the authority, which are now saved again", count)}
+	default:
+		return nil
+	}
 }
 
 // CheckAgent checks that the host's agent answers and would admit a script.

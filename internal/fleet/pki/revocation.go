@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -65,4 +66,10 @@ func (a *Authority) RevokeName(name string) (string, error) {
 
 func formatIssuance(name string, issueTime time.Time) string {
 	return fmt.Sprintf("%s-%d", getNameKey(name), issueTime.Unix())
+}
+
+// HasAuthority reports whether directory is that of an authority, whose revocation file is complete.
+func HasAuthority(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, authorityFileName))
+	return err == nil
 }

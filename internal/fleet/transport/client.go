@@ -38,8 +38,8 @@ var (
 // Client calls one server. It connects on demand, and again after a failure.
 type Client struct {
 	// IsRevoked, if set before the first call, is asked about the server before
-	// any request is sent on a connection, and then every second.
-	IsRevoked func(ctx context.Context, server pki.Principal) bool
+	// any request is sent on a connection, and then every second. An error refuses the server too.
+	IsRevoked func(ctx context.Context, server pki.Principal) (bool, error)
 
 	address string
 	config  *tls.Config
@@ -172,10 +172,11 @@ func (c *Client) runSession(ctx context.Context, current *session, dialDelay tim
 }
 
 func (c *Client) checkServer(ctx context.Context, server pki.Principal) error {
-	if c.IsRevoked(ctx, server) {
+	isRevoked, err := c.IsRevoked(ctx, server)
+	if isRevoked {
 		return fmt.Errorf("certificate %s of %s %q is revoked", server.Serial, server.Role, server.Name)
 	}
-	return nil
+	return err
 }
 
 func (c *Client) watchServer(ctx context.Context, server pki.Principal) (err error) {

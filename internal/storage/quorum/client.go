@@ -74,6 +74,8 @@ type Config struct {
 	// Timeout bounds the wait for a quorum on one small write and for one
 	// response, as a stall.Timer. The default is 10 s. Stream writers retry without limit.
 	Timeout time.Duration
+	// NeedsPeer makes the client refuse a store of which neither peer says whether it is revoked.
+	NeedsPeer bool
 	// Dialer replaces TLS connections as Identity, for tests.
 	Dialer storerpc.Dialer
 	// Signer replaces Identity as the signer of tombstones, for tests.

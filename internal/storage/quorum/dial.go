@@ -19,7 +19,9 @@ func DialCluster(configuration *config.Config, identityName string) (*Client, er
 	if err != nil {
 		return nil, err
 	}
-	return NewClient(Config{Identity: identity, Groups: ConvertGroups(configuration.Groups)})
+	// A store also reaches itself through this client, and no certificate of a local cluster leaves its home.
+	needsPeer := configuration.Store.ReadsNeedPeer && identity.Role != pki.RoleStore && configuration.Local == nil
+	return NewClient(Config{Identity: identity, Groups: ConvertGroups(configuration.Groups), NeedsPeer: needsPeer})
 }
 
 // ConvertGroups returns the groups of a configuration as stores exchange them.

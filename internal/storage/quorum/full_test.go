@@ -106,3 +106,15 @@ func TestRemovalSucceedsWithNoFreeSpace(t *testing.T) {
 	}
 	requireSuccess(t, client.Remove(t.Context(), "run"))
 }
+
+func TestFullStoresThatCannotCatchUpAnswerWhetherACertificateIsRevoked(t *testing.T) {
+	cluster, client := startFullStores(t)
+	restartFullStores(cluster)
+	worker := cluster.IssueIdentity("worker", pki.RoleWorker)
+	for _, expected := range []bool{false, true} {
+		if actual, err := client.IsRevoked(t.Context(), worker.Principal); err != nil || actual != expected {
+			t.Fatalf("IsRevoked returned %t, %v, expected %t", actual, err, expected)
+		}
+		requireSuccess(t, client.Revoke(t.Context(), worker.Issuance))
+	}
+}

@@ -20,8 +20,9 @@ import (
 
 // groupSet is the groups that a client knows: those of its configuration, and those that stores have reported.
 type groupSet struct {
-	identity *pki.Identity
-	dialer   storerpc.Dialer // nil for TLS
+	identity  *pki.Identity
+	dialer    storerpc.Dialer // nil for TLS
+	needsPeer bool
 	// existing has the groups that are configured, are in a saved list, or have answered. It grows at its end.
 	existing atomic.Pointer[[]*group]
 	// writable has the groups that are configured or active.
@@ -98,7 +99,7 @@ func newGroupSet(config Config) (*groupSet, error) {
 	if len(config.Groups) == 0 {
 		return nil, errors.New("no group of stores is configured")
 	}
-	s := &groupSet{identity: config.Identity, dialer: config.Dialer}
+	s := &groupSet{identity: config.Identity, dialer: config.Dialer, needsPeer: config.NeedsPeer}
 	isSeen := map[string]bool{}
 	for _, configured := range config.Groups {
 		if len(configured.Stores) != GroupSize {
@@ -124,7 +125,7 @@ func (s *groupSet) addGroupLocked(definition Group) *group {
 	for index, endpoint := range definition.Stores {
 		dialer, uncheckedDialer := s.dialer, s.dialer
 		if dialer == nil {
-			dialer, uncheckedDialer = newCheckingDialer(s.identity, added, index), storerpc.NewDialer(s.identity, nil)
+			dialer, uncheckedDialer = newCheckingDialer(s.identity, added, index, s.needsPeer), storerpc.NewDialer(s.identity, nil)
 		}
 		added.members[index] = &member{
 			name: endpoint.Name, connection: &memberConnection{groups: s, dialer: dialer}, uploadConnection: &memberConnection{groups: s, dialer: dialer},

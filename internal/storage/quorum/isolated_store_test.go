@@ -11,7 +11,6 @@ import (
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
-	"reprise/testbed/knownissue"
 )
 
 // isolationFixture has a saved run and a revoked reader. Its third store is stopped, and has missed the revocation.
@@ -116,15 +115,4 @@ func TestIsolatedStoreServesReadersUnlessReadsNeedAPeer(t *testing.T) {
 		f.WaitUntil("the valid reader is served", func() bool { return readRecord(f.valid) == nil })
 		requireErrorText(t, readRecord(f.revoked), "is revoked")
 	}
-}
-
-func TestStoreThatMissedARevocationRefusesTheCertificate(t *testing.T) {
-	t.Parallel()
-	f := newIsolationFixture(t, false)
-	f.StartStore(2)
-	var err error
-	if _, readErr := restrictToStore(t, f.revoked, 2).GetRecord(t.Context(), "run", "record"); readErr == nil {
-		err = errors.New("the revoked reader has read the record")
-	}
-	knownissue.ExpectFailure(t, "isolated-store-misses-revocation", "has read the record", err)
 }

@@ -29,6 +29,20 @@ func (c *Client) Revoke(ctx context.Context, serial string) error {
 	})
 }
 
+// SaveMissingRevocations is Revoke for those of revocations that no group has, and returns their number. The groups copy the others.
+func (c *Client) SaveMissingRevocations(ctx context.Context, revocations []string) (count int, _ error) {
+	for _, revocation := range revocations {
+		_, err := c.readData(ctx, object.Key{Kind: object.KindRevocation, Name: revocation})
+		if errors.Is(err, ErrNotFound) {
+			count, err = count+1, c.Revoke(ctx, revocation)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return count, nil
+}
+
 // DistributeRevocation follows Revoke and waits for every store. Its error names those that did not confirm.
 func (c *Client) DistributeRevocation(ctx context.Context, serial string) error {
 	key := object.Key{Kind: object.KindRevocation, Name: serial}
@@ -58,7 +72,7 @@ func newRevocationQuery(holder pki.Principal) *storerpc.Request {
 	return &storerpc.Request{Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: holder.Serial}, Payload: [][]byte{[]byte(holder.Issuance)}}
 }
 
-// IsRevoked reports whether Revoke has succeeded for a revocation that applies to holder. It is false once two caught-up stores of a group know of none.
+// IsRevoked reports whether Revoke has succeeded for a revocation that applies to holder. It is false once two caught-up stores of a group, or all three, know of none.
 func (c *Client) IsRevoked(ctx context.Context, holder pki.Principal) (bool, error) {
 	request := newRevocationQuery(holder)
 	if _, err := c.readData(ctx, request.Key); !errors.Is(err, ErrNotFound) {
@@ -73,11 +87,20 @@ func (c *Client) IsRevoked(ctx context.Context, holder pki.Principal) (bool, err
 			results <- member.wrapError(err)
 		}()
 	}
-	for absentCount, failureCount := 0, 0; absentCount < GroupSize-1; {
-		if err := <-results; errors.Is(err, ErrNotFound) {
+	var failures []error
+	for absentCount, unknownCount := 0, 0; absentCount < GroupSize-1 && absentCount+unknownCount < GroupSize; {
+		switch err := <-results; {
+		case err == nil:
+			return true, nil
+		case errors.Is(err, ErrNotFound):
 			absentCount++
-		} else if failureCount++; err == nil || failureCount > 1 {
-			return err == nil, err
+		case errors.Is(err, storerpc.CodeUnknown): // a full store cannot catch up
+			unknownCount++
+		default:
+			failures = append(failures, err)
+		}
+		if len(failures) > 0 && len(failures)+unknownCount > 1 {
+			return false, joinErrors(failures)
 		}
 	}
 	return false, nil
@@ -88,6 +111,7 @@ type storeChecker struct {
 	dialer     storerpc.Dialer // does not check, since two checks would wait for each other
 	group      *group
 	storeIndex int
+	needsPeer  bool // see Config.NeedsPeer
 
 	mutex          sync.Mutex
 	acceptedSerial string
@@ -96,33 +120,36 @@ type storeChecker struct {
 }
 
 // newCheckingDialer returns a Dialer for one store of a group, whose connections send nothing if its certificate is revoked.
-func newCheckingDialer(identity *pki.Identity, group *group, storeIndex int) storerpc.Dialer {
-	checker := &storeChecker{dialer: storerpc.NewDialer(identity, nil), group: group, storeIndex: storeIndex}
+func newCheckingDialer(identity *pki.Identity, group *group, storeIndex int, needsPeer bool) storerpc.Dialer {
+	checker := &storeChecker{dialer: storerpc.NewDialer(identity, nil), group: group, storeIndex: storeIndex, needsPeer: needsPeer}
 	return storerpc.NewDialer(identity, checker.isRevoked)
 }
 
-func (s *storeChecker) isRevoked(ctx context.Context, store pki.Principal) bool {
+func (s *storeChecker) isRevoked(ctx context.Context, store pki.Principal) (bool, error) {
 	serial := store.Serial
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
 	case slices.Contains(s.revokedSerials, serial):
-		return true
+		return true, nil
 	case serial == s.acceptedSerial && time.Since(s.acceptedTime) < revocationCheckInterval:
-		return false
+		return false, nil
 	}
-	count := s.countRevocations(ctx, store)
+	count, hasAnswer := s.countRevocations(ctx, store)
+	if !hasAnswer && s.needsPeer {
+		return false, errors.New("neither peer answers whether the store is revoked, and store.reads_need_peer is true")
+	}
 	if count == GroupSize-1 {
 		s.revokedSerials = append(s.revokedSerials, serial)
 	} else if count == 0 && ctx.Err() == nil {
 		s.acceptedSerial, s.acceptedTime = serial, time.Now()
 	}
-	return count > 0
+	return count > 0, nil
 }
 
 // countRevocations returns how many peers report store as revoked, or 0 if a
 // caught-up one denies it: one compromised store must not exclude the other two.
-func (s *storeChecker) countRevocations(ctx context.Context, store pki.Principal) (count int) {
+func (s *storeChecker) countRevocations(ctx context.Context, store pki.Principal) (count int, hasAnswer bool) {
 	ctx, cancel := stall.WithTimeout(ctx, firstAnswerTimeout)
 	defer cancel()
 	secondAnswerTimer := stall.NewTimer(secondAnswerTimeout, cancel)
@@ -141,13 +168,16 @@ func (s *storeChecker) countRevocations(ctx context.Context, store pki.Principal
 	for range peers {
 		switch err := <-results; {
 		case errors.Is(err, ErrNotFound):
-			return 0
+			return 0, true
 		case err == nil:
 			count++
 			fallthrough
 		case errors.Is(err, storerpc.CodeUnknown):
 			secondAnswerTimer.Reset()
+			fallthrough
+		case isPermanent(err): // the client is revoked itself, or the peer's release lacks the query
+			hasAnswer = true
 		}
 	}
-	return count
+	return count, hasAnswer
 }

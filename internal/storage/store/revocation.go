@@ -51,7 +51,7 @@ func (e *engine) hasCurrentRevocations() bool {
 }
 
 // checkRevocationsKnown refuses a query of a caller whose revocation the store could have missed.
-// By default a disk that has been complete serves without a peer, since it may have the last copy of a run.
+// Without Options.ReadsNeedPeer a disk that has been complete serves without a peer, since it may have the last copy of a run.
 // So does one without runs, which reveals nothing and can be the third answer that verifies a listing.
 func (e *engine) checkRevocationsKnown(caller pki.Principal, method storerpc.Method) error {
 	switch {
@@ -60,7 +60,7 @@ func (e *engine) checkRevocationsKnown(caller pki.Principal, method storerpc.Met
 	case caller.Role == pki.RoleStore || method == storerpc.MethodFindRevocation || e.hasCurrentRevocations():
 		return nil
 	case e.options.ReadsNeedPeer:
-		return storerpc.CodeUnavailable.Errorf("the store reaches no peer, and store.reads_need_peer is set")
+		return storerpc.CodeUnavailable.Errorf("the store reaches no peer, so it may have missed a revocation, and store.reads_need_peer is true")
 	case len(e.options.Groups) > 0 && e.revocationTime.Load() == nil && !e.isCaughtUp() && e.epoch.wasEmpty && e.hasRuns():
 		return storerpc.CodeUnavailable.Errorf("the store started empty and has not got the revocations from a peer")
 	default:

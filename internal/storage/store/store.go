@@ -173,8 +173,8 @@ func Open(options Options) (*Store, error) {
 	options = options.withDefaults()
 	options.Signer = storerpc.SelectSigner(options.Signer, options.Identity)
 	if options.Dialer == nil {
-		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) bool {
-			return s.engine.Load().isRevoked(peer)
+		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) (bool, error) {
+			return s.engine.Load().isRevoked(peer), nil
 		})
 	}
 	s.options = options

@@ -29,7 +29,7 @@ type Dialer func(Endpoint) Connection
 
 // NewDialer returns a Dialer of TLS connections that authenticate as identity.
 // If isRevoked is not nil, it becomes transport.Client.IsRevoked.
-func NewDialer(identity *pki.Identity, isRevoked func(context.Context, pki.Principal) bool) Dialer {
+func NewDialer(identity *pki.Identity, isRevoked func(context.Context, pki.Principal) (bool, error)) Dialer {
 	return func(endpoint Endpoint) Connection {
 		config := identity.NewClientConfig(pki.RoleStore, endpoint.Name)
 		client := transport.NewClient(endpoint.Address, Protocol, config)
