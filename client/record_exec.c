@@ -14,6 +14,7 @@ struct exec_plan {
   char lines[MAX_INTERPRETER_DEPTH + 1][MAX_LINE_SIZE + 1];
   const char *arguments[2 * MAX_INTERPRETER_DEPTH +
                         3]; // what "#!" lines put in place of argv[0], last first
+  char script_path[32];
   int count, gap_errno;
   int number; // of the script's call, since a seccomp filter may kill the process at the other one
   bool is_trapped;  // a filter has raised SIGSYS at the probe, which stands for the script's call
@@ -125,8 +126,9 @@ static long open_program(const char *path, struct exec_plan *plan) {
     struct program program;
     char *line = plan->lines[depth];
     long result = INVOKE(SYS_stat, path, &status);
-    if (result)
-      return result == -ENOSYS ? report_gap(plan, result) : result;
+    if (result) // the error of a seccomp filter is not that of the exec
+      return result != -ENOENT && INVOKE(SYS_stat, "/", &status) ? report_gap(plan, result)
+                                                                 : result;
     if (!S_ISREG(status.st_mode) || !may_execute(path) || is_exec_denied(path, plan))
       break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
@@ -269,6 +271,24 @@ static void execute_launcher(struct record_thread *thread, const char *path,
                 ARGUMENTS(*prefix, memcpy(thread->scratch, prefix, sizeof prefix), arguments[2]));
 }
 
+// Returns whether the file of descriptor has a path. It may be deleted, hidden or have no name.
+static bool find_program_path(int descriptor, char *path) {
+  struct stat opened, named;
+  return read_descriptor_path(descriptor, path) > 0 && !INVOKE(SYS_fstat, descriptor, &opened) &&
+         !INVOKE(SYS_stat, path, &named) && opened.st_dev == named.st_dev &&
+         opened.st_ino == named.st_ino;
+}
+
+// The interpreter of an fexecve gets /dev/fd/N. Returns false if the exec would close that
+// descriptor, which the kernel refuses.
+static bool name_script_by_descriptor(struct exec_plan *plan, int descriptor) {
+  *append_number(append_string(plan->script_path, "/dev/fd/"), descriptor, 10, 1) = 0;
+  plan->arguments[0] = plan->script_path;
+  long flags = INVOKE(SYS_fcntl, descriptor, F_GETFD);
+  plan->gap_errno = flags < 0 ? -flags : 0;
+  return !flags;
+}
+
 // Returns only if the exec fails.
 OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *call) {
   bool is_relative = call->number == SYS_execveat;
@@ -278,8 +298,8 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   struct exec_plan plan;
   plan.count = plan.gap_errno = plan.is_linkable = plan.is_trapped = 0;
   plan.number = call->number;
-  if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH &&
-      read_descriptor_path(call->arguments[0], descriptor_path) > 0)
+  if (is_relative && measure_checked(arguments[0], 1) == 0 && (int)arguments[3] == AT_EMPTY_PATH &&
+      find_program_path(call->arguments[0], descriptor_path))
     path = descriptor_path; // fexecve
 
   long result = NOT_RECORDABLE;
@@ -292,11 +312,13 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
     if (program >= 0 && !auxiliary_start && !plan.count)
       start_program(program, path); // the script's command, whose arguments this shim has
     if (program >= 0) {
-      result = execute_shim(thread, program, &plan, path, (const char **)arguments[1],
-                            (const char **)arguments[2]);
+      if (path == descriptor_path && plan.count &&
+          !name_script_by_descriptor(&plan, call->arguments[0]))
+        result = NOT_RECORDABLE;
+      else
+        result = execute_shim(thread, program, &plan, path, (const char **)arguments[1],
+                              (const char **)arguments[2]);
       INVOKE(SYS_close, program);
-    } else if (path == descriptor_path && result != NOT_RECORDABLE) {
-      result = report_gap(&plan, result); // the file was deleted, or never had a name
     }
   }
   if (result != NOT_RECORDABLE || plan.is_trapped)

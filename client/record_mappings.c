@@ -256,12 +256,16 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
     return true;
   while (!mapping->is_stale && page[end - 1] == shadow[end - 1])
     end--;
+  // The script may already have seen a change that did not happen during this call.
+  bool is_late =
+      mapping->is_cache || (mapping->comparison_count && !mapping->is_stale &&
+                            !mapping->is_writable && (mapping->is_settled || !is_after_call));
   mapping->is_settled &= !mapping->comparison_count;
   memcpy(shadow, page, PAGE_SIZE);
   if (mapping->source)
     memcpy((char *)mapping->address + offset, page, PAGE_SIZE);
   write_change(thread, mapping->address + offset + first * 8, page + first, (end - first) * 8,
-               is_after_call, mapping->is_cache && !EXCHANGE(mapping->has_changed, true));
+               is_after_call, is_late && !EXCHANGE(mapping->has_changed, true));
   return true;
 }
 
@@ -356,11 +360,12 @@ OUT_OF_LINE void refresh_polled_views(struct record_thread *thread, const struct
 }
 
 // The comparison before a call takes in the script's own stores, which another process may undo
-// during the call. Other threads may have stored to a view meanwhile.
+// during the call. In read-only memory it finds the changes that are a gap. Other threads may have
+// stored to a view meanwhile.
 OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call *call,
                                 bool is_after_call) {
   bool has_child_ended = is_after_call && call->number == SYS_wait4 && call->result > 0;
-  bool is_compared = is_after_call || call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
+  bool may_wait = call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
   bool may_have_reply = call->spec->flags & (FLAG_RECEIVE | FLAG_DAEMON) &&
                         !(thread->descriptor_flags & DESCRIPTOR_LOCAL) &&
                         has_ring_room(thread->process, 0, CACHE_RING_PERCENT);
@@ -380,7 +385,9 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
       publish_stores(mapping);
     if (!(mapping->source || is_small(mapping) || has_child_ended ||
           (mapping->is_cache && may_have_reply)) ||
-        !is_compared || (!is_after_call && !mapping->is_writable))
+        (!is_after_call &&
+         (mapping->is_writable ? !may_wait
+                               : mapping->source || mapping->is_cache || mapping->is_settled)))
       continue;
     uint64_t ticks = __builtin_ia32_rdtsc();
     if ((mapping->is_settled || mapping->is_cache) && !mapping->is_stale && !has_child_ended &&

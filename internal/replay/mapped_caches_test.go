@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,6 +69,26 @@ for _ in range(2):
 		t.Errorf("the gaps are %+v, expected one for the changing file", gaps)
 	}
 	requireReproduced(t, log, recorded)
+}
+
+func TestSmallCacheThatChangesBetweenCallsIsListedAsGap(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, python, "-c", `
+import mmap, os, sys, time
+file = os.open(sys.argv[1], os.O_RDWR)
+cache = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+is_spinning = mmap.mmap(-1, 1)
+if not os.fork():
+    while not is_spinning[0]: time.sleep(0.001)
+    os.write(file, b"1")
+    os._exit(0)
+is_spinning[0] = 1
+while cache[0] == ord("0"): pass
+print("changed")`, writeFile(t, filepath.Join(t.TempDir(), "cache"), "0"))
+	gaps := log.ListProcesses()[0].Gaps
+	if !slices.ContainsFunc(gaps, func(gap event.Gap) bool { return strings.Contains(gap.Detail, "is being modified") }) {
+		t.Errorf("the gaps are %+v, expected one for the changing file", gaps)
+	}
 }
 
 func TestSSSDClientIsToldNotToMapItsCache(t *testing.T) {

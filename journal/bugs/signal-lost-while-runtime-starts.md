@@ -5,3 +5,5 @@ A review of the launcher found it. For about a millisecond the Go runtime's hand
 The entry point now blocks those signals until their inherited actions are back. The runtime unblocks `SIGTERM` and `SIGQUIT` itself, so in that millisecond they still end a script that has inherited them as ignored or blocked.
 
 Test: `TestSignalWhileRuntimeStartsIsNotLost`.
+
+`TestIgnoredOrBlockedSignalDoesNotEndRecord` shows what remains: `ignored-signal-ends-starting-record`. An attempt to clear the flags of those signals in the runtime's table failed, because the linker forbids a reference to it.

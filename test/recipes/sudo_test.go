@@ -47,6 +47,7 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 		"password-except-reprise": {policy: link, caller: "nobody", rules: "ALL, NOPASSWD: /usr/local/bin/reprise-binary", step: "! sudo -n id -un"},
 		"environment":             {policy: link, caller: "nobody", rules: anyCommand + "\nnobody ALL=(ALL) NOPASSWD: /usr/bin/id", step: "! sudo -E id -un"},
 		"traced":                  {policy: link, caller: "nobody", rules: anyCommand + "\nDefaults log_subcmds", step: step, output: "daemon\n"},
+		"traced-record":           {caller: "nobody", rules: anyCommand + "\nDefaults log_subcmds", step: "sudo reprise record id -un", output: "root\n"},
 		"reprise-as-argument":     {policy: link, caller: "nobody", rules: anyCommand, step: "sudo -u daemon env -u reprise id -un", output: "daemon\n", isLinked: true},
 		"replaced-binary":         {policy: link, caller: "root", rules: anyCommand, step: "install /bin/false /usr/local/bin/reprise-binary; " + step, output: "daemon\n"},
 		"invalid-format":          {policy: link, caller: "root", rules: anyCommand, step: "echo : >/opt/sudo; chmod 4755 /opt/sudo; /opt/sudo id"},

@@ -126,12 +126,18 @@ func RunWithoutSignals(fork func()) {
 	fork()
 }
 
+// IsWaitFatal says that a seccomp filter kills the process at wait4, so that it writes its files without a child.
+var IsWaitFatal bool
+
 // forkAndWrite returns only in the parent. The child has none of the runtime's threads, so this
 // function and those that it calls must not allocate or grow the stack.
 //
 //go:nosplit
 //go:norace
 func (w *fileWriter) forkAndWrite() (pid int, errno syscall.Errno) {
+	if IsWaitFatal {
+		return 0, unix.EPERM
+	}
 	if pid = callKernel(unix.SYS_CLONE, 0, 0, 0); pid != 0 {
 		return pid, syscall.Errno(max(0, -pid))
 	}

@@ -83,11 +83,15 @@ func (s *initialStack) prependVariable(variable *byte) *initialStack {
 // prepareRecord lets `reprise record` start under any resource limits or seccomp filter, and later restore the inherited state.
 func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	const tooLow = " is too low"
+	probeOwnCalls()
 	inherited.save(stack.getEnvironment())
 	mask := discardedSignals
 	exchangeMask(unix.SIG_BLOCK, &mask, nil)
 	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
 		execWithoutRuntime(stack, lowLimit, tooLow)
+	}
+	if isTracedBySudo() {
+		execWithoutRuntime(stack, "sudo traces each exec", " (log_subcmds or intercept)")
 	}
 	if reason, call := findForbiddenCall(); call != "" {
 		execWithoutRuntime(stack, reason, call)

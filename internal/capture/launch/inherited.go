@@ -87,7 +87,9 @@ func exchangeLimit(resource int, limit, previous *unix.Rlimit) {
 
 func (s *inheritedState) save(environment []*byte) {
 	s.environment = environment
-	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&s.parentDeathSignal)), 0)
+	if !isPrctlFatal {
+		_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&s.parentDeathSignal)), 0)
+	}
 	exchangeMask(unix.SIG_BLOCK, nil, &s.mask)
 	for number := range s.actions {
 		exchangeAction(number, nil, &s.actions[number])
@@ -127,7 +129,9 @@ func (s *inheritedState) exec(path *byte, argv, environment **byte) syscall.Errn
 				unix.RawSyscallNoError(unix.SYS_FCNTL, uintptr(number), unix.F_SETFD, unix.FD_CLOEXEC)
 			}
 		}
-		unix.RawSyscallNoError(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uintptr(s.parentDeathSignal), 0)
+		if !isPrctlFatal {
+			unix.RawSyscallNoError(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uintptr(s.parentDeathSignal), 0)
+		}
 		exchangeMask(unix.SIG_SETMASK, &s.mask, nil)
 		for index := range s.limits {
 			exchangeLimit(runtimeLimits[index].resource, &s.limits[index], nil)

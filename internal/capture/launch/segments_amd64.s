@@ -10,10 +10,13 @@
 #define SYS_rt_sigreturn 15
 #define SYS_mremap 25
 #define SYS_exit_group 231
+#define SYS_openat 257
 #define SYS_prlimit64 302
 #define RLIMIT_AS 9
 #define SIGSEGV 11
 #define ACTION_FLAGS 0x04000004 // SA_RESTORER and SA_SIGINFO
+#define AT_FDCWD -100
+#define PROT_READ 1
 #define PROT_READ_EXEC 5
 #define MAP_PRIVATE_NOREPLACE 0x100002
 #define MAP_PRIVATE_FIXED 0x12
@@ -40,33 +43,36 @@ TEXT ·loadSegments(SB), NOSPLIT|NOFRAME, $0-0
 	XORL R10, R10
 	EXCHANGE_LIMITS
 
-	MOVL $const_TextAddress, DI
-	MOVL $PAGE_SIZE, SI
-	MOVQ LoadParameters_TextSize(BX), DX
-	XORL R10, R10
-	INVOKE(SYS_mremap)
-	MOVQ AX, R13
+	MOVL $AT_FDCWD, DI
+	LEAQ LoadParameters_ExecutablePath(BX), SI
+	XORL DX, DX
+	INVOKE(SYS_openat)
+	MOVQ  AX, R8
+	MOVL  $const_TextAddress, DI
+	TESTQ AX, AX
+	JMI   extendMappings
+	MOVQ  LoadParameters_TextSize(BX), SI
+	MOVL  $PROT_READ_EXEC, DX
+	MOVL  $MAP_PRIVATE_FIXED, R10
+	XORL  R9, R9
+	INVOKE(SYS_mmap)
 	MOVQ LoadParameters_ConstantsAddress(BX), DI
-	MOVQ LoadParameters_ConstantsSize(BX), DX
-	INVOKE(SYS_mremap)
-	ORQ  AX, R13
-	JPL  restoreLimit
-
-	// An emulator such as QEMU cannot extend them, so one mapping replaces both.
-	LEAQ LoadParameters_ExecutablePath(BX), DI
-	XORL SI, SI
-	INVOKE(SYS_open)
-	MOVL $const_TextAddress, DI
-	MOVQ LoadParameters_ConstantsAddress(BX), SI
-	ADDQ LoadParameters_ConstantsSize(BX), SI
-	SUBQ DI, SI
-	MOVL $PROT_READ_EXEC, DX
-	MOVL $MAP_PRIVATE_FIXED, R10
-	MOVQ AX, R8
-	XORL R9, R9
+	MOVQ LoadParameters_ConstantsSize(BX), SI
+	MOVL $PROT_READ, DX
+	LEAQ -const_TextAddress(DI), R9
 	INVOKE(SYS_mmap)
 	MOVQ R8, DI
 	INVOKE(SYS_close)
+	JMP  restoreLimit
+
+	// This needs no /proc, but a seccomp filter may kill at it, and an emulator such as QEMU refuses it.
+extendMappings:
+	MOVL $PAGE_SIZE, SI
+	MOVQ LoadParameters_TextSize(BX), DX
+	INVOKE(SYS_mremap)
+	MOVQ LoadParameters_ConstantsAddress(BX), DI
+	MOVQ LoadParameters_ConstantsSize(BX), DX
+	INVOKE(SYS_mremap)
 
 restoreLimit:
 	MOVQ R12, DX

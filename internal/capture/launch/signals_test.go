@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // hasNewSocket reports whether the child has a socket that it did not inherit.
@@ -75,4 +76,32 @@ func TestSignalWhileRuntimeStartsIsNotLost(t *testing.T) {
 			t.Fatalf("with a SIGALRM after %v record ended with %v, expected that signal", delay, err)
 		}
 	}
+}
+
+// A child sends the signal without a pause, from before the exec of record until the command has ended.
+func TestIgnoredOrBlockedSignalDoesNotEndRecord(t *testing.T) {
+	const launcher = `
+import os, signal, sys
+number, parent = getattr(signal, sys.argv[1]), os.getpid()
+signal.signal(number, signal.SIG_IGN) if sys.argv[2] == "ignored" else signal.pthread_sigmask(signal.SIG_BLOCK, [number])
+handle, (reader, writer) = os.pidfd_open(parent), os.pipe()
+if not os.fork():
+    os.close(writer)
+    try:
+        while os.getppid() == parent: signal.pidfd_send_signal(handle, number)
+    finally: os._exit(0)
+os.close(writer)
+os.read(reader, 1)
+os.execv(sys.argv[3], sys.argv[3:])`
+	cluster := testcluster.Start(t)
+	var err error
+	for _, name := range []string{"SIGTERM", "SIGQUIT"} {
+		for _, state := range []string{"ignored", "blocked"} {
+			result := testcluster.CaptureResult(t, cluster.NewProgramCommand("python3", "-Sc", launcher, name, state, cluster.Binary, "record", "--required", "echo", "started"))
+			if result.Stdout != "started\n" || result.ExitStatus != 0 {
+				err = fmt.Errorf("with %s %s the command did not run: status %d", name, state, result.ExitStatus)
+			}
+		}
+	}
+	knownissue.ExpectIntermittentFailure(t, "ignored-signal-ends-starting-record", "did not run", err)
 }

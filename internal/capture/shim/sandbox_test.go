@@ -12,6 +12,7 @@ import (
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
 	"reprise/internal/model/event"
+	"reprise/testbed/knownissue"
 )
 
 func TestFilterThatPrecedesRecordKillsNoProcess(t *testing.T) {
@@ -38,6 +39,29 @@ func TestFilterThatPrecedesRecordKillsNoProcess(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The command makes none of these calls.
+func TestFilterAgainstCallsOfTheProbeKillsNoProcess(t *testing.T) {
+	cluster := testcluster.Start(t)
+	recordUnderFilter := func(call event.Call) testcluster.Result {
+		return testcluster.CaptureResult(t, cluster.NewProgramCommand("unshare", "--map-root-user", "--pid", "--fork", "sh", "-c", `"$@"; exit`, "sh",
+			python, "-c", filterWrapper, fmt.Sprint(int(call)), cluster.Binary, "record", "--run", call.String(), "echo", "started"))
+	}
+	for call, expected := range map[event.Call]string{
+		unix.SYS_MREMAP: `"started\n"`, unix.SYS_PRCTL: "kills the process at prctl", unix.SYS_WAIT4: "kills the process at wait4",
+		unix.SYS_EXIT: "kills the process at exit",
+	} {
+		if recorded := recordUnderFilter(call); recorded.Stdout != "started\n" {
+			t.Fatalf("%v: the result is %+v, expected the native output", call, recorded)
+		}
+		testcluster.WaitUntil(t, expected, func() bool { return strings.Contains(cluster.RunCommand("dump", call.String()).Stdout, expected) })
+	}
+	var err error
+	if recorded := recordUnderFilter(unix.SYS_CLONE); recorded.Stdout == "" {
+		err = fmt.Errorf("the command did not start: %+v", recorded)
+	}
+	knownissue.ExpectFailure(t, "filter-against-clone-kills-record", "did not start", err)
 }
 
 func TestRefusedScriptStartsUnderFilterAgainstSetpriority(t *testing.T) {

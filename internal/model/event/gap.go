@@ -146,7 +146,7 @@ func classifyInput(e *Event) (GapKind, string) {
 		return GapUnsupportedCall, fmt.Sprintf("the output of %s(%#x, %#x) may be incomplete",
 			Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
 	case e.Call == CallMappedChange && e.Buffers.Find(RoleChangedFile) != nil:
-		return GapUnsupportedCall, "a large mapped file is being modified, and not every change may be recorded"
+		return GapUnsupportedCall, "a mapped file is being modified, and not every change may be recorded"
 	case e.Call == CallUnsupported:
 		return GapUnsupportedCall, fmt.Sprintf("%s(%#x, %#x) is not supported", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
 	case e.Call == unix.SYS_UNSHARE && e.Arguments[0]&unix.CLONE_NEWPID != 0,
