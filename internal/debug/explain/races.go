@@ -333,8 +333,7 @@ func isRacePossible(first, second *graph.Operation) bool {
 // getCommonKey returns the whole key if both requests have an operation on it, and otherwise the footprint of the later operation.
 func getCommonKey(first, second *graph.Operation) string {
 	key, _, _ := strings.Cut(second.Target, "[")
-	isOnKey := func(own *graph.Operation) bool { return own.Target == key }
-	if slices.ContainsFunc(first.Operations, isOnKey) && slices.ContainsFunc(second.Operations, isOnKey) {
+	if first.HasTarget(key) && second.HasTarget(key) {
 		return key
 	}
 	return second.Target

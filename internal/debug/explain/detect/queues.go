@@ -104,24 +104,58 @@ func (d *Detector) findReordering(ctx context.Context, pop *graph.Operation, ope
 // listUnreturnedPops returns the pops before the end of receive whose actors had not pushed the element back by then, as to a list that
 // serves as a semaphore.
 func (d *Detector) listUnreturnedPops(receive *graph.Operation, operations []*graph.Operation) (pops []*graph.Operation) {
-	lastPops, isReturned := map[string][]*graph.Operation{}, map[*graph.Operation]bool{}
+	held, isReturned := heldElements{}, map[*graph.Operation]bool{}
 	for _, other := range operations {
 		if other.ReplyAccess == 0 || other.Position > receive.Position &&
 			(!receive.IsBlocking || receive.ReplyAccess != 0 && !other.ReplyTime.Before(receive.ReplyTime)) {
 			continue
 		}
 		if other.Kind == protocol.KindPop {
-			pops, lastPops[string(other.Value.Bytes)] = append(pops, other), append(lastPops[string(other.Value.Bytes)], other)
-		} else if held := lastPops[string(other.Value.Bytes)]; other.Kind == protocol.KindPush {
-			if index := slices.IndexFunc(held, func(pop *graph.Operation) bool {
-				return d.IsSameActor(pop.Request, other.Request)
-			}); index >= 0 {
-				isReturned[held[index]] = true
-				lastPops[string(other.Value.Bytes)] = slices.Delete(held, index, index+1)
-			}
+			pops = append(pops, other)
+			held.addPop(d, other)
+		}
+		if other.Kind == protocol.KindPush {
+			isReturned[held.removePop(d, other)] = true
 		}
 	}
 	return slices.DeleteFunc(pops, func(pop *graph.Operation) bool { return isReturned[pop] })
+}
+
+// heldElements has the unreturned pops of each value in each script, in one queue for each thread.
+type heldElements map[heldElement][][]*graph.Operation
+
+type heldElement struct {
+	scriptIndex int
+	value       string
+}
+
+func (d *Detector) getHeldElement(own *graph.Operation) heldElement {
+	return heldElement{d.GetScriptIndex(own.ID.Process), string(own.Value.Bytes)}
+}
+
+func (h heldElements) addPop(d *Detector, pop *graph.Operation) {
+	element := d.getHeldElement(pop)
+	for index, queue := range slices.Backward(h[element]) {
+		if queue[0].ID.Process == pop.ID.Process && queue[0].Thread == pop.Thread {
+			h[element][index] = append(queue, pop)
+			return
+		}
+	}
+	h[element] = append(h[element], []*graph.Operation{pop})
+}
+
+// removePop returns the first pop of the value of push by its actor, or nil.
+func (h heldElements) removePop(d *Detector, push *graph.Operation) *graph.Operation {
+	element := d.getHeldElement(push)
+	for index, queue := range h[element] {
+		if d.IsSameActor(queue[0].Request, push.Request) {
+			if h[element][index] = queue[1:]; len(queue) == 1 {
+				h[element] = slices.Delete(h[element], index, index+1)
+			}
+			return queue[0]
+		}
+	}
+	return nil
 }
 
 // addOtherConsumers names the actors of the last of pops, other than those of receive and taken.

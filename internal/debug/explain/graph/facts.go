@@ -186,6 +186,9 @@ func (r *Request) HasUsedOwnTimeout() bool {
 
 // IsRefused is IsFailed, and also true for a condition that did not hold.
 func (r *Request) IsRefused() bool {
+	if r.operationsByKey != nil {
+		return r.IsFailed() || r.hasRejected
+	}
 	return r.IsFailed() || slices.ContainsFunc(r.Operations, (*Operation).IsRejected)
 }
 

@@ -83,12 +83,6 @@ func (o *Operation) GetFootprintID() FootprintID {
 	return id
 }
 
-// namespaceIndex holds the operations of one namespace. Keys are comparable only under equal KeyColumns.
-type namespaceIndex struct {
-	wide  []*Operation
-	byKey map[string]map[string][]*Operation // by KeyColumns and Key
-}
-
 // NewGraph takes requests that are sorted by process and access.
 func (r *Reader) NewGraph(ctx context.Context, requests []*Request) (*Graph, error) {
 	graph := &Graph{Reader: r, EdgesTo: map[traffic.RequestID][]causal.Edge{}, predecessors: map[*Request][]*Request{},
@@ -99,6 +93,7 @@ func (r *Reader) NewGraph(ctx context.Context, requests []*Request) (*Graph, err
 	}
 	graph.resolveLeaseRevocations()
 	graph.resolveSchemas()
+	graph.separatePrivateFiles()
 	type connectionID struct {
 		process int
 		number  uint32
@@ -242,19 +237,10 @@ func (g *Graph) indexOperation(added *Operation) {
 	if added.Extent != protocol.ExtentComponent {
 		id = NamespaceID{ChannelID: added.ChannelID, Name: string(added.Namespace)}
 	}
-	index := g.namespaces[id]
-	if index == nil {
-		index = &namespaceIndex{byKey: map[string]map[string][]*Operation{}}
-		g.namespaces[id] = index
+	if g.namespaces[id] == nil {
+		g.namespaces[id] = newNamespaceIndex()
 	}
-	if added.IsWide() || added.IsGuessed {
-		index.wide = append(index.wide, added)
-		return
-	}
-	if index.byKey[added.KeyColumns] == nil {
-		index.byKey[added.KeyColumns] = map[string][]*Operation{}
-	}
-	index.byKey[added.KeyColumns][string(added.Key)] = append(index.byKey[added.KeyColumns][string(added.Key)], added)
+	g.namespaces[id].addOperation(added)
 }
 
 // MayOverlap is protocol.MayOverlap. A guessed key is a path of operands, which covers the longer paths.
@@ -280,16 +266,8 @@ func (g *Graph) ListOverlapping(subject *Operation) []*Operation {
 	var candidates []*Operation
 	for _, id := range []NamespaceID{{ChannelID: subject.ChannelID, Name: string(subject.Namespace)},
 		{ChannelID: subject.ChannelID, IsComponent: true}} {
-		index := cmp.Or(g.namespaces[id], &namespaceIndex{})
-		candidates = append(candidates, index.wide...)
-		for _, keyColumns := range slices.Sorted(maps.Keys(index.byKey)) {
-			if byKey := index.byKey[keyColumns]; keyColumns == subject.KeyColumns && !subject.IsWide() {
-				candidates = append(candidates, byKey[string(subject.Key)]...)
-			} else {
-				for _, operations := range byKey {
-					candidates = append(candidates, operations...)
-				}
-			}
+		if index := g.namespaces[id]; index != nil {
+			candidates = index.appendCandidates(candidates, subject)
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(other *Operation) bool { return !MayOverlap(subject, other) })

@@ -43,7 +43,11 @@ func (o *Operation) FindWhole() *Operation {
 	if len(o.Field) == 0 {
 		return nil
 	}
-	return FindFirst(o.ListKeyCandidates(o.Key), func(whole *Operation) bool {
+	candidates := o.Operations
+	if o.wholesByKey != nil {
+		candidates = o.wholesByKey[string(o.Key)]
+	}
+	return FindFirst(candidates, func(whole *Operation) bool {
 		return len(whole.Field) == 0 && whole.Value.State == protocol.StateKnown && whole.IsRead() == o.IsRead() &&
 			bytes.Equal(whole.Key, o.Key) && bytes.Equal(whole.Namespace, o.Namespace)
 	})

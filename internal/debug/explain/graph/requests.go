@@ -87,6 +87,11 @@ type Request struct {
 	// others.
 	operationsByKey map[string][]*Operation
 	firstMutation   *Operation
+	// wholesByKey has those without a Field.
+	wholesByKey map[string][]*Operation
+	hasRejected bool
+	// targets is filled by HasTarget.
+	targets map[string]bool
 }
 
 // Operation is what a request did to one footprint.
@@ -97,7 +102,7 @@ type Operation struct {
 	Target string
 	// IsGuessed marks an operation that was taken from the words of a request, not from a decoder.
 	IsGuessed bool
-	// schema is that of a PostgreSQL table, followed by a dot, or empty if it is not certain.
+	// schema is that of a PostgreSQL table, followed by a dot, or empty if it is not certain. For a file, see separatePrivateFiles.
 	schema string
 	// IsLink marks the read of a symbolic link or a directory on the path of a file.
 	IsLink bool
@@ -116,19 +121,38 @@ func (r *Request) HasMutation() bool {
 	return slices.ContainsFunc(r.Operations, func(own *Operation) bool { return own.Kind.IsMutation() })
 }
 
+// HasTarget reports whether the request has an operation with that Target.
+func (r *Request) HasTarget(target string) bool {
+	if r.operationsByKey == nil {
+		return slices.ContainsFunc(r.Operations, func(own *Operation) bool { return own.Target == target })
+	}
+	if r.targets == nil {
+		r.targets = map[string]bool{}
+		for _, own := range r.Operations {
+			r.targets[own.Target] = true
+		}
+	}
+	return r.targets[target]
+}
+
 // HasSnapshotRead reports whether the request read an earlier state.
 func (r *Request) HasSnapshotRead() bool {
 	return slices.ContainsFunc(r.Operations, func(own *Operation) bool { return own.IsSnapshotRead })
 }
 
+// minIndexedCount is the number of operations from which an index replaces a scan.
+const minIndexedCount = 64
+
 // indexOperations keeps the analysis of each operation from scanning all the others.
 func (r *Request) indexOperations() {
-	const minIndexedCount = 64
 	if len(r.Operations) < minIndexedCount {
 		return
 	}
-	r.operationsByKey = map[string][]*Operation{}
+	r.operationsByKey, r.wholesByKey = map[string][]*Operation{}, map[string][]*Operation{}
 	for _, own := range r.Operations {
+		if r.hasRejected = r.hasRejected || own.IsRejected(); len(own.Field) == 0 {
+			r.wholesByKey[string(own.Key)] = append(r.wholesByKey[string(own.Key)], own)
+		}
 		if r.operationsByKey[string(own.Key)] = append(r.operationsByKey[string(own.Key)], own); own.Kind.IsMutation() {
 			r.firstMutation = cmp.Or(r.firstMutation, own)
 		}

@@ -1,0 +1,90 @@
+package explain
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"reprise/internal/debug/explain/detect"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event/eventtest"
+)
+
+func getProcessorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it has no error for that argument
+	return time.Duration(usage.Utime.Nano())
+}
+
+// requireFastAnalysis annotates all requests of log. A linear analysis takes about a second, and a quadratic one minutes.
+func requireFastAnalysis(t *testing.T, log *eventtest.Log) {
+	t.Helper()
+	const maxProcessorTime = time.Minute
+	explainer, startTime, isDone := newTestExplainer(t, log), getProcessorTime(), make(chan struct{})
+	go func() {
+		defer close(isDone)
+		requests := inspecttest.RequireValue(explainer.LoadRequests(t.Context(), []int{0, 1}, 0, func(*inspect.DecodedRequest) bool { return true }))
+		detect.NewDetector(inspecttest.RequireValue(explainer.NewGraph(t.Context(), requests))).AnnotateRequests(t.Context())
+		inspecttest.RequireValue(explainer.ListRaces(t.Context(), nil, 0))
+	}()
+	for getProcessorTime()-startTime < maxProcessorTime {
+		select {
+		case <-isDone:
+			return
+		case <-time.After(time.Second):
+		}
+	}
+	t.Fatalf("the analysis has not ended after %v of processor time", maxProcessorTime)
+}
+
+func TestLargeHashIsAnalyzedInLinearTime(t *testing.T) {
+	const fieldCount = 100_000
+	log, reply := eventtest.NewLog(), fmt.Appendf(nil, "*%d\r\n", 2*fieldCount)
+	for index := range fieldCount {
+		reply = fmt.Appendf(reply, "$6\r\n%06d\r\n$2\r\nup\r\n", index)
+	}
+	for _, name := range []string{"a", "b"} {
+		inspecttest.AddClient(log, name).SendCommand(string(reply), "HGETALL", "ports")
+	}
+	requireFastAnalysis(t, log)
+}
+
+func TestLargeEditIsAnalyzedInLinearTime(t *testing.T) {
+	var entries strings.Builder
+	for index := range 20_000 {
+		fmt.Fprintf(&entries, "<interface><name>ae0.%d</name><mtu>1500</mtu><bandwidth>1g</bandwidth></interface>", index)
+	}
+	log, content := eventtest.NewLog(), "<interfaces>"+entries.String()+"</interfaces>"
+	for _, name := range []string{"a", "b"} {
+		client := addScript(log, name).connectPeer(socket, "10.1.0.1:830")
+		for exchange := range slices.Chunk([]string{
+			"<hello/>", "<hello/>",
+			"<rpc><get-config><source><running/></source></get-config></rpc>", "<rpc-reply><data>" + content + "</data></rpc-reply>",
+			"<rpc><edit-config><target><running/></target><config>" + content + "</config></edit-config></rpc>", "<rpc-reply><ok/></rpc-reply>",
+		}, 2) {
+			client.SendPayload(socket, exchange[0]+"]]>]]>").ReceivePayload(socket, exchange[1]+"]]>]]>")
+		}
+	}
+	requireFastAnalysis(t, log)
+}
+
+func TestRefilledQueueIsAnalyzedInLinearTime(t *testing.T) {
+	const batchCount, batchSize = 500, 100
+	log := eventtest.NewLog()
+	producer, consumer := inspecttest.AddClient(log, "producer"), inspecttest.AddClient(log, "consumer")
+	for range 2 {
+		for batch := range batchCount {
+			producer.SendCommand(fmt.Sprintf(":%d\r\n", (batch+1)*batchSize), append([]string{"RPUSH", "tokens"}, slices.Repeat([]string{"x"}, batchSize)...)...)
+		}
+		for range batchCount {
+			consumer.SendCommand(fmt.Sprintf("*%d\r\n", batchSize)+strings.Repeat("$1\r\nx\r\n", batchSize), "LPOP", "tokens", fmt.Sprint(batchSize))
+		}
+	}
+	consumer.SendCommand("*-1\r\n", "LPOP", "tokens", fmt.Sprint(batchSize))
+	consumer.ExitProcess(1)
+	requireFastAnalysis(t, log)
+}
