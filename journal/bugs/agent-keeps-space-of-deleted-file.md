@@ -5,4 +5,4 @@
 - **Cause:** the shim sent every large file that was read, and only a garbage collection closed the handle. Any mount at a data directory counted as permanent.
 - **Fix:** the shim sends a file only when it omits a payload. The handle has a reference count, and is closed once those reads are saved. A data directory needs a settled mount.
 - **Test:** `TestAgentHoldsFileOnlyForUnsavedOmittedReads`, `TestAgentLeavesNewMountAtDataDirectoryClosed`, `TestScriptMayUnmountWhileAgentIsPaused`.
-- **Not covered:** a file whose reads exceed the ring keeps its space until they are uploaded, since it is their only copy.
+- **Beyond the ring:** such a file is the only copy of its reads. A second after the last, the unsaved blocks of a deleted or renamed one are copied to the spool, and it is closed. They then also survive a restart, where they were a gap (`TestOmittedReadsOfDeletedFileMoveToSpool`). Without room in the spool it keeps its space until the upload.

@@ -81,6 +81,20 @@ func (b *blob) verify() error {
 	return nil
 }
 
+// readVerified returns the content, or errChangedFile if that has another hash.
+func (b *blob) readVerified() ([]byte, error) {
+	reader, err := b.open()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	content, err := io.ReadAll(reader)
+	if err == nil && sha256.Sum256(content) != b.hash {
+		err = errChangedFile
+	}
+	return content, err
+}
+
 // saveBlobs returns once blobs are saved and linked to run, or lost, or ctx is done. When many
 // runs start with the same new code, one uploads each blob and the others then only link it.
 func (u *uploader) saveBlobs(ctx context.Context, run, streamName string, blobs []*blob) (lost []*blob) {

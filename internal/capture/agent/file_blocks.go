@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"io"
+	"os"
 	"slices"
+	"sync/atomic"
 
 	"reprise/internal/model/event"
 )
@@ -55,14 +57,18 @@ func planBlocks(series []fileRead, start int64, mayBeContinued func(fileRead) bo
 
 // blockLocation is where the content of a blob is in a large file. An upload verifies the hash.
 type blockLocation struct {
-	Path   []byte      `json:"path"`
-	Offset int64       `json:"offset"`
-	Size   int         `json:"size"`
-	Reader credentials `json:"reader"`
-	source *fileSource // nil in the spool file of an earlier agent
+	Path     []byte                 `json:"path"`
+	Offset   int64                  `json:"offset"`
+	Size     int                    `json:"size"`
+	Reader   credentials            `json:"reader"`
+	source   *fileSource            // nil in the spool file of an earlier agent
+	copyPath atomic.Pointer[string] // see source_copies.go
 }
 
 func (l *blockLocation) open() (io.ReadCloser, error) {
+	if path := l.copyPath.Load(); path != nil {
+		return os.Open(*path)
+	}
 	file, err := cmp.Or(l.source, &fileSource{path: string(l.Path)}).open(l.Reader)
 	if err != nil {
 		return nil, err

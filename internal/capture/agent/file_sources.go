@@ -37,8 +37,9 @@ type fileSource struct {
 	// handle has O_PATH, and outlives a deletion. It would keep a mount busy, so it is nil if a script might unmount that and path is valid.
 	// It also keeps the space of a deleted file, so it is closed with the last reference.
 	handle atomic.Pointer[os.File]
-	// referenceCount counts the unsaved batches that need the file, and sourceTable.active.
+	// referenceCount counts the uses of unsaved blocks, and sourceTable.active.
 	referenceCount atomic.Int64
+	unsaved        unsavedBlocks
 	// The mutex of sourceTable guards these.
 	sentTime time.Time
 	idlePass uint64 // in which the source was found idle, or 0
@@ -59,9 +60,12 @@ func (s *fileSource) open(reader credentials) (file *os.File, err error) {
 }
 
 func (s *fileSource) releaseHandle() {
-	if s.referenceCount.Add(-1) != 0 {
-		return
+	if s.referenceCount.Add(-1) == 0 {
+		s.closeHandle()
 	}
+}
+
+func (s *fileSource) closeHandle() {
 	if handle := s.handle.Swap(nil); handle != nil {
 		go func() { _ = handle.Close() }() // freeing a deleted file waits for the disk
 	}
@@ -75,6 +79,9 @@ type sourceTable struct {
 	mounts  settledMounts
 	// seriesCount is the number of series of reads that are being hashed.
 	seriesCount atomic.Int64
+	// watchCount is the number of calls of watchPath. Once isStopping is set, each checks one more time.
+	watchCount atomic.Int64
+	isStopping atomic.Bool
 }
 
 func (t *sourceTable) findSource(key sourceKey) (source *fileSource, isActive bool) {
@@ -172,13 +179,28 @@ func (a *Agent) releaseIdleSources(now time.Time) {
 		mayHaveRange := func(s *script) bool { return s.Credentials.UID == key.uid && !s.isDrainedAfter(source.idlePass) }
 		switch idleTime := now.Sub(source.sentTime); {
 		case idleTime > maxSourceIdleTime:
-			table.deactivateSource(source)
+			a.releaseSource(source)
 			delete(table.sources, key)
+		case a.isPaused: // no further range is read
+			a.releaseSource(source)
 		case idleTime <= minSourceIdleTime || !table.active[source]:
 		case source.idlePass == 0:
 			source.idlePass = a.pass
 		case !slices.ContainsFunc(a.scripts, mayHaveRange):
-			table.deactivateSource(source)
+			a.releaseSource(source)
 		}
 	}
+}
+
+// releaseSource needs the mutex of a.sources.
+func (a *Agent) releaseSource(source *fileSource) {
+	if !a.sources.active[source] {
+		return
+	}
+	a.sources.deactivateSource(source)
+	a.sources.watchCount.Add(1)
+	go func() { // the file system may hang, so only the shutdown's timeout waits for it
+		defer a.sources.watchCount.Add(-1)
+		a.watchPath(source)
+	}()
 }

@@ -28,13 +28,15 @@ func (a *Agent) newShutdownCheck() func() bool {
 		}
 		if !a.isPaused {
 			a.isPaused = true
+			a.sources.isStopping.Store(true)
+			a.releaseIdleSources(time.Now())
 			for _, r := range a.runs {
 				if len(r.scripts) != 0 {
 					a.flushRun(r)
 				}
 			}
 		}
-		if a.uploader.volatileCount.Load() != 0 {
+		if a.uploader.volatileCount.Load() != 0 || a.sources.watchCount.Load() != 0 {
 			return false
 		}
 		a.runSubmittedTasks()

@@ -85,6 +85,7 @@ func (f *spoolFile) isReleased() bool { return strings.HasSuffix(f.path, heldspo
 // holdFile keeps a file, its blobs and its share of the quota until an operator decides.
 func (s *spool) holdFile(file *spoolFile) {
 	path := heldspool.TrimSuffix(file.path) + heldspool.HeldSuffix
+	s.adoptCopies(file)
 	s.logger.Warn("holding back an old spool file, whose run may have been removed; see 'reprise cluster spool'",
 		"run", file.run, "path", path)
 	if path != file.path {

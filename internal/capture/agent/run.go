@@ -62,11 +62,11 @@ type batch struct {
 	closingSample *event.ClockSample
 	references    []batchedReferences
 	blobs         []*blob
-	sources       []*fileSource // of the blobs that have a location
-	checkpointed  []*process    // those whose checkpoint is in the batch
-	size          int           // of the ranges
-	eventSize     int64         // the part of size that is in Agent.openBatchSize
-	blobSize      int           // of the blobs that are in memory because of this batch
+	locatedBlobs  []*blob    // those that have or had a location
+	checkpointed  []*process // those whose checkpoint is in the batch
+	size          int        // of the ranges
+	eventSize     int64      // the part of size that is in Agent.openBatchSize
+	blobSize      int        // of the blobs that are in memory because of this batch
 	startTime     time.Time
 	accessTimes   accessTimes
 	isUrgent      bool
@@ -272,8 +272,8 @@ func (a *Agent) flushRun(r *run) {
 		defer a.durableMutex.Unlock()
 		a.durableBatches = append(a.durableBatches, &flushed)
 	}
-	for _, source := range flushed.sources {
-		next.onFinished = append(next.onFinished, func(bool) { source.releaseHandle() })
+	for _, block := range flushed.locatedBlobs {
+		next.onFinished = append(next.onFinished, func(bool) { block.location.source.removeUnsavedBlock(block, a.uploader.spool) })
 	}
 	r.events.addUpload(next)
 }

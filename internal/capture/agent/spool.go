@@ -169,6 +169,7 @@ func (s *spool) recoverFile(file *spoolFile) error {
 		hash, _ := object.ParseHash(name) // decodeSpoolHeader has checked it
 		file.blobs = append(file.blobs, s.referenceBlob(event.Hash(hash), 0))
 	}
+	s.adoptCopies(file)
 	return nil
 }
 
@@ -218,7 +219,7 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 		if s.metrics.spoolErrors.Inc(); !wasFailing {
 			s.logger.Error("cannot write to the spool; unsaved events stay in the rings, which may overflow", "error", err)
 		}
-		s.releaseBlobs(file)
+		s.releaseBlobs(file.blobs)
 		return nil
 	}
 	file.setContent(content, size)
@@ -296,13 +297,13 @@ func (s *spool) setAside(file *spoolFile, cause error) {
 func (s *spool) removeFile(file *spoolFile) {
 	s.removePath(file.path)
 	s.addUsedSize(-file.size)
-	s.releaseBlobs(file)
+	s.releaseBlobs(file.blobs)
 }
 
-func (s *spool) releaseBlobs(file *spoolFile) {
+func (s *spool) releaseBlobs(blobs []*spooledBlob) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, spooled := range file.blobs {
+	for _, spooled := range blobs {
 		if spooled.referenceCount--; spooled.referenceCount > 0 {
 			continue
 		}

@@ -110,8 +110,8 @@ func (r *run) addBlockBlob(added *blob) {
 		return
 	}
 	r.batch.blobSize += len(added.content)
-	if added.location != nil && !slices.Contains(r.batch.sources, added.location.source) {
-		added.location.source.referenceCount.Add(1)
-		r.batch.sources = append(r.batch.sources, added.location.source)
+	if added.location != nil {
+		added.location.source.addUnsavedBlock(added)
+		r.batch.locatedBlobs = append(r.batch.locatedBlobs, added)
 	}
 }

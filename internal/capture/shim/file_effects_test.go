@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 func requireReplay(t *testing.T, cluster *testcluster.Cluster, run, recorded string) {
@@ -151,7 +152,7 @@ func TestPausedAgentLeavesDescriptorPassingIntact(t *testing.T) {
 	}
 	script := formatPythonCommand(`import array, resource, _socket
 os.chroot(os.path.dirname(sys.argv[1])); os.chmod("/", 0o777); os.umask(0o22)
-resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200)); os.setuid(3_000_000 + os.getpid())
+resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)); os.setuid(3_000_000 + os.getpid())
 for index in range(300):
     os.close(os.open(f"/{index}", os.O_CREAT)); os.truncate(f"/{index}", 5 << 20)
     with open(f"/{index}", "rb", 0) as file:
@@ -173,4 +174,36 @@ func TestAgentLeavesNewMountAtDataDirectoryClosed(t *testing.T) {
 "$0" cluster up >&2; mount -t tmpfs none /srv; cp "$1" /srv
 "$0" record --required --run job -- dd if=/srv/image of=/dev/null bs=8M status=none
 "$0" seal job; umount /srv`, cluster.Binary, createImage(t, 8<<20)))
+}
+
+func TestOmittedReadsOfDeletedFileMoveToSpool(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
+	for index, run := range []string{"idle", "stopped-at-once"} {
+		image := createImage(t, (12+12*index)<<20) // the stores lack some of its blocks
+		script := fmt.Sprintf(`kill -KILL %d %d %d; md5sum "$0"; rm "$0"`,
+			cluster.GetNode("store1").PID, cluster.GetNode("store2").PID, cluster.GetNode("store3").PID)
+		recorded := recordWithPausedAgent(t, cluster, run, script, image)
+		testcluster.WaitUntil(t, "the agent has copied and closed the deleted file", func() bool {
+			copies, _ := filepath.Glob(filepath.Join(cluster.LoadConfig().Agent.SpoolDirectory, "*.blob"))
+			return run != "idle" || len(copies) > 0 && !isOpenInAgent(cluster, image)
+		})
+		cluster.StopNode("agent")
+		cluster.StartNodes()
+		requireReplay(t, cluster, run, recorded)
+	}
+}
+
+func TestListedSizeIncludesBlocks(t *testing.T) {
+	const imageSize = 8 << 20
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "job", "md5sum", createImage(t, imageSize))
+	cluster.RequireSuccess("seal", "job")
+	type listedRun struct {
+		StoredBytes int `json:"stored_bytes"`
+	}
+	var err error
+	if size := testcluster.DecodeJSONLines[listedRun](t, cluster.RequireSuccess("ls", "--json"))[0].StoredBytes; size < imageSize {
+		err = fmt.Errorf("ls shows only %d bytes for reads of %d", size, imageSize)
+	}
+	knownissue.ExpectFailure(t, "listed-size-omits-file-blocks", "ls shows only", err)
 }
