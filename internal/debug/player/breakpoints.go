@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
@@ -215,21 +217,53 @@ func (p *Player) findKeyHits(ctx context.Context, processIndex int, parsed condi
 	return hits, err
 }
 
-// findNextTargets returns the first hit of each condition that lies ahead and has
-// not been reported, or nil if a condition has none.
+// findNextTargets returns for each condition, in another process, an early hit that lies ahead and has not been reported, or nil.
 func (p *Player) findNextTargets(breakpoint *Breakpoint) []target {
-	var targets []target
-	for _, hits := range breakpoint.hits {
-		index := slices.IndexFunc(hits, func(hit target) bool {
-			return !p.isPassed(hit.AccessID) && !p.isReported[hit.AccessID] &&
-				!slices.ContainsFunc(targets, func(other target) bool { return other.Process == hit.Process })
+	targets, conditionByProcess := make([]target, len(breakpoint.hits)), map[int]int{}
+	findHit := func(condition int, isAllowed func(processIndex int) bool) int {
+		return slices.IndexFunc(breakpoint.hits[condition], func(hit target) bool {
+			return isAllowed(hit.Process) && !p.isPassed(hit.AccessID) && !p.isReported[hit.AccessID]
 		})
-		if index < 0 {
+	}
+	// A condition without a free process takes that of an earlier one, if that has another.
+	var assignHit func(condition int, isVisited map[int]bool) bool
+	assignHit = func(condition int, isVisited map[int]bool) bool {
+		index := findHit(condition, func(processIndex int) bool { _, isTaken := conditionByProcess[processIndex]; return !isTaken })
+		for index < 0 {
+			if index = findHit(condition, func(processIndex int) bool { return !isVisited[processIndex] }); index < 0 {
+				return false
+			}
+			processIndex := breakpoint.hits[condition][index].Process
+			if isVisited[processIndex] = true; !assignHit(conditionByProcess[processIndex], isVisited) {
+				index = -1
+			}
+		}
+		targets[condition] = breakpoint.hits[condition][index]
+		conditionByProcess[targets[condition].Process] = condition
+		return true
+	}
+	for condition := range targets {
+		if !assignHit(condition, map[int]bool{}) {
 			return nil
 		}
-		targets = append(targets, hits[index])
+	}
+	// After a step of the wall clock, the times of a process do not ascend.
+	for condition, hits := range breakpoint.hits {
+		for _, hit := range hits {
+			if chosen := &targets[condition]; hit.Process == chosen.Process && hit.Number < chosen.Number && !p.isPassed(hit.AccessID) && !p.isReported[hit.AccessID] {
+				*chosen = hit
+			}
+		}
 	}
 	return targets
+}
+
+// isEarlierStop orders the stops of two breakpoints.
+func isEarlierStop(first, second []target) bool {
+	if len(first) == 1 && len(second) == 1 && first[0].Process == second[0].Process {
+		return first[0].Number < second[0].Number
+	}
+	return slices.MaxFunc(first, compareTargetTimes).time.Before(slices.MaxFunc(second, compareTargetTimes).time)
 }
 
 func compareTargetTimes(first, second target) int { return first.time.Compare(second.time) }
@@ -255,7 +289,7 @@ func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
 		var bestTargets []target
 		for _, breakpoint := range p.breakpoints {
 			targets := p.findNextTargets(breakpoint)
-			if targets != nil && (best == nil || slices.MaxFunc(targets, compareTargetTimes).time.Before(slices.MaxFunc(bestTargets, compareTargetTimes).time)) {
+			if targets != nil && (best == nil || isEarlierStop(targets, bestTargets)) {
 				best, bestTargets = breakpoint, targets
 			}
 		}
@@ -284,19 +318,41 @@ func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
 
 // ContinueBack returns to the previous hit of a breakpoint that has one condition, or to the start.
 func (p *Player) ContinueBack(ctx context.Context) (*Breakpoint, error) {
-	var best *Breakpoint
-	var bestHit target
+	lastHits, breakpoints := map[int]target{}, map[int]*Breakpoint{} // by process
 	for _, breakpoint := range p.breakpoints {
 		for _, hit := range breakpoint.hits[0] {
-			if len(breakpoint.hits) == 1 && p.isPassed(hit.AccessID) && hit.time.After(bestHit.time) {
-				best, bestHit = breakpoint, hit
+			if len(breakpoint.hits) == 1 && p.isPassed(hit.AccessID) && hit.Number > lastHits[hit.Process].Number {
+				lastHits[hit.Process], breakpoints[hit.Process] = hit, breakpoint
 			}
 		}
 	}
-	if best == nil {
+	if len(lastHits) == 0 {
 		return nil, p.RestartReplay(ctx)
 	}
-	return best, p.movePlayer(func() error { return p.runToTargets(ctx, []target{bestHit}, targetsAtTheirTime) })
+	hit := p.selectLastHit(slices.SortedFunc(maps.Values(lastHits), compareTargetTimes))
+	return breakpoints[hit.Process], p.movePlayer(func() error { return p.runToTargets(ctx, []target{hit}, targetsAtTheirTime) })
+}
+
+// selectLastHit returns the latest of hits, which are sorted by time, on which no other depends. The clocks of hosts may differ.
+func (p *Player) selectLastHit(hits []target) target {
+	latest := hits[len(hits)-1]
+	if p.session == nil || len(hits) == 1 {
+		return latest
+	}
+	gates := p.listPassedGates()
+	for _, hit := range slices.Backward(hits) {
+		enteredCounts := p.listEnteredCounts()
+		enteredCounts[hit.Process] = hit.Number - 1
+		cut := findConsistentCut(gates, p.selected, enteredCounts)
+		if slices.ContainsFunc(hits, func(other target) bool { return other != hit && cut[other.Process] < other.Number }) {
+			continue
+		}
+		if hit != latest { // so that the other hits stay passed
+			hit.time = latest.time.Add(time.Nanosecond)
+		}
+		return hit
+	}
+	return latest
 }
 
 // ListTargets returns the accesses that the last move was to stop before.

@@ -249,6 +249,18 @@ func (p *Player) RestartReplay(ctx context.Context) error {
 	})
 }
 
+// RepeatMove makes up to count moves, which UndoMove undoes together. It ends early when the replay does.
+func (p *Player) RepeatMove(ctx context.Context, count int, move func(context.Context) error) (err error) {
+	maxLength := len(p.history) + 1
+	for ; count > 0 && err == nil; count-- {
+		err = move(ctx)
+		if p.history = p.history[:min(len(p.history), maxLength)]; !p.HasLiveProcess() {
+			break
+		}
+	}
+	return err
+}
+
 // UndoMove returns to the previous stop.
 func (p *Player) UndoMove(ctx context.Context) error {
 	if len(p.history) == 0 {

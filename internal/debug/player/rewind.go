@@ -40,10 +40,7 @@ func (p *Player) rewindSession(ctx context.Context, enteredCounts []uint64, isTo
 
 // restoreSnapshots lowers enteredCounts to a consistent cut, and returns each script that is past it to its last snapshot before it.
 func (p *Player) restoreSnapshots(enteredCounts []uint64, isTooFar func(int, processPosition) bool) (cut []uint64, err error) {
-	gates := make([][]plan.Gate, len(p.Processes))
-	for _, processIndex := range p.selected {
-		gates[processIndex] = p.session.ListPassedGates(processIndex)
-	}
+	gates := p.listPassedGates()
 	cut = findConsistentCut(gates, p.selected, enteredCounts)
 	openCounts := make([]int, len(p.Processes))
 	for _, processIndex := range p.selected {
@@ -82,6 +79,14 @@ func (p *Player) restoreSnapshots(enteredCounts []uint64, isTooFar func(int, pro
 		later.Release()
 	}
 	return cut, err
+}
+
+func (p *Player) listPassedGates() [][]plan.Gate {
+	gates := make([][]plan.Gate, len(p.Processes))
+	for _, processIndex := range p.selected {
+		gates[processIndex] = p.session.ListPassedGates(processIndex)
+	}
+	return gates
 }
 
 func isGateOpen(gate plan.Gate, enteredCounts []uint64) bool {

@@ -40,16 +40,8 @@ func parseCount(text string) (int, error) {
 	return count, nil
 }
 
-// repeatMove ends early when the replay does.
 func (i *Interpreter) repeatMove(ctx context.Context, countText string, move func(context.Context) error) error {
-	return i.moveByCount(ctx, countText, func(ctx context.Context, count int) (err error) {
-		for ; count > 0 && err == nil; count-- {
-			if err = move(ctx); !i.player.HasLiveProcess() {
-				break
-			}
-		}
-		return err
-	})
+	return i.moveByCount(ctx, countText, func(ctx context.Context, count int) error { return i.player.RepeatMove(ctx, count, move) })
 }
 
 func (i *Interpreter) stepFleet(ctx context.Context, count string) error {

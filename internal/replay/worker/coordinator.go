@@ -153,22 +153,32 @@ func (c *Coordinator) runAttempts(ctx context.Context) (*replay.Result, error) {
 			}
 		}
 	}
-	if err := c.selectWorkers(ctx); err != nil {
+	if err := c.repeatWithoutFailedWorkers(ctx, func() error { return c.measureCosts(ctx) }); err != nil {
 		return nil, err
 	}
-	filter, isReported := newRepeatFilter(len(processes)), map[reportedError]bool{}
-	wasPartitioned := map[*remoteWorker]bool{}
+	filter := newRepeatFilter(len(processes))
+	var result *replay.Result
+	err := c.repeatWithoutFailedWorkers(ctx, func() (err error) {
+		result, err = c.newAttempt(filter.startAttempt(c.options.Replay)).run(ctx)
+		return err
+	})
+	return result, err
+}
+
+// repeatWithoutFailedWorkers repeats attempt without each worker that fails or cannot be reached. An error that two report is that of the replay.
+func (c *Coordinator) repeatWithoutFailedWorkers(ctx context.Context, attempt func() error) error {
+	isReported, wasPartitioned := map[reportedError]bool{}, map[*remoteWorker]bool{}
 	for {
-		result, err := c.newAttempt(filter.startAttempt(c.options.Replay)).run(ctx)
+		err := attempt()
 		failure, isWorkerError := errors.AsType[*workerError](err)
 		if !isWorkerError || ctx.Err() != nil || len(c.workers) == 1 {
-			return result, err
+			return err
 		}
 		if partition := selectPartitioned(c.workers, failure, wasPartitioned); partition != nil {
 			failure = partition
 		} else if reported, isReport := errors.AsType[reportedError](err); isReport && reported.isOfReplay() {
 			if isReported[reported] {
-				return nil, err
+				return err
 			}
 			isReported[reported] = true
 		}
@@ -179,23 +189,6 @@ func (c *Coordinator) runAttempts(ctx context.Context) (*replay.Result, error) {
 func (c *Coordinator) removeWorker(failure *workerError) {
 	c.workers = slices.DeleteFunc(c.workers, func(other *remoteWorker) bool { return other == failure.worker })
 	c.options.Notify(fmt.Sprintf("%v; its scripts move to the other workers", failure))
-}
-
-// selectWorkers repeats measureCosts without each worker that the coordinator or another worker cannot reach.
-func (c *Coordinator) selectWorkers(ctx context.Context) error {
-	for {
-		err := c.measureCosts(ctx)
-		failure, isWorkerError := errors.AsType[*workerError](err)
-		if !isWorkerError || ctx.Err() != nil || len(c.workers) == 1 {
-			return err
-		}
-		if partition := selectPartitioned(c.workers, failure, map[*remoteWorker]bool{}); partition != nil {
-			failure = partition
-		} else if reported, isReport := errors.AsType[reportedError](err); isReport && reported.isOfReplay() {
-			return err
-		}
-		c.removeWorker(failure)
-	}
 }
 
 // runForEach returns the first error, which cancels the other calls.

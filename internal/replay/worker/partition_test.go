@@ -1,7 +1,11 @@
 package worker
 
 import (
+	"context"
+	"errors"
 	"testing"
+
+	"reprise/internal/fleet/pki"
 )
 
 func TestWorkerThatPeersCannotReachIsDropped(t *testing.T) {
@@ -20,4 +24,12 @@ func TestWorkerThatPeersCannotReachIsDropped(t *testing.T) {
 	if dropped := selectWorker("cannot send counters to worker b:1: timeout").worker; dropped != workers[0] {
 		t.Errorf("%s is dropped, expected a:1, which reaches neither", dropped.address)
 	}
+}
+
+func TestWorkerThatCannotReachTheStoresIsDropped(t *testing.T) {
+	fleet := startFleet(t, recordScripts(t, "second", "first"), func(server *Server) {
+		server.IsRevoked = func(context.Context, pki.Principal) (bool, error) { return false, errors.New("no quorum") }
+	})
+	fleet.UsesAllWorkers = false
+	requireOrderedReplay(t, fleet)
 }
