@@ -138,19 +138,27 @@ func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Durat
 	if err := l.recordPayload(ctx, run, readPayload, marker, size, size); err != nil {
 		return err
 	}
-	// A listing on the host returns once the agent has saved the script's end.
-	if _, err := l.GetHost().NewCommand("ls").Run(ctx); err != nil {
-		return err
-	}
 	if err := l.waitUntilStored(ctx, run, marker); err != nil {
 		return err
 	}
 	var seals sync.WaitGroup
 	defer seals.Wait()
 	seals.Go(func() { _, _ = l.Admin.Seal(ctx, run) }) // it may find the run removed
-	seals.Go(func() { _, _ = l.Admin.NewCommand("seal", "all-"+run, "--runs", run).Run(ctx) })
+	var combined []driver.Recording
+	seals.Go(func() { combined, _ = driver.Query[driver.Recording](ctx, l.Admin, "seal", "all-"+run, "--runs", run) })
 	time.Sleep(delay)
-	return l.removeRun(ctx, run, marker)
+	if err := l.removeRun(ctx, run, marker); err != nil {
+		return err
+	}
+	// If the agent saved the script's end after the removal and that remainder was then combined, it is kept, as documented.
+	if seals.Wait(); len(combined) == 0 {
+		return nil
+	}
+	listing, err := l.Admin.NewCommand("ps", combined[0].ID).Run(ctx)
+	if err == nil && listing.ExitStatus == 0 && combined[0].GapCount > 0 {
+		_, err = l.Admin.NewCommand("rm", run).Run(ctx) // checkRemovedRuns detects a failure
+	}
+	return err
 }
 
 // racePublication removes a large run delay after hasStarted is true of some store.

@@ -162,6 +162,21 @@ func TestRestOfARemovedScriptIsRemovedWhenItEnds(t *testing.T) {
 	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), []string{"later"})
 }
 
+// The agent was killed before it learned that the end was saved.
+func TestRepeatedEndOfARemovedScriptIsRemoved(t *testing.T) {
+	f := startFixture(t)
+	for _, run := range []string{"sealed", "unsealed"} {
+		script := f.SaveRun(run, 1)
+		if run == "sealed" {
+			f.openRecording(f.newCatalog(), run)
+		}
+		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, run, false))
+		f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, 10, len(script.Events), 10))
+	}
+	f.runMaintenance()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
 // saveRemainder removes a run while its script is running, and saves the events from firstIndex on.
 func (f *fixture) saveRemainder(run string, firstIndex int) {
 	f.t.Helper()
