@@ -447,9 +447,10 @@ struct ring_header {
   uint32_t omitted_inode;
   uint32_t sent_file_count;
   uint32_t max_sent_file_count;
+  uint64_t needs_sources;
   uint32_t exclusion_generation;
 };
-_Static_assert(sizeof(struct ring_header) == 3808, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 3816, "layout differs from Go");
 
 struct automaton_state {
   uint16_t first;

@@ -51,7 +51,8 @@ OUT_OF_LINE bool add_file_range(struct record_thread *thread, const struct call 
                       : has_ring_room(process, call->result, FILE_RING_PERCENT) ||
                             has_ring_room(process, MAX(status.st_size - offset, call->result),
                                           FILE_END_RING_PERCENT);
-  bool is_omitted = !has_room && send_source(process, descriptor, &status);
+  bool is_omitted = (!has_room || LOAD(ring->needs_sources)) &&
+                    send_source(process, descriptor, &status) && !has_room;
   if (is_omitted)
     STORE(ring->omitted_inode, status.st_ino);
   uint64_t checksum = compute_checksum((char *)call->arguments[1], is_omitted ? call->result : 0);

@@ -7,3 +7,4 @@
 - **Test:** `TestUnreadBytesOfLargeFileAreNotSaved`.
 - **Rejected:** waiting until a block is complete, which would delay the events of a slow transfer by seconds.
 - **Cost:** events after a sequential read are saved up to about 90 ms later. A file that some scripts read faster than 20 MB/s and others slower is stored once for each block size, and below 1.3 MB/s once for each buffer size.
+- **Failed attempt:** leaving reads under 8 KiB in their events, which stored a slow transfer once for each run. The limit is 2 KiB, below which sends are not shared either (`TestSlowReadersShareTheirReads`).

@@ -6,3 +6,4 @@
 - **Fix:** a block with any byte from the ring is an ordinary blob, which is synced to the spool or stays in the ring. A copy is preferred to a location.
 - **Test:** `TestSpooledBlockSurvivesLossOfItsFile`, `TestCopyOfBlobIsPreferredToItsLocation`. The spool has no unsynced write any longer; the power loss was checked on a loop device, outside the test suite.
 - **Cost:** a fast transfer needs the spool's disk to keep up with it.
+- **Failed attempt:** copying every block. A transfer that outran the link to the stores filled the spool, so its sends overflowed and the host refused new scripts. Blocks now stop at 70% and wait in the ring, and a location replaces one only to prevent an overflow (`TestTransferThatExceedsSpoolAndRingReplays`).

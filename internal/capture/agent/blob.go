@@ -32,8 +32,8 @@ type blob struct {
 	changeTime unix.Timespec // of a mapped file when it was hashed
 	spoolPath  string
 	isHashOnly bool
-	// A block whose bytes were not in the ring has a location. In a spool file of 0.3.0, any block has one
-	// beside an unsynced spoolPath, and isCopyLost means that this failed verify.
+	// A block has a location if the shim has sent its file, also beside content or spoolPath.
+	// isCopyLost means that spoolPath failed verify, as an unsynced one of 0.3.0 may.
 	location   *blockLocation
 	isCopyLost atomic.Bool
 	// readUnitCount is how far any upload has read the blob, in units of progressUnitSize.
@@ -45,6 +45,8 @@ type blob struct {
 func (b *blob) isOnlyInFile() bool {
 	return b.location != nil && b.content == nil && (b.spoolPath == "" || b.isCopyLost.Load())
 }
+
+func (b *blob) omitContent() *blob { return &blob{hash: b.hash, size: b.size, location: b.location} }
 
 // isSaferThan reports whether b has a copy of content that other would lose with a change of its file.
 func (b *blob) isSaferThan(other *blob) bool {

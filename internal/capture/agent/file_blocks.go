@@ -15,7 +15,7 @@ import (
 const (
 	// Blocks are aligned, so readers of a file in the fleet name the same blobs. The small ones are for a script that reads only a part of
 	// a large one, or not within maxBlockWait. What fills no small block either is divided as it was read, and under minBlockBlobSize is a literal.
-	fileBlockSize, smallBlockSize, minBlockBlobSize = 1 << 20, 64 << 10, 8 << 10
+	fileBlockSize, smallBlockSize, minBlockBlobSize = 1 << 20, 64 << 10, minMatchedPayloadSize
 	// cachedBlockCount bounds how far the reads of all scripts may be ahead of the payloads that repeat their bytes.
 	cachedBlockCount = 64
 	// The word at each multiple of anchorSpacing in a cached block is in a hash table.

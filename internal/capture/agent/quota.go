@@ -61,15 +61,23 @@ func (a *Agent) distributeRingQuota() {
 // updatePressure has runs spool early if the stores are down, or a quarter of a ring or of their memory is in use.
 func (a *Agent) updatePressure() {
 	isHostPressed := a.isPaused || !a.clocks.hasQuorum.Load() || a.uploader.memorySize.Load() > maxAgentMemory/4
-	hasAnyTransfer := false
+	// Once the spool has no room for blocks, only their files can prevent an overflow. They have to be known by then.
+	hasAnyTransfer, needsSources := false, !a.uploader.spool.hasRoomForBlocks(2*maxRunMemory)
 	for _, r := range a.runs {
 		isPressed := isHostPressed || r.events.memorySize.Load() > maxRunMemory/4
-		hasTransfer := false
+		hasTransfer, isNearOverflow := false, false
 		for s := range r.scripts {
+			s.reader.SetNeedsSources(needsSources && a.uploader.spool.usedSize.Load() != 0)
+			// A script that only reads cannot overflow, since the shim omits those payloads.
+			usedCount := s.reader.GetUsedChunkCount()
+			isNearOverflow = isNearOverflow || usedCount > s.chunkLimit*9/10 || s.transfer.hasRepeatedBlock && usedCount > s.chunkLimit/2
 			hasTransfer = hasTransfer || s.transfer.isActive()
-			isPressed = isPressed || s.reader.GetUsedChunkCount() > s.chunkLimit/4
+			isPressed = isPressed || usedCount > s.chunkLimit/4
 		}
 		r.events.hasTransfer.Store(hasTransfer)
+		if r.events.isNearOverflow.Swap(isNearOverflow) != isNearOverflow {
+			r.events.wake()
+		}
 		r.events.setPressure(isPressed)
 		r.admissions.setPressure(isHostPressed)
 		hasAnyTransfer = hasAnyTransfer || hasTransfer

@@ -131,10 +131,15 @@ func (a *Agent) fillBlocks(s *script, series []fileRead, blocks []*fileBlock) er
 			continue
 		}
 		block.blob = &blob{size: len(content), content: content}
+		source, isActive := a.sources.findSource(series[0].source)
+		if !reader.hasReadPayload {
+			source = reader.source
+		}
+		if isActive || !reader.hasReadPayload {
+			block.blob.location = &blockLocation{Path: []byte(source.path), Offset: block.offset, Size: len(content), Reader: s.Credentials, source: source}
+		}
 		if !reader.hasReadPayload { // the recording depends on the file anyway
 			block.blob.content = nil
-			block.blob.location = &blockLocation{Path: []byte(reader.source.path), Offset: block.offset, Size: len(content),
-				Reader: s.Credentials, source: reader.source}
 			if index < len(blocks)-cachedBlockCount/2 { // one read may exceed the agent's memory
 				block.content = nil
 			}

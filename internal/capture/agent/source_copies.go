@@ -18,11 +18,7 @@ import (
 	"reprise/internal/base/retry"
 )
 
-const (
-	pathCheckInterval = 100 * time.Millisecond
-	// maxCopyPercent of the spool's quota leaves room for events, and for new scripts.
-	maxCopyPercent = 70
-)
+const pathCheckInterval = 100 * time.Millisecond
 
 // unsavedBlocks are the blobs of one fileSource that a batch needs.
 type unsavedBlocks struct {
@@ -73,9 +69,9 @@ func (s *fileSource) copyBlocks(files *spool) error {
 	const writerCount = 8
 	s.unsaved.mutex.Lock()
 	blocks := slices.Collect(maps.Keys(s.unsaved.batchCounts))
-	missingCount := len(blocks) - len(s.unsaved.copies)
 	s.unsaved.mutex.Unlock()
-	if files.usedSize.Load()+int64(missingCount)*fileBlockSize > files.quota/100*maxCopyPercent || !files.hasFreeSpace(2*int64(missingCount)*fileBlockSize) {
+	missingSize := files.measureMissing(blocks)
+	if !files.hasRoomForBlocks(missingSize) || !files.hasFreeSpace(2*missingSize) {
 		return errors.New("the spool has no room for the blocks")
 	}
 	var writers errgroup.Group

@@ -34,6 +34,8 @@ const (
 	diskBlockSize  = 4096
 	// highWaterPercent of the quota is the size above which new scripts are refused.
 	highWaterPercent = 75
+	// blockCopyPercent bounds the blocks that are also in a large file, which leaves room for events and new scripts.
+	blockCopyPercent = 70
 	// maxConcurrentWriteCount bounds the threads that a stalled disk blocks. The Go runtime ends a process at 10,000.
 	maxConcurrentWriteCount = 256
 	// maxIOErrorCount is the number of attempts after which an I/O error counts as damage.
@@ -323,6 +325,22 @@ func (s *spool) removePath(path string) {
 func (s *spool) addUsedSize(size int64) (usedSize int64) {
 	s.metrics.spoolBytes.Add(float64(size))
 	return s.usedSize.Add(size)
+}
+
+func (s *spool) hasRoomForBlocks(size int64) bool {
+	return size == 0 || s.usedSize.Load()+size <= s.quota/100*blockCopyPercent
+}
+
+// measureMissing returns the size of those of blobs that the spool lacks.
+func (s *spool) measureMissing(blobs []*blob) (size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, b := range blobs {
+		if s.blobs[b.hash] == nil {
+			size += int64(b.size)
+		}
+	}
+	return size
 }
 
 func (s *spool) checkHighWaterMark() error {

@@ -21,12 +21,14 @@ const (
 
 // spooler is the part of a stream that moves late uploads from memory to the spool.
 type spooler struct {
-	spooling      []*upload // being written, until spoolResults has the file or nil
-	spoolResults  chan *spoolFile
-	nextSpoolTime time.Time // after a failure
-	isPressed     atomic.Bool
-	originActions map[string]spoolAction // since the writer was opened
-	hasTransfer   atomic.Bool            // a script of the run is reading a large file
+	spooling       []*upload // being written, until spoolResults has the file or nil
+	spoolResults   chan *spoolFile
+	nextSpoolTime  time.Time // after a failure
+	isPressed      atomic.Bool
+	originActions  map[string]spoolAction // since the writer was opened
+	isNearOverflow atomic.Bool
+	isAwaitingRoom bool        // nextSpoolTime was set for lack of room for blocks
+	hasTransfer    atomic.Bool // a script of the run is reading a large file
 }
 
 // setPressure selects shortSpoolDelay or spoolDelay. Any goroutine may call it.
@@ -58,6 +60,9 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 	if s.spooling != nil || first == len(s.queue) {
 		return time.Time{}, false
 	}
+	if s.isAwaitingRoom && s.isNearOverflow.Load() {
+		s.nextSpoolTime = time.Time{}
+	}
 	if dueTime = s.queue[first].creationTime.Add(s.getSpoolDelay()); dueTime.Before(s.nextSpoolTime) {
 		dueTime = s.nextSpoolTime
 	}
@@ -82,8 +87,30 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 		content.Epochs = s.stores.GetEpochs()
 	}
 	blobs := s.listUnlinked(s.spooling)
+	if s.isAwaitingRoom = !s.fitBlocks(blobs); s.isAwaitingRoom {
+		s.spooling, s.nextSpoolTime = nil, time.Now().Add(shortSpoolDelay)
+		return s.nextSpoolTime, true
+	}
 	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })
 	return time.Time{}, false
+}
+
+// fitBlocks reports whether blobs may be spooled. Without room for their blocks, the events stay in the ring. Only if that is about to
+// overflow, which is a certain loss, it replaces each block by its location, which is one if the file changes.
+func (s *stream) fitBlocks(blobs []*blob) bool {
+	hasOneCopy := func(b *blob) bool { return b.location == nil || b.content == nil }
+	if s.spool.hasRoomForBlocks(s.spool.measureMissing(slices.DeleteFunc(slices.Clone(blobs), hasOneCopy))) {
+		return true
+	}
+	if !s.isNearOverflow.Load() {
+		return false
+	}
+	for index, b := range blobs {
+		if !hasOneCopy(b) {
+			blobs[index] = b.omitContent()
+		}
+	}
+	return true
 }
 
 // finishSpooling replaces the uploads that file holds, and that are still unsaved, by one.

@@ -29,9 +29,10 @@ type filePosition struct {
 type transferState struct {
 	seriesSizes map[filePosition]int64
 	// The processes of the latest sequential reads, and when the agent saw the last sequential or omitted one.
-	readers        []*process
-	readTime       time.Time
-	hasOmittedRead bool
+	readers          []*process
+	readTime         time.Time
+	hasOmittedRead   bool
+	hasRepeatedBlock bool // in another payload
 	// hasLostSource is set once a descriptor has failed to arrive, so that further reads do not wait for it.
 	hasLostSource atomic.Bool
 }
@@ -94,6 +95,7 @@ func (a *Agent) referenceRepeatedBlocks(p *process, e *event.Event) (isReady boo
 		return false
 	}
 	if reference, blobs := a.blocks.matchPayload(payload, transfer); reference != nil {
+		transfer.hasRepeatedBlock = true
 		for _, matched := range blobs {
 			p.script.run.addBlockBlob(matched)
 		}
@@ -111,7 +113,8 @@ func (r *run) addBlockBlob(added *blob) {
 	}
 	r.batch.blobSize += len(added.content)
 	if added.location != nil {
-		added.location.source.addUnsavedBlock(added)
-		r.batch.locatedBlobs = append(r.batch.locatedBlobs, added)
+		located := added.omitContent()
+		added.location.source.addUnsavedBlock(located)
+		r.batch.locatedBlobs = append(r.batch.locatedBlobs, located)
 	}
 }

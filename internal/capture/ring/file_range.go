@@ -32,6 +32,17 @@ func (r *Reader) ResetSentFileCount() {
 	})
 }
 
+// SetNeedsSources changes Header.NeedsSources.
+func (r *Reader) SetNeedsSources(needsSources bool) {
+	r.mapping.catchFault(func() {
+		if field := &r.mapping.GetHeader().NeedsSources; needsSources {
+			atomic.StoreUint64(field, 1)
+		} else if atomic.LoadUint64(field) != 0 {
+			atomic.StoreUint64(field, 0)
+		}
+	})
+}
+
 // ResetOmittedInode makes the shim keep all payloads again, until the ring is nearly full.
 func (r *Reader) ResetOmittedInode() {
 	r.mapping.catchFault(func() { atomic.StoreUint32(&r.mapping.GetHeader().OmittedInode, 0) })

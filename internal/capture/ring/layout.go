@@ -108,6 +108,8 @@ type Header struct {
 	// SentFileCount counts the descriptors that the shim has sent without waiting, until ResetSentFileCount. It stops at MaxSentFileCount.
 	// That is 0 under an agent of 0.3.0, which has no limit, and accepts O_PATH only for a large file.
 	SentFileCount, MaxSentFileCount uint32
+	// NeedsSources is 1 while the shim is to send each large file that is read, also if it omits no payload.
+	NeedsSources uint64
 	// ExclusionGeneration counts the automata that UpdateExclusion has written.
 	ExclusionGeneration uint32
 }

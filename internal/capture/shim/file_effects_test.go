@@ -4,6 +4,7 @@ package shim_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"reprise/internal/capture/ring"
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/knownissue"
 )
@@ -22,9 +24,9 @@ func requireReplay(t *testing.T, cluster *testcluster.Cluster, run, recorded str
 	}
 }
 
-// readStoredBytes returns the concatenation of the files with the objects of a store.
-func readStoredBytes(cluster *testcluster.Cluster, store string) (stored []byte) {
-	_ = filepath.WalkDir(cluster.GetNode(store).DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+// readStoredBytes returns the concatenation of the files in the data directory of a node.
+func readStoredBytes(cluster *testcluster.Cluster, node string) (stored []byte) {
+	_ = filepath.WalkDir(cluster.GetNode(node).DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path) // a directory, or a file that was just replaced, adds nothing
 		stored = append(stored, content...)
 		return nil
@@ -193,17 +195,73 @@ func TestOmittedReadsOfDeletedFileMoveToSpool(t *testing.T) {
 	}
 }
 
+type listedRun struct {
+	StoredBytes int `json:"stored_bytes"`
+}
+
 func TestListedSizeIncludesBlocks(t *testing.T) {
 	const imageSize = 8 << 20
 	cluster := testcluster.Start(t)
 	cluster.RequireSuccess("record", "--required", "--run", "job", "md5sum", createImage(t, imageSize))
 	cluster.RequireSuccess("seal", "job")
-	type listedRun struct {
-		StoredBytes int `json:"stored_bytes"`
-	}
 	var err error
 	if size := testcluster.DecodeJSONLines[listedRun](t, cluster.RequireSuccess("ls", "--json"))[0].StoredBytes; size < imageSize {
 		err = fmt.Errorf("ls shows only %d bytes for reads of %d", size, imageSize)
 	}
 	knownissue.ExpectFailure(t, "listed-size-omits-file-blocks", "ls shows only", err)
+}
+
+func TestTransferThatExceedsSpoolAndRingReplays(t *testing.T) {
+	const stepCount, spoolQuota = 96, 64 << 20
+	cluster := testcluster.Start(t, fmt.Sprintf("[agent]\nring_quota = \"16MiB\"\nspool_quota = %d", spoolQuota))
+	script := formatPythonCommand(`null = os.open(os.devnull, 1)
+while os.write(1, b".") and os.read(0, 1): os.write(null, os.read(image, 1 << 20))`)
+	command := cluster.NewCommand("record", "--required", "--run", "job", "--", "sh", "-c", script, createImage(t, stepCount<<20))
+	stdin, _ := command.StdinPipe()
+	stdout, _ := command.StdoutPipe()
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = stdout.Read(make([]byte, 1))
+	cluster.RequireSuccess("seal", "job")
+	cluster.KillNode("store1")
+	cluster.KillNode("store2")
+	paths, _ := filepath.Glob(filepath.Join(cluster.LoadConfig().Agent.RingDirectory, "*.ring"))
+	mapping, err := ring.Map(paths[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = mapping.Unmap() }()
+	for range stepCount {
+		_, _ = stdin.Write([]byte{0})
+		_, _ = stdout.Read(make([]byte, 1))
+		testcluster.WaitUntil(t, "the ring has room for the next step", func() bool {
+			reader, err := ring.NewReader(mapping)
+			return err == nil && reader.GetUsedChunkCount()*ring.ChunkSize < 12<<20
+		})
+	}
+	if err := errors.Join(stdin.Close(), command.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	if size := len(readStoredBytes(cluster, "agent")); size > spoolQuota*3/4 {
+		t.Errorf("the spool has %d of %d bytes, so new scripts are refused", size, spoolQuota)
+	}
+	cluster.StartNodes()
+	requireReplay(t, cluster, "job", strings.Repeat(".", stepCount+1))
+}
+
+func TestSlowReadersShareTheirReads(t *testing.T) {
+	const readCount, readSize = 40, 4096
+	cluster := testcluster.Start(t)
+	script := formatPythonCommand(fmt.Sprintf(`import time; os.read(image, 1 << 20)
+for _ in range(%d): time.sleep(0.03); print(zlib.crc32(os.read(image, %d)))`, readCount, readSize))
+	sizes := map[int]int{}
+	for _, size := range []int{1 << 20, 2 << 20} { // in the first file, the slow reads are empty
+		run := fmt.Sprint("job", size)
+		requireReplay(t, cluster, run, cluster.RequireSuccess("record", "--required", "--run", run, "--", "sh", "-c", script, createImage(t, size)))
+		sizes[size] = testcluster.DecodeJSONLines[listedRun](t, cluster.RequireSuccess("seal", "--json", run))[0].StoredBytes
+	}
+	if addedSize := sizes[2<<20] - sizes[1<<20]; addedSize > readCount*readSize/2 {
+		t.Errorf("reads of %d bytes add %d to the run's own segments", readCount*readSize, addedSize)
+	}
 }
