@@ -243,6 +243,8 @@ static long hook_copy_file_range(int source, long *source_offset, int target, lo
                                            : issue_pseudo_call(target, 0, SEEK_CUR, 0, SYS_lseek));
     if ((size_t)MAX(distance, -distance) < MIN(size, (size_t)MAX(from.st_size - start, 0)))
       return set_errno(-EINVAL);
+    if (distance < 0 && from.st_size - start >= COPY_BUFFER_SIZE) // or a later read gets the copy
+      size = MIN(size, (size_t)(from.st_size - start));
   }
   if (issue_pseudo_call(target, F_GETFL, 0, 0, SYS_fcntl) & O_APPEND)
     return set_errno(-EBADF);

@@ -82,8 +82,9 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 	if len(s.sites) > maxSiteCount {
 		return nil, fmt.Errorf("the file has over %d sites", maxSiteCount)
 	}
+	s.scannedSize = 0
 	for _, section := range listSections(file) {
-		if len(s.sites) == 0 || section.Name != ".rodata" {
+		if len(s.sites) == 0 || section.Name != ".rodata" && !isCode(section) { // a static build has its constants in its code
 			continue
 		}
 		hasSelfTest := false

@@ -181,8 +181,10 @@ func TestScanCrossesBlocks(t *testing.T) {
 
 func TestCodeThatVerifiesItselfIsNotPatched(t *testing.T) {
 	t.Parallel()
-	if sites, err := Scan(bytes.NewReader(assemble(t, "rdrand %rax", ".section .rodata\n.asciz \"FIPS integrity test failed\""))); err == nil {
-		t.Errorf("found the sites %v, expected an error", sites)
+	for _, section := range []string{".rodata", ".text"} {
+		if sites, err := Scan(bytes.NewReader(assemble(t, "rdrand %rax", ".section "+section+"\n.asciz \"FIPS integrity test failed\""))); err == nil {
+			t.Errorf("with the message in %s found the sites %v, expected an error", section, sites)
+		}
 	}
 }
 

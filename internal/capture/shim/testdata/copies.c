@@ -21,6 +21,13 @@ CASE(copy_between_files) {
   printf("%d\n", copy_file_range(99, 0, target, 0, 1, 0) < 0 ? errno : 0);
 }
 
+CASE(copy_rest_to_same_file) {
+  int file = memfd_create("file", 0);
+  ftruncate(file, 3 << 20);
+  long count = copy_file_range(file, &(off_t){1 << 20}, file, &(off_t){3 << 20}, 1 << 30, 0);
+  printf("%ld %ld\n", count, lseek(file, 0, SEEK_END));
+}
+
 static void print_result(long result) { printf(" %ld\n", result < 0 ? -errno : result); }
 
 CASE(vmsplice_and_tee) {
