@@ -103,6 +103,7 @@ func (p *process) restoreMemory(saved *checkpoint.Process) (err error) {
 	}
 	for _, mapping := range saved.Mappings {
 		p.mapAnonymous(copyOrigin, mapping.Start, mapping.End-mapping.Start, readWrite, unix.MAP_FIXED_NOREPLACE)
+		p.memory.noteMapping(mapping.Start, mapping.End-mapping.Start)
 		if mapping.IsFile && !mapping.IsShared { // madvise cannot revert it to its file
 			p.memory.patched = p.memory.patched.replace(mapping.Start, mapping.End, region{start: mapping.Start, end: mapping.End})
 		}

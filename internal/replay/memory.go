@@ -17,6 +17,8 @@ const (
 	// The kernel keeps at least minStackSize free below the stack, whatever the limit.
 	minStackSize = 64 << 20
 	maxStackSize = 1 << 30
+	// maxExtendedStackSize applies to a larger limit, and to a changed one, whose value is not recorded.
+	maxExtendedStackSize = 8 << 30
 
 	anonymousFlags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE
 	readWrite      = unix.PROT_READ | unix.PROT_WRITE
@@ -32,6 +34,8 @@ type addressSpace struct {
 	glibcFeatures                      uint64 // the address of what withholdFeatures has yet to change, or 0
 	programBreak                       uint64
 	stackStart, stackEnd               uint64 // of the first thread
+	stackProtection                    uint64 // in addition to readWrite
+	mappingEnd                         uint64 // of the highest mapping so far below the stack
 	scratchSize                        uint64 // the used part of the area at channel.ScratchAddress
 	// isLayoutChanged is set once an edited script has kept memory that the recorded one released.
 	isLayoutChanged  bool
@@ -72,11 +76,19 @@ func (p *process) applyMemoryCall(call, e *event.Event) error {
 		p.sendSystemCall(e, 0, unix.SYS_MUNMAP, address, length)
 		p.forgetRange(address, end)
 	case unix.SYS_MPROTECT:
+		if call.Arguments[2]&unix.PROT_GROWSDOWN != 0 && address > p.memory.stackStart && address < p.memory.stackEnd {
+			address, length, p.memory.stackProtection = p.memory.stackStart, end-p.memory.stackStart, call.Arguments[2]&unix.PROT_EXEC
+		}
 		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, address, length, call.Arguments[2]&^unix.PROT_GROWSDOWN)
 		p.memory.regions = p.memory.regions.protect(address, end, call.Arguments[2])
 		p.memory.stores.hasWritableMapping = p.memory.stores.hasWritableMapping || slices.ContainsFunc(p.memory.regions, region.isCompared)
 	case unix.SYS_MREMAP:
 		p.remapMemory(call, e)
+		p.memory.noteMapping(result, call.Arguments[2])
+	case unix.SYS_SETRLIMIT, unix.SYS_PRLIMIT64:
+		if e.Call == unix.SYS_SETRLIMIT && e.Arguments[0] == unix.RLIMIT_STACK || e.Call == unix.SYS_PRLIMIT64 && e.Arguments[1] == unix.RLIMIT_STACK && e.Arguments[2] != 0 {
+			p.extendStack(e)
+		}
 	case unix.SYS_MADVISE:
 		p.adviseMemory(call, e)
 	case unix.SYS_MLOCK, unix.SYS_MLOCK2:
@@ -107,7 +119,7 @@ func (p *process) mapMemory(call, e *event.Event) error {
 		}
 	}
 	placement := uint64(unix.MAP_FIXED_NOREPLACE)
-	if flags&unix.MAP_FIXED != 0 || p.memory.isRestored {
+	if p.memory.noteMapping(address, length) || flags&unix.MAP_FIXED != 0 || p.memory.isRestored {
 		placement = unix.MAP_FIXED
 	}
 	if reference := e.Buffers.Find(event.RoleFileContent | event.RoleReference); len(reference) == len(event.Hash{}) {
@@ -142,6 +154,28 @@ func (p *process) mapMemory(call, e *event.Event) error {
 	return nil
 }
 
+// noteMapping reports whether a new mapping takes the lowest part of the stack, which the recorded stack had not reached.
+func (s *addressSpace) noteMapping(address, length uint64) (isInStack bool) {
+	end := roundUpToPage(address + length)
+	if s.stackEnd != 0 && end > s.stackEnd-minStackSize {
+		return false
+	}
+	if s.mappingEnd, isInStack = max(s.mappingEnd, end), s.stackEnd != 0 && end > s.stackStart; isInStack {
+		s.stackStart = end
+	}
+	return isInStack
+}
+
+// extendStack maps what the stack may grow to. If this machine refuses that much, only a script that needs it crashes.
+func (p *process) extendStack(e *event.Event) {
+	memory := &p.memory
+	if start := max(memory.mappingEnd, memory.stackEnd-maxExtendedStackSize); start < memory.stackStart {
+		p.channel.SendSystemCall(unix.SYS_MMAP, start, memory.stackStart-start, readWrite|memory.stackProtection, anonymousFlags|unix.MAP_FIXED_NOREPLACE)
+		p.checks.push(check{kind: checkReply, event: e})
+		memory.stackStart = start
+	}
+}
+
 func (p *process) moveBreak(e *event.Event, programBreak uint64) {
 	oldEnd, newEnd := roundUpToPage(p.memory.programBreak), roundUpToPage(programBreak)
 	if newEnd > oldEnd {
@@ -166,7 +200,10 @@ func (p *process) startImage(image *event.Event) error {
 	content := image.Buffers.Find(event.RoleStruct)
 	stackEnd, stackSize := roundUpToPage(stackPointer+uint64(len(content))), roundUpToPage(min(max(stackLimit, minStackSize), maxStackSize))
 	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite|uint64(image.Result)&unix.PROT_EXEC, unix.MAP_FIXED_NOREPLACE)
-	p.memory.stackStart, p.memory.stackEnd = stackEnd-stackSize, stackEnd
+	p.memory.stackStart, p.memory.stackEnd, p.memory.stackProtection = stackEnd-stackSize, stackEnd, uint64(image.Result)&unix.PROT_EXEC
+	if stackLimit > maxStackSize {
+		p.extendStack(image)
+	}
 	p.channel.Send(shm.CommandWrite, content, stackPointer)
 	if err := p.startEmulation(image); err != nil {
 		return err
