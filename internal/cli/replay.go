@@ -172,6 +172,12 @@ func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Record
 		}
 		f.untilAccess = &replay.Until{Process: processIndex, Access: access}
 		options.Control = f.untilAccess.DecideEvent
+		reader, err := opened.OpenEventsAt(ctx, processIndex, access)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		return options, f.untilAccess.FindExit(reader)
 	}
 	return options, nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -17,11 +18,13 @@ func (p *process) passGap(gap event.Gap) {
 	}
 }
 
+const unscannedDetailPrefix = "any rdtsc, rdrand or cpuid in "
+
 // passUnscannedCode notes a mapping in which instructions such as rdtsc may have run unrecorded.
 func (p *process) passUnscannedCode(e *event.Event) {
 	if e.Buffers.Find(event.RoleUnscanned) != nil {
 		p.passGap(event.Gap{Kind: event.GapUnsupportedCall, EventIndex: e.Index, FirstAccess: p.fedCount + 1,
-			Detail: fmt.Sprintf("any rdtsc, rdrand or cpuid in %q is not recorded", e.Buffers.Find(event.RoleFilePath))})
+			Detail: fmt.Sprintf(unscannedDetailPrefix+"%q is not recorded", e.Buffers.Find(event.RoleFilePath))})
 	}
 }
 
@@ -74,7 +77,7 @@ func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
 	newGap := func(detail string) *event.Gap {
 		return &event.Gap{Kind: event.GapUnsupportedCall, FirstAccess: 1, Detail: detail}
 	}
-	switch {
+	switch passed := p.findPassedGap(expected); {
 	case p.editor != nil: // the edit is the more likely cause, unless a preemption and its signal directly precede the call
 		if gap := p.findPassedGap(expected); gap != nil && expected != nil && gap.Kind == event.GapConcurrentThreads && len(p.threads) == 1 && expected.Access == gap.FirstAccess+1 {
 			return gap
@@ -82,6 +85,8 @@ func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
 		return nil
 	case p.emulation != nil && len(p.emulation.MissingFeatures) > 0:
 		return newGap(p.emulation.DescribeMissingFeatures())
+	case passed != nil && strings.Contains(passed.Detail, unscannedDetailPrefix): // those instructions look like generated ones
+		return passed
 	case p.memory.hasGeneratedCode && p.channel != nil && p.channel.HasEmulatedTimestamp():
 		return newGap("code that the program generated executed rdtsc, which is not recorded there")
 	case p.memory.hasGeneratedCode && p.memory.lacksCPUIDFaults:
@@ -89,6 +94,6 @@ func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
 	case p.memory.hasGeneratedCode && p.hasGeneratedUnrecordedInstruction():
 		return newGap("code that the program generated may have executed an instruction such as rdrand, which is not recorded there")
 	default:
-		return p.findPassedGap(expected)
+		return passed
 	}
 }

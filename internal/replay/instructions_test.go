@@ -228,6 +228,22 @@ func TestUnscannedCodeIsGapIfItMatters(t *testing.T) {
 	}
 }
 
+func TestUnscannedFileIsBlamedBeforeGeneratedCode(t *testing.T) {
+	t.Parallel()
+	stoppedAgent := ring.DefaultParameters
+	stoppedAgent.ScannerPath = filepath.Join(t.TempDir(), "absent")
+	log, _ := shimtest.RecordWith(t, shimtest.Options{Ring: stoppedAgent}, runCompiler(t, `printf %s "$1" | gcc -xc -o "$0" -`, `
+#include <stdio.h>
+#include <sys/mman.h>
+int main(void) {
+  mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  printf("%llu", __builtin_ia32_rdtsc());
+}`))
+	if gap := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap).Divergence.Gap; !strings.Contains(gap.Detail, "or cpuid in") {
+		t.Errorf("the gap is %+v, expected one that names a file", gap)
+	}
+}
+
 func TestExecutableStackIsReproduced(t *testing.T) {
 	t.Parallel()
 	log, outcome := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -zexecstack -o "$0" -`, `

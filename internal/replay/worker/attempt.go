@@ -143,7 +143,7 @@ func (a *attempt) startWorker(ctx context.Context, ordinal int) error {
 		spec.Addresses = append(spec.Addresses, remote.address)
 	}
 	if until := a.options.Until; until != nil && a.ordinals[until.Process] == ordinal {
-		spec.Until = &replay.Until{Process: until.Process, Access: until.Access}
+		spec.Until = &replay.Until{Process: until.Process, Access: until.Access, HasNoExit: until.HasNoExit}
 	}
 	return a.workers[ordinal].call(ctx, methodStart, a.id, &spec, nil)
 }
