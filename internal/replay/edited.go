@@ -1,7 +1,9 @@
 package replay
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
 
 	"golang.org/x/sys/unix"
 
@@ -20,10 +22,22 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		owner.isSkipping = false
 		p.checks.push(check{kind: checkSkipped, thread: owner, event: e})
 		return true, true, nil
+	case e.Call == event.CallSignal || e.Kind == event.KindExit && (e.Call == unix.SYS_RT_SIGTIMEDWAIT || e.Call.IsKernelTransfer()):
+		if !p.checks.isEmpty() {
+			return true, false, nil
+		}
+		err := cmp.Or(p.compareMasks(owner, e), p.compareTransfer(owner, e))
+		return err != nil, false, err
 	case e.Kind == event.KindExit || !p.isMadeByScript(e) || e.Call == event.CallResume:
 		return false, false, nil
 	case !p.checks.isEmpty():
 		return true, false, nil
+	}
+	if isMaskChange(e) {
+		if _, isKnown := p.findSetting(e); !isKnown {
+			p.alignment.stall = stallTimer{} // the script is waiting for the reference
+			return true, false, nil
+		}
 	}
 	if err := p.checkAlignment(e); err != nil {
 		return true, false, err
@@ -32,6 +46,12 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 	alignDeadline(owner, e)
 	actual := &owner.call
 	actualTolerance, recordedTolerance := p.classifyCall(actual), p.classifyCall(e)
+	if recordedTolerance == edit.Replaced {
+		p.editor.RememberStatus(e, p.table)
+	}
+	if owner.masks.synchronizeMasks(e); actual.Call == unix.SYS_RT_SIGPROCMASK && owner.masks.getDifference() != 0 {
+		actualTolerance = edit.Replaced // the recorded answer is another mask
+	}
 	if isFutexWait(actual) && !isFutexWait(e) {
 		if isAttempted, err := p.wakeThread(owner, recordedTolerance); isAttempted {
 			return true, false, err
@@ -50,6 +70,7 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 				p.alignment.stall = stallTimer{} // the script is waiting for the reference
 				return true, false, err
 			}
+			owner.masks.lastDifference = owner.masks.getDifference()
 		}
 		return p.feedMatch(owner, e)
 	case isFutexWait(e) && (isFutexWait(actual) || actualTolerance == edit.Required):
@@ -65,6 +86,18 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		return true, true, nil
 	}
 	return false, false, nil
+}
+
+// compareTransfer returns a divergence if exit is that of a kernel transfer from a file that the edit has changed.
+func (p *process) compareTransfer(owner *thread, exit *event.Event) error {
+	if !exit.Call.IsKernelTransfer() {
+		return nil
+	}
+	path, err := p.editor.FindChangedSource(&owner.fedEntry, exit, p.table)
+	if path == "" {
+		return err
+	}
+	return p.newDivergence(&owner.fedEntry, nil, fmt.Sprintf("the call differs: it moves other bytes from %q", path))
 }
 
 // rememberNextQuery gives a query that the edited script makes early, because it has changed or left out some output, its recorded answer.
@@ -140,6 +173,11 @@ func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed boo
 		owner.recordedTime = parseTimespec(e.Buffers)
 		owner.answeredTime = owner.recordedTime
 	}
+	if p.applyRecordedMask(owner, e); e.GetErrno() == 0 {
+		if err := p.applyEditedMask(owner); err != nil {
+			return true, false, err
+		}
+	}
 	if e.Kind == event.KindInput {
 		p.editor.Remember(e)
 		p.editor.RememberLink(e, p.table)
@@ -154,6 +192,7 @@ func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed boo
 }
 
 func (p *process) skipEvent(owner *thread, e *event.Event) {
+	p.applyRecordedMask(owner, e)
 	if e.Call == unix.SYS_MUNMAP || e.Call == unix.SYS_MREMAP {
 		p.memory.isLayoutChanged = true
 	}
@@ -195,6 +234,9 @@ func (p *process) emulateCall(owner *thread) error {
 	if owner.call.Call == event.CallInstruction {
 		p.emulateInstruction(owner)
 		return nil
+	}
+	if owner.call.Call == unix.SYS_RT_SIGPROCMASK {
+		return p.emulateMaskCall(owner)
 	}
 	if isMemoryCall(&owner.call) {
 		answered := owner.call

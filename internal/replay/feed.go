@@ -59,6 +59,11 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 				return false, err
 			}
 		}
+		if err := p.compareMasks(p.thread, e); err != nil && p.checks.isEmpty() {
+			return false, err
+		} else if err != nil { // earlier events are verified first
+			return false, nil
+		}
 		return p.feedEnd(e)
 	default:
 	}

@@ -80,7 +80,7 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 	child.inheritGaps(p, entry)
 	p.passSharedAddressSpace(child, entry)
 	if p.editor != nil {
-		child.editor = p.editor.Fork(child.summary.PID)
+		child.editor, child.thread.masks = p.editor.Fork(child.summary.PID), owner.masks
 	}
 	if stack := arguments[cloneStack]; stack != 0 {
 		child.writeUint64(child.channel.GetFrameAddress()+uint64(unsafe.Offsetof(shm.Frame{}.StackPointer)), stack)
@@ -133,6 +133,7 @@ func (p *process) feedExec(owner *thread, exit *event.Event) (isFed bool, err er
 	}
 	p.checks.push(check{kind: checkRecorded, thread: owner, event: exit})
 	p.resetThreads()
+	p.thread.masks = owner.masks
 	p.isLoading, p.memory, p.passedGaps = true, addressSpace{}, nil
 	started := p.channel
 	p.session.prefetchers.Go(func() { // the commands wait in the channel

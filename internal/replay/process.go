@@ -103,6 +103,7 @@ type thread struct {
 	search                  *preemptionSearch // for that preemption
 	// The last read of CLOCK_MONOTONIC in the recording, and the answer to that of an edited script.
 	recordedTime, answeredTime int64
+	masks                      signalMasks // only of an edited script
 }
 
 func newProcess(session *Session, index int, summary *event.Process) *process {

@@ -26,8 +26,13 @@ func classifyFileCall(call *event.Event) Tolerance {
 	switch call.Call {
 	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_LSEEK, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX:
 		return Replaced
-	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_CLOSE, unix.SYS_IOCTL:
+	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_CLOSE:
 		return Optional
+	case unix.SYS_IOCTL:
+		if FindSettingReader(call) == nil {
+			return Optional
+		}
+		return Required
 	case unix.SYS_FCNTL: // Python duplicates the descriptor to print a traceback
 		if call.GetSpec().Flags&event.FlagBlocking == 0 {
 			return Optional
@@ -57,6 +62,9 @@ func newReadAnswer(content []byte, offset int64, count uint64) Answer {
 }
 
 func (p *Process) emulateFileCall(call *event.Event, target target, content []byte) Answer {
+	if answer, isFound := p.findStatusAnswer(call, target.path, len(content)); isFound {
+		return answer
+	}
 	switch {
 	case call.Call == unix.SYS_OPEN || call.Call == unix.SYS_OPENAT:
 		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: -1, Ordinal: int32(p.addedCount)}, Kind: descriptor.KindFile, Path: target.path})

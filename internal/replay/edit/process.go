@@ -50,17 +50,19 @@ type Process struct {
 	// links has the absolute target of each known symbolic link. The content of uneditedPaths has been read as recorded, so no later link may change it.
 	links         map[string]string
 	uneditedPaths map[string]bool
+	statuses      map[statusKey]recordedStatus
 }
 
 // NewProcess returns the state of a script's first process.
 func (s *Sources) NewProcess(pid uint32) *Process {
 	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, offsets: map[descriptor.ID]int64{}, recordedAnswers: map[query]Answer{},
-		links: map[string]string{}, uneditedPaths: map[string]bool{}}
+		links: map[string]string{}, uneditedPaths: map[string]bool{}, statuses: map[statusKey]recordedStatus{}}
 }
 
 // Fork returns the state of a child.
 func (p *Process) Fork(pid uint32) *Process {
-	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, maps.Clone(p.offsets), maps.Clone(p.recordedAnswers), maps.Clone(p.links), maps.Clone(p.uneditedPaths)}
+	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, maps.Clone(p.offsets), maps.Clone(p.recordedAnswers), maps.Clone(p.links), maps.Clone(p.uneditedPaths),
+		maps.Clone(p.statuses)}
 }
 
 // target is what a call operates on.
@@ -102,15 +104,19 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 	switch {
 	case target.description != nil && int(call.Arguments[0]) >= firstAddedDescriptor:
 		return Replaced
+	case isLockCall(call) || replacesOtherFile(call, table):
+		return Required
 	case target.description.GetOutput() != descriptor.NoStream:
 		return classifyStreamCall(call)
 	case target.description != nil && (target.description.Kind == descriptor.KindPipe || int(call.Arguments[0]) == unix.Stdout) && (call.Call == unix.SYS_FSTAT || call.Call == unix.SYS_NEWFSTATAT):
 		return Optional // stdio sizes its buffer at the first output, which an added line moves
 	case target.path == "":
 		return Required
-	case p.isStaleBytecode(target.path):
+	case p.isStaleBytecode(target.path) && isBytecodeCall(call):
 		return Replaced
-	case filepath.Base(target.path) == bytecodeDirectory || isTimeZoneFile(target.path):
+	case filepath.Base(target.path) == bytecodeDirectory && (call.Call == unix.SYS_MKDIR || call.Call == unix.SYS_MKDIRAT):
+		return Optional
+	case (filepath.Base(target.path) == bytecodeDirectory || isTimeZoneFile(target.path)) && !isWritable(call, target) && isReadingCall(call):
 		return Optional
 	case !isWritable(call, target) && p.findContent(target.path) != nil:
 		return classifyFileCall(call)
@@ -118,6 +124,37 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 		p.uneditedPaths[target.path] = true
 	}
 	return Required
+}
+
+// isReadingCall reports whether a call changes no file, provided that its descriptor is not writable.
+func isReadingCall(call *event.Event) bool {
+	effects := call.Call.GetEffects()
+	return classifyFileCall(call) != Required || effects.Paths[0] == event.FileCheck || effects.Paths[0] == event.FileReadLink || effects.File == event.FileList
+}
+
+// isBytecodeCall reports whether Python makes such a call to read its cache, or to replace it by a temporary file.
+func isBytecodeCall(call *event.Event) bool {
+	for role, path := range call.Buffers.All() {
+		if role == event.RolePath && call.Call == unix.SYS_RENAME && filepath.Base(filepath.Dir(string(path))) != bytecodeDirectory {
+			return false
+		}
+	}
+	return isReadingCall(call) || call.Call == unix.SYS_WRITE || call.Call == unix.SYS_RENAME ||
+		call.Call == unix.SYS_UNLINK && filepath.Ext(string(call.Buffers.Find(event.RolePath))) != ".pyc"
+}
+
+func isLockCall(call *event.Event) bool {
+	command := call.Arguments[1]
+	return call.Call == unix.SYS_FCNTL && (command == unix.F_SETLK || command == unix.F_SETLKW || command == unix.F_OFD_SETLK || command == unix.F_OFD_SETLKW)
+}
+
+// replacesOtherFile reports whether a dup2 closes a descriptor that is no standard stream, such as the pipe of a command substitution.
+func replacesOtherFile(call *event.Event, table *descriptor.Table) bool {
+	if call.Call != unix.SYS_DUP2 {
+		return false
+	}
+	replaced := table.Get(int(call.Arguments[1]))
+	return replaced != nil && replaced.GetOutput() == descriptor.NoStream
 }
 
 // Formatting a local time for a log line makes libc look for these.

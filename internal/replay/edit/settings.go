@@ -74,6 +74,10 @@ func FindSettingReader(call *event.Event) SettingReader {
 		if arguments[1] != 0 {
 			return readDisposition
 		}
+	case unix.SYS_RT_SIGPROCMASK:
+		if arguments[1] != 0 {
+			return selectFields(1, 0, maskSize)
+		}
 	case unix.SYS_RT_SIGTIMEDWAIT:
 		return joinSettings(selectFields(0, 0, maskSize), selectFields(2, 0, timeSize))
 	case unix.SYS_SIGNALFD, unix.SYS_SIGNALFD4:

@@ -82,6 +82,15 @@ func cutDirectory(path, directory string) (rest string, isInside bool) {
 
 // findSource is findContent with the mapping that supplies the content.
 func (p *Process) findSource(path string) ([]byte, *mapping) {
+	localPath, source := p.findLocalPath(path)
+	if source == nil {
+		return nil, nil
+	}
+	return p.sources.readFile(localPath), source
+}
+
+// findLocalPath returns the file that replaces a recorded path, and its mapping. That is nil if there is none.
+func (p *Process) findLocalPath(path string) (string, *mapping) {
 	for _, mapping := range p.sources.mappings {
 		for _, recordedPath := range mapping.recordedPaths {
 			rest, isInside := cutDirectory(path, recordedPath)
@@ -91,12 +100,12 @@ func (p *Process) findSource(path string) ([]byte, *mapping) {
 			if !isInside {
 				continue
 			}
-			if content := p.sources.readFile(mapping.localPath + rest); content != nil {
-				return content, mapping
+			if p.sources.readFile(mapping.localPath+rest) != nil {
+				return mapping.localPath + rest, mapping
 			}
 		}
 	}
-	return nil, nil
+	return "", nil
 }
 
 // RememberLink notes the target of a symbolic link that a recorded input has read.
