@@ -46,6 +46,8 @@ func TestIncidents(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
 		"Tutorial":                                  testTutorial,
 		"Page":                                      testPage,
+		"PageDropsStaleContent":                     testPageDropsStaleContent,
+		"PageMarksWhatIsNotReplayed":                testPageMarksWhatIsNotReplayed,
 		"PageKeepsOneReplayForEachTab":              testPageKeepsOneReplayForEachTab,
 		"PageSearchKeyboardAndReload":               testPageSearchKeyboardAndReload,
 		"PageShowsWhatItOmits":                      testPageShowsWhatItOmits,

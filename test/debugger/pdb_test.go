@@ -1,6 +1,7 @@
 package debugger_test
 
 import (
+	"strings"
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
@@ -28,4 +29,14 @@ func TestPdbStartsWithoutExtensionModules(t *testing.T) {
 	outputs := runPrompt(t, cluster, "job", "break call chdir", "continue", "pdb", "p vlan, sys.modules['pdb'].ORIGIN", "import asyncio", "quit")
 	requireContains(t, outputs[3], "(4711, 'newer library')")
 	requireContains(t, outputs[4], "ModuleNotFoundError")
+}
+
+func TestSecretsInVariablesAreMasked(t *testing.T) {
+	const source = "import os\npassword = 'Zq%x' % 7**30\nlogin = ['admin', password]\nlong = ' ' * 1990 + password\nos.chdir('/')"
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "job", "/usr/bin/python3", "-c", source)
+	variables := runPrompt(t, cluster, "job", "break call chdir", "continue", "locals")[2]
+	if requireContains(t, variables, "['admin', '***']"); strings.Contains(variables, "Zq") {
+		t.Errorf("the variables show a part of the password:\n%s", variables)
+	}
 }

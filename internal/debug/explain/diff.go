@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
@@ -181,7 +182,7 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 				slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind != event.GapConcurrentThreads })
 		}
 	}
-	requests, err := s.LoadRequests(ctx, processIndexes, 0, func(*inspect.DecodedRequest) bool { return true })
+	requests, err := New(s.IncludeAllRequests()).LoadRequests(ctx, processIndexes, 0, func(*inspect.DecodedRequest) bool { return true })
 	if err != nil {
 		return err
 	}
@@ -199,7 +200,7 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 			}
 			s.groups[key], s.hasKey[key.key], s.hasChannel[key.channel] = append(s.groups[key], own), true, true
 		}
-		if len(operations) == 0 && current.IsOpaque && !current.IsNotification && s.IsHidden[current.ChannelID] {
+		if len(operations) == 0 && current.IsOpaque && !current.IsNotification {
 			s.keylessCount++
 		}
 	}
@@ -209,9 +210,7 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 // groupOperations returns the keys under which a request is compared, each with its operation. A read of a key that another component
 // copies belongs to the original, and a failed request without a key to its component.
 func groupOperations(g *graph.Graph, subject *graph.Request) map[groupKey]*graph.Operation {
-	if !subject.IsFile && !g.IsHidden[subject.ChannelID] {
-		return nil
-	} else if len(subject.Operations) == 0 && subject.Outcome != protocol.OutcomeAcknowledged {
+	if len(subject.Operations) == 0 && subject.Outcome != protocol.OutcomeAcknowledged {
 		return map[groupKey]*graph.Operation{{subject.Channel, subject.Channel}: graph.GetMainOperation(subject)}
 	}
 	operations := map[groupKey]*graph.Operation{}
@@ -230,9 +229,9 @@ func groupOperations(g *graph.Graph, subject *graph.Request) map[groupKey]*graph
 	return operations
 }
 
-// isAbsentRead reports whether the operation did not find its key at a peer. That includes a deletion of an absent key.
+// isAbsentRead reports whether the operation did not find its key or file. That includes a deletion of an absent key.
 func isAbsentRead(o *graph.Operation) bool {
-	return !o.IsFile && o.IsRead() && o.Value.State == protocol.StateAbsent
+	return o.IsRead() && o.Value.State == protocol.StateAbsent
 }
 
 // describeChanges returns, for each target, the kind of each mutation or absent read of subject, the direction of a counter
@@ -283,6 +282,7 @@ type requestLabel struct {
 	// changes is the result of describeChanges for a mutation, and verb its first word if it was not decoded or names an end of a list.
 	changes, verb string
 	isAbsent      bool
+	errno         syscall.Errno
 	// inversionCount is the result of countInversions.
 	inversionCount int
 }
@@ -327,7 +327,8 @@ func (s *diffSide) splitPhases(requests []*graph.Operation) []phase {
 		for _, own := range requests[start:end] {
 			label := requestLabel{script: s.Processes[s.GetScriptIndex(own.ID.Process)].Name, outcome: own.Outcome,
 				isMutation: own.HasMutation(), isRefused: own.IsRefused() || own.IsNotFound(),
-				isAbsent: isAbsentRead(own), inversionCount: s.countInversions(mutations, own.Request)}
+				errno: own.Errno, isAbsent: isAbsentRead(own) || own.IsRead() && !own.HasMutation() && !own.IsOpaque && own.HasEmptyResult(),
+				inversionCount: s.countInversions(mutations, own.Request)}
 			if own.Kind.IsMutation() {
 				if label.changes = s.changes[own]; own.IsGuessed || own.Kind == protocol.KindPush || own.Kind == protocol.KindPop {
 					label.verb = own.GetFirstWord()

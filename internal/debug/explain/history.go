@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,16 +49,17 @@ type HistoryEntry struct {
 
 // ListHistory returns the selected requests in the order in which they took effect.
 func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]HistoryEntry, error) {
+	e = New(e.IncludeAllRequests())
+	isSelectedAddress := func(address string) bool {
+		return slices.ContainsFunc(options.Peers, func(peer string) bool { return peer == address || inspect.MatchPeer(peer, address) })
+	}
 	isSelectedChannel := map[uint64]bool{}
 	clients := e.ListClients(func(component *causal.Component) bool {
-		isSelectedChannel[component.ChannelID] = slices.ContainsFunc(options.Peers, func(peer string) bool {
-			isMatch := func(address string) bool { return inspect.MatchPeer(peer, address) }
-			return peer == component.Name || isMatch(component.Name) || slices.ContainsFunc(component.Addresses, isMatch)
-		})
+		isSelectedChannel[component.ChannelID] = isSelectedAddress(component.Name) || slices.ContainsFunc(component.Addresses, isSelectedAddress)
 		return isSelectedChannel[component.ChannelID]
 	})
-	if len(options.Peers) == 0 {
-		clients = options.Processes // the file system is not a component
+	if len(options.Peers) == 0 || len(clients) == 0 || e.IsSmall() {
+		clients = options.Processes // neither the file system nor a recorded script is a component
 	} else {
 		clients = slices.DeleteFunc(clients,
 			func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
@@ -65,7 +67,9 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	var pairings pairingCollector
 	requests, isIndirect, err := e.loadHistory(ctx, clients, options, func(decoded *inspect.DecodedRequest) bool {
 		pairings.addRequest(decoded)
-		return len(options.Peers) == 0 || isSelectedChannel[decoded.Connection.Channel.ID]
+		channel := decoded.Connection.Channel
+		return len(options.Peers) == 0 || isSelectedChannel[channel.ID] || !channel.IsFile && !e.IsHidden[channel.ID] &&
+			(isSelectedAddress(channel.Name) || isSelectedAddress(decoded.Connection.Endpoint.Address.String()))
 	})
 	if err != nil {
 		return nil, err
@@ -81,9 +85,10 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	entries := make([]HistoryEntry, len(listed))
 	for index, current := range listed {
 		entries[index] = HistoryEntry{Process: e.Processes[current.ID.Process].Name, Access: current.Access, Time: current.SendTime.UTC(),
-			Channel: current.Channel, Outcome: current.Outcome.String(), Request: current.Summary, After: []inspect.Link{},
+			Channel: current.Channel, Outcome: current.Outcome.String(), Request: current.FormatSummary(), After: []inspect.Link{},
 			Note: notes[current]}
-		if current.Transaction.IsAborted && current.Action.HasAny(protocol.ActionCommit) { // PostgreSQL answers it with ROLLBACK
+		// PostgreSQL answers the commit of an aborted transaction with ROLLBACK.
+		if current.Errno != 0 || current.Transaction.IsAborted && current.Action.HasAny(protocol.ActionCommit) {
 			entries[index].Outcome = protocol.OutcomeFailed.String()
 		}
 		pairings.completeEntry(&entries[index], current)
@@ -104,7 +109,8 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
 	limit, isSelectedKey := 2*min(options.Limit, math.MaxInt32), inspect.NewKeyMatcher(options.Key)
 	isNamed := func(decoded *inspect.DecodedRequest) bool {
-		return options.Key == "" || decoded.FindOperation(isSelectedKey) != nil || decoded.ChangesRangeOf(options.Key)
+		return options.Key == "" || decoded.FindOperation(isSelectedKey) != nil || decoded.ChangesRangeOf(options.Key) ||
+			hasUnlistedOperands(decoded) && slices.ContainsFunc(strings.Fields(decoded.GetRawSummary().Sent), isSelectedKey)
 	}
 	otherWrites := make([]map[keyScheme]bool, len(e.Processes))
 	requests, err = e.LoadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
@@ -113,8 +119,9 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 		} else if isNamed(decoded) {
 			return true
 		}
-		for index := range decoded.Operations {
-			if write := &decoded.Operations[index]; mayWriteUnnamedKey(write) {
+		writes := listPossibleWrites(decoded)
+		for index := range writes {
+			if write := &writes[index]; mayWriteUnnamedKey(write) {
 				if otherWrites[decoded.ID.Process] == nil {
 					otherWrites[decoded.ID.Process] = map[keyScheme]bool{}
 				}
@@ -132,7 +139,7 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 	requests, err = e.LoadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
 		if isNamed(decoded) {
 			return isSelectedPeer(decoded)
-		} else if !slices.ContainsFunc(decoded.Operations, func(write protocol.Operation) bool {
+		} else if !slices.ContainsFunc(listPossibleWrites(decoded), func(write protocol.Operation) bool {
 			return mayWriteUnnamedKey(&write) &&
 				slices.ContainsFunc(footprints[getKeyScheme(decoded.Connection.Channel.ID, &write)], func(own *graph.Operation) bool {
 					return protocol.MayOverlap(&own.Operation, &write)
@@ -146,6 +153,19 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 		return true
 	})
 	return requests, isIndirect, err
+}
+
+// hasUnlistedOperands reports whether a decoded request may name keys that are in none of its operations.
+func hasUnlistedOperands(decoded *inspect.DecodedRequest) bool {
+	return decoded.IsOpaque && decoded.IsParsed || !decoded.IsOpaque && decoded.Outcome == protocol.OutcomeFailed && len(decoded.Request.Operations) == 0
+}
+
+// listPossibleWrites returns the operations of a request, or a write of every key if its decoder does not know its effects.
+func listPossibleWrites(decoded *inspect.DecodedRequest) []protocol.Operation {
+	if decoded.HasUnknownEffects || decoded.IsOpaque && !decoded.IsNotification && decoded.Outcome != protocol.OutcomeFailed {
+		return []protocol.Operation{{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true}}
+	}
+	return decoded.Operations
 }
 
 // keyScheme is a way to name the keys of a namespace. Within one that is not wide, different keys are different state.
@@ -177,7 +197,7 @@ func groupAliasedFootprints(requests []*graph.Request, isSelectedKey func(string
 	}
 	for _, current := range requests {
 		for _, own := range current.Operations {
-			if len(schemes) == 0 || own.IsWide() || !isSelectedKey(own.Target) || isSeen[own.GetFootprintID()] {
+			if len(schemes) == 0 || own.IsWide() || own.IsOpaque || !isSelectedKey(own.Target) || isSeen[own.GetFootprintID()] {
 				continue
 			}
 			isSeen[own.GetFootprintID()] = true

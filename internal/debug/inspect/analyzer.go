@@ -21,6 +21,8 @@ type Analyzer struct {
 	getSharedCodePaths func() (map[string]bool, error)
 	// isKernelKeyShown is nil except in the result of IncludeKernelRequests.
 	isKernelKeyShown map[string]bool
+	// includesAllRequests is true in the result of IncludeAllRequests.
+	includesAllRequests bool
 }
 
 // NewAnalyzer returns an analyzer. The caller closes index after the last use.

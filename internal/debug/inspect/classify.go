@@ -24,6 +24,14 @@ var (
 	runtimePrefixes = []string{"/usr/lib", "/usr/share/", "/usr/bin/", "/usr/local/lib", "/usr/local/share/", "/usr/local/bin/", "/lib/", "/lib64/",
 		"/etc/ld.so.", "/etc/localtime", "/etc/nsswitch.conf", "/etc/gai.conf", "/etc/host.conf", "/etc/ssl/certs/", "/etc/passwd", "/etc/group",
 		"/etc/services", "/etc/protocols", "/dev/urandom", "/var/lib/gems/"}
+	// installationPrefixes may also hold the scripts and the data of users. Within them, runtimeParts identify those of the runtime.
+	installationPrefixes = []string{"/usr/", "/lib/"}
+	runtimeParts         = []string{"/lib/python", "/lib/perl", "/lib/ruby", "/lib/tcl", "/lib/jvm/", "/lib/ssl/", "/lib64/", "-linux-gnu/", "/locale/",
+		"/locale-langpack/", "/zoneinfo/", "/terminfo/", "/ca-certificates/", "/node_modules/", "/share/perl", "/share/tcl", "/share/ruby", "/share/gems/", "/share/lua/",
+		"/share/nodejs/", "/share/java/", "/etc/python", "/etc/perl/", "/__pycache__", ".so."}
+	dataExtensions = []string{".json", ".yaml", ".yml", ".toml", ".ini", ".conf", ".csv", ".env", ".xml"}
+	// moduleExtensions are those of the files that an interpreter looks for in several directories.
+	moduleExtensions = []string{".pm", ".tm", ".rb", ".lua", ".js", ".pyx", ".pxd", ".pxi"}
 )
 
 var streamNames = [...]string{descriptor.Stdin: "stdin", descriptor.Stdout: "stdout", descriptor.Stderr: "stderr"}
@@ -42,6 +50,34 @@ func isCodePath(filePath string) bool {
 	return isSourcePath(filePath) || IsLibraryPath(filePath) || strings.Contains(filePath, ".so.") || strings.Contains(filePath, "/__pycache__") ||
 		slices.ContainsFunc(runtimeSuffixes, func(suffix string) bool { return strings.HasSuffix(filePath, suffix) }) ||
 		slices.ContainsFunc(runtimePrefixes, func(prefix string) bool { return strings.HasPrefix(filePath, prefix) })
+}
+
+// isRuntimePath is isCodePath for the files of an interpreter, its packages and libc. The name of any other does not show what it holds.
+func isRuntimePath(filePath string) bool {
+	hasPart := func(part string) bool { return strings.Contains(filePath, part) }
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(filePath, prefix) }
+	switch extension := path.Ext(filePath); {
+	case !isCodePath(filePath):
+		return false
+	case slices.ContainsFunc(runtimeParts, hasPart):
+		return !slices.Contains(dataExtensions, extension) || path.Base(filePath) == "package.json"
+	case extension == ".enc":
+		return hasPart("/encoding/")
+	default:
+		return slices.ContainsFunc(runtimeSuffixes, func(suffix string) bool { return strings.HasSuffix(filePath, suffix) }) ||
+			slices.ContainsFunc(runtimePrefixes, hasPrefix) && !slices.ContainsFunc(installationPrefixes, hasPrefix)
+	}
+}
+
+// isInstalledData reports whether isCodePath accepts a file that is neither a part of the runtime, nor source code, nor a program.
+func isInstalledData(filePath string) bool {
+	return isCodePath(filePath) && !isRuntimePath(filePath) && !isSourcePath(filePath) && (path.Base(path.Dir(filePath)) != "bin" || path.Ext(filePath) != "")
+}
+
+// isSearchedPath reports whether the absence of a file is a usual step in the search for a module or for a setting of the runtime.
+func isSearchedPath(filePath string) bool {
+	isModule := slices.Contains(moduleExtensions, path.Ext(filePath)) && !strings.HasPrefix(filePath, "./")
+	return isRuntimePath(filePath) || isModule || IsLibraryPath(filePath) && (isSourcePath(filePath) || path.Ext(filePath) == "")
 }
 
 // isRefused reports whether an access failed with EAGAIN because a lock was held or a limit was reached.
@@ -66,7 +102,8 @@ func (r *Record) IsCodeLoading() bool {
 		r.Description == nil && r.Access.Entry.IsWritingOpen():
 		return bytes.Contains(r.Access.Entry.Buffers.Find(event.RolePath), []byte("/__pycache__"))
 	case r.Description == nil:
-		return isCodePath(string(r.Access.Entry.Buffers.Find(event.RolePath)))
+		filePath := string(r.Access.Entry.Buffers.Find(event.RolePath))
+		return isSearchedPath(filePath) && (r.Access.GetErrno() != unix.EACCES || !isSourcePath(filePath))
 	default:
 		return r.Description.Kind == descriptor.KindDirectory ||
 			r.Description.Stream == descriptor.NoStream && r.isCodeFile() && !r.isDataWrite()

@@ -11,14 +11,17 @@ import (
 )
 
 // httpSecretScanner finds the secrets of one connection that no payload spells in their context, because HTTP has
-// compressed, escaped or split them. Decoded requests show such a value, and so does a script that prints it.
+// compressed, escaped or split them, or a database sends a value apart from its name.
+// Decoded requests show such a value, and so does a script that prints it.
 type httpSecretScanner struct {
 	sent, received http1.BodyScanner
 	// multiplexed decodes an HTTP/2 connection, and is nil for any other.
 	multiplexed *decode.Connection
-	// sentValues and receivedValues are the secrets that the collector has not taken yet.
-	sentValues, receivedValues []string
-	target                     string
+	// database decodes a connection to Redis or an SQL server, and is nil for any other.
+	database *decode.Connection
+	// sentValues, receivedValues and storedValues are the secrets that the collector has not taken yet.
+	sentValues, receivedValues, storedValues []string
+	target                                   string
 }
 
 func (s *httpSecretScanner) addPayload(payload []byte, isSent bool) {
@@ -27,6 +30,10 @@ func (s *httpSecretScanner) addPayload(payload []byte, isSent bool) {
 		s.multiplexed = decode.NewConnection(decode.Options{}, s.addMultiplexedRequest)
 	}
 	switch {
+	case s.database != nil && isSent:
+		s.database.AddSent(payload, protocol.Tag{Access: 1})
+	case s.database != nil:
+		s.database.AddReceived(payload, protocol.Tag{Access: 1})
 	case s.multiplexed != nil && isSent:
 		s.multiplexed.AddSent(payload, protocol.Tag{Access: 1})
 	case s.multiplexed != nil:
@@ -39,7 +46,7 @@ func (s *httpSecretScanner) addPayload(payload []byte, isSent bool) {
 }
 
 func (s *httpSecretScanner) addMultiplexedRequest(request *protocol.Request) {
-	if request.FormatStandalone == nil {
+	if s.addKeyValues(request); request.FormatStandalone == nil {
 		return
 	}
 	appendMessageSecrets := func(values []string, message []byte) []string {
@@ -50,8 +57,48 @@ func (s *httpSecretScanner) addMultiplexedRequest(request *protocol.Request) {
 	s.sentValues, s.receivedValues = appendMessageSecrets(s.sentValues, sent), appendMessageSecrets(s.receivedValues, reply)
 }
 
+// addKeyValues takes the values of the keys and fields with the name of a secret.
+func (s *httpSecretScanner) addKeyValues(request *protocol.Request) {
+	for index := range request.Operations {
+		operation := &request.Operations[index]
+		if len(operation.Value.Bytes)+len(operation.Previous.Bytes) > 0 && isSecretKey(operation.FormatTarget()) {
+			s.addStoredValue(string(operation.Value.Bytes))
+			s.addStoredValue(string(operation.Previous.Bytes))
+		}
+	}
+}
+
+func (s *httpSecretScanner) addColumnValue(column, value string) {
+	if display.IsSecretName(column) {
+		s.addStoredValue(value)
+	}
+}
+
+func (s *httpSecretScanner) addStoredValue(value string) {
+	if display.IsPlausibleSecret(value) {
+		s.storedValues = append(s.storedValues, value)
+	}
+}
+
+// startsDatabaseSession reports whether record is the first payload of a client of Redis, PostgreSQL or MySQL, whose server speaks first.
+func startsDatabaseSession(record *Record, payload []byte) bool {
+	const headerSize, mysqlVersion = 4, 10
+	switch {
+	case len(record.preceding)+len(record.answered) > 0 || record.Description != nil && !record.Description.IsSocket():
+		return false
+	case record.isSend():
+		return decode.DetectProtocol(payload).Traits.HasAny(protocol.TraitDataStore)
+	default:
+		return len(payload) > headerSize && payload[headerSize-1] == 0 && payload[headerSize] == mysqlVersion
+	}
+}
+
 // closeConnection searches the incomplete messages.
 func (s *httpSecretScanner) closeConnection() {
+	if s.database != nil {
+		s.database.Close()
+		s.database = nil
+	}
 	if s.multiplexed != nil {
 		s.multiplexed.Close()
 		s.multiplexed = nil
@@ -79,10 +126,13 @@ func (c *secretCollector) addEncodedPayload(record *Record, payload []byte) {
 	}
 	scanner := c.scanners[key]
 	if scanner == nil {
-		if !http1.IsMessageStart(payload) {
+		isHTTP := http1.IsMessageStart(payload)
+		if !isHTTP && !startsDatabaseSession(record, payload) {
 			return
 		}
-		scanner = &httpSecretScanner{target: record.GetTarget()}
+		if scanner = (&httpSecretScanner{target: record.GetTarget()}); !isHTTP {
+			scanner.database = decode.NewConnection(decode.Options{OnColumnValue: scanner.addColumnValue}, scanner.addKeyValues)
+		}
 		c.scanners[key] = scanner
 	}
 	scanner.addPayload(payload, record.isSend())
@@ -99,9 +149,10 @@ func (c *secretCollector) closeScanner(record *Record, key exchangeKey) {
 }
 
 func (c *secretCollector) takeValues(record *Record, scanner *httpSecretScanner) {
-	if len(scanner.sentValues)+len(scanner.receivedValues) > 0 {
+	if len(scanner.sentValues)+len(scanner.receivedValues)+len(scanner.storedValues) > 0 {
 		c.addValues(record.AccessNumber, "sent to "+scanner.target, scanner.sentValues)
 		c.addValues(record.AccessNumber, "read from "+scanner.target, scanner.receivedValues)
-		scanner.sentValues, scanner.receivedValues = nil, nil
+		c.addValues(record.AccessNumber, "exchanged with "+scanner.target, scanner.storedValues)
+		scanner.sentValues, scanner.receivedValues, scanner.storedValues = nil, nil, nil
 	}
 }

@@ -30,7 +30,7 @@ func (m *mappedFileSearch[Result]) searchRecord(ctx context.Context, record *Rec
 	if record.isMappedChange() {
 		return m.search(record.Event.Buffers.Find(event.RoleStruct)), nil
 	}
-	if filePath := record.getMappedPath(); filePath == "" || isCodePath(filePath) {
+	if filePath := record.getMappedPath(); filePath == "" || isRuntimePath(filePath) {
 		return result, nil
 	}
 	searchData := func(content []byte, err error) (Result, error) {

@@ -14,6 +14,7 @@ import (
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 // MaxValueSize bounds the bytes that are kept of a value or a line of output.
@@ -82,7 +83,20 @@ func (a *Analyzer) VisitRequests(ctx context.Context, processIndex int, visit fu
 	})
 }
 
-// VisitAllRequests is VisitRequests with the requests to recorded scripts too.
+// IncludeAllRequests returns a copy for listings. It also visits what has no part in a race at a hidden component:
+// the requests to recorded scripts, the calls on files that were refused or changed only a status, and the reads of installed data.
+func (a *Analyzer) IncludeAllRequests() *Analyzer {
+	including := *a
+	including.includesAllRequests = true
+	return &including
+}
+
+// isOmitted reports whether a request on a file serves only the inference of edges.
+func (a *Analyzer) isOmitted(use *traffic.FileUse) bool {
+	return use.IsOrderOnly && (!a.includesAllRequests || use.Call.GetEffects().Paths[0] != event.FileChangeStatus)
+}
+
+// VisitAllRequests is VisitRequests with the requests to recorded scripts too, if the analyzer includes them.
 func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit func(*DecodedRequest)) error {
 	decoded := &DecodedRequest{clock: access.NewClock(a.Log, a.Processes[processIndex].Script)}
 	var guessed [1]protocol.Operation
@@ -91,13 +105,13 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 	if err != nil {
 		return err
 	}
-	return a.Index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
+	visitRequest := func(request *traffic.Request) {
 		decoded.Request, decoded.Operations = request, request.Operations
 		if request.File.IsKernel {
 			a.visitKernelRequest(decoded, visit)
 			return
 		}
-		if request.File.IsOrderOnly || isCodeLoad(request) {
+		if a.isOmitted(&request.File) || isCodeLoad(request) {
 			return
 		}
 		if request.IsOpaque && guessCommand(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
@@ -109,7 +123,11 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 		}
 		decoded.followsPrompt = request.Send.First.Time < lastEnd
 		visit(decoded)
-	})
+	}
+	if a.includesAllRequests {
+		return a.Index.GetResolver().ReadRequests(ctx, processIndex, traffic.Handler{OnRequest: visitRequest})
+	}
+	return a.Index.ReadRequests(ctx, processIndex, visitRequest)
 }
 
 // findPromptEnd returns the time until which a send answers a password prompt in reply, or 0. A decoder may continue the reply past the prompt.

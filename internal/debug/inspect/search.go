@@ -11,7 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/base/parallel"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
@@ -62,13 +64,18 @@ func (e *Engine) SearchPayloads(ctx context.Context, options SearchOptions) ([]M
 			defer mutex.Unlock()
 			isWritten[name] = true
 		}
-		return record.IsCodeLoading()
+		return record.isUnsearched()
 	})
 	if err != nil || len(isWritten) == 0 {
 		return matches, err
 	}
 	// The reads of those files may precede their writes.
-	return e.searchRecords(ctx, options, func(record *Record) bool { return record.IsCodeLoading() && !isWritten[path.Base(record.GetTarget())] })
+	return e.searchRecords(ctx, options, func(record *Record) bool { return record.isUnsearched() && !isWritten[path.Base(record.GetTarget())] })
+}
+
+// isUnsearched is IsCodeLoading without the data that is installed beside code.
+func (r *Record) isUnsearched() bool {
+	return r.IsCodeLoading() && (r.Description == nil || r.Description.Kind != descriptor.KindFile || !isInstalledData(r.Description.Path))
 }
 
 // searchRecords calls isSkipped concurrently for different processes.
@@ -109,7 +116,7 @@ func (r *Record) GetCall() event.Call {
 
 // FindMatch returns the searchable content of the record if pattern matches it, or nil.
 func (r *Record) FindMatch(ctx context.Context, pattern *Pattern) (content []byte, err error) {
-	if r.IsCodeLoading() {
+	if r.isUnsearched() {
 		return nil, nil
 	}
 	return r.matchContent(ctx, pattern)
@@ -135,6 +142,19 @@ func (r *Record) matchContent(ctx context.Context, pattern *Pattern) (content []
 		return nil, err
 	}
 	return content, err
+}
+
+// FindExcerpt returns the text around a match of pattern in one access, or "".
+func (e *Engine) FindExcerpt(ctx context.Context, id causal.AccessID, pattern *Pattern) (string, error) {
+	record, err := e.ReadAccess(ctx, id)
+	if record == nil {
+		return "", err
+	}
+	content, err := record.matchContent(ctx, pattern)
+	if content == nil {
+		return "", err
+	}
+	return e.formatExcerpt(record, content, pattern), err
 }
 
 // formatExcerpt masks all of content first, so that the excerpt cannot start inside a secret.

@@ -24,7 +24,7 @@ import (
 // stores publish the list beside the pack of a large recording, and otherwise it is cached.
 
 // secretRulesVersion must increase when the code finds other secrets in the same recording, unless a pattern has changed too.
-const secretRulesVersion = 8
+const secretRulesVersion = 9
 
 // Secret is a confidential value and its first occurrence in a process.
 type Secret struct {
@@ -142,7 +142,7 @@ func (e *Engine) LocateSecrets(ctx context.Context, candidates []Secret) ([]Secr
 				}
 				payload, err = record.Access.ReadPayload(ctx)
 			}
-			if len(payload) > 0 && foreign.HasKnownSecret(slices.Concat(record.preceding, payload)) && !IsLibraryPath(record.GetTarget()) {
+			if len(payload) > 0 && foreign.HasKnownSecret(slices.Concat(record.preceding, payload)) && !isRuntimePath(record.GetTarget()) {
 				addSource(describeSource(record))
 			}
 			return true, err
@@ -195,11 +195,12 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 	case record.Access.Entry.Call.IsExec():
 		c.addExec(record)
 	case record.Access.IsSend() || record.Access.IsReceive() || record.Access.Entry.Call.IsKernelTransfer():
-		if isCode = record.IsCodeLoading(); !isCode || !IsLibraryPath(record.GetTarget()) && isSourcePath(record.GetTarget()) {
+		if isCode = record.IsCodeLoading(); !isCode || !isRuntimePath(record.GetTarget()) {
+			isCode = isCode && !isInstalledData(record.GetTarget())
 			payload, err = record.Access.ReadPayload(ctx)
 		}
 	}
-	if len(payload) == 0 {
+	if len(payload) == 0 || isCode && bytes.IndexByte(payload, 0) >= 0 { // a compiled program
 		return err
 	}
 	isCode = isCode || record.GetStreamName() != "" || bytes.HasPrefix(payload, []byte("#!"))

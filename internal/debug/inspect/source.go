@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/cmdline"
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -74,27 +75,32 @@ func (c *codeCollector) addRecord(ctx context.Context, record *Record) error {
 	return nil
 }
 
-// findProgramNames returns the base names of an execve's program and first operand, either
-// of which may be a script whose name has no extension.
+// findProgramNames returns the base names of an execve's program, of the script that an interpreter is given, and of
+// the first operand without an extension. Each may be a script, whatever its name.
 func findProgramNames(entry *event.Event) []string {
 	names := []string{path.Base(string(entry.Buffers.Find(event.RolePath)))}
-	isFirst := true
+	var argv []string
 	for role, argument := range entry.Buffers.All() {
-		if role != event.RoleArgument {
-			continue
+		if role == event.RoleArgument {
+			argv = append(argv, string(argument))
 		}
-		if !isFirst && len(argument) > 0 && argument[0] != '-' && path.Ext(string(argument)) == "" {
-			return append(names, path.Base(string(argument)))
-		}
-		isFirst = false
 	}
-	return names
+	if len(argv) == 0 {
+		return names
+	}
+	if index := slices.IndexFunc(argv[1:], func(word string) bool { return word != "" && word[0] != '-' && path.Ext(word) == "" }); index >= 0 {
+		names = append(names, path.Base(argv[1+index]))
+	}
+	return append(names, path.Base(cmdline.FindScript(argv).File))
 }
+
+// includedExtensions are those of further scripts, and of the files that scripts include.
+var includedExtensions = []string{".inc", ".lib", ".ksh", ".zsh", ".awk", ".php", ".mjs", ".cjs", ".cgi", ".expect", ".ph"}
 
 func (c *codeCollector) newCodeFile(filePath string) *CodeFile {
 	filePath = path.Clean("/" + filePath)
-	isProgram := slices.Contains(c.programPaths, path.Base(filePath))
-	file := &CodeFile{Path: filePath, IsRuntime: !isProgram && (IsLibraryPath(filePath) || !isSourcePath(filePath))}
+	isProgram := slices.Contains(c.programPaths, path.Base(filePath)) || slices.Contains(includedExtensions, path.Ext(filePath)) && !isRuntimePath(filePath)
+	file := &CodeFile{Path: filePath, IsRuntime: !isProgram && (isRuntimePath(filePath) || !isSourcePath(filePath))}
 	if !isProgram && !isCodePath(filePath) || file.IsRuntime && !c.includeRuntime {
 		return nil
 	}

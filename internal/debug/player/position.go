@@ -19,6 +19,8 @@ type Position struct {
 	Access uint64
 	// Time is the recorded time of the next event. It is zero unless the process is live.
 	Time time.Time
+	// GapAccess is the first access of the gap at which the process has stopped, or 0.
+	GapAccess uint64
 	// Description completes a sentence that starts with the name of the process.
 	Description string
 	// Awaited is the access that holds the process at a gate, or nil.
@@ -40,6 +42,7 @@ func (p *Player) GetPosition(processIndex int) Position {
 		position.Description = "has not started"
 	case status.State == replay.StateAtGap:
 		position.Description, position.IsAtGap = "stopped at a "+display.FormatGap(status.Gap), true
+		position.GapAccess = status.Gap.FirstAccess
 	case status.State == replay.StateEnded:
 		position.Description, position.HasEnded = inspect.FormatEnd(status.WaitStatus), true
 	case status.Next == nil:

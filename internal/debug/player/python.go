@@ -1,13 +1,16 @@
 package player
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -45,6 +48,8 @@ type Console struct {
 // pythonCall is one run of python_helper.py in a copy of the current process. The copy runs
 // recorded code, which is untrusted: it is served no file but the standard library's modules.
 type pythonCall struct {
+	// formatter also masks the secrets in the variables of the process.
+	formatter *display.Formatter
 	player    *Player
 	console   Console
 	reply     []byte // unread part of the answer to the last message
@@ -159,7 +164,8 @@ func (c *pythonCall) serveCall(ctx context.Context, call *event.Event) (edit.Ans
 }
 
 func (c *pythonCall) handleMessage(ctx context.Context, fields []string) (err error) {
-	formatter := &c.player.Formatter
+	c.formatter = cmp.Or(c.formatter, new(c.player.Formatter))
+	formatter := c.formatter
 	kind, fields := fields[0], append(fields[1:], "", "", "")
 	switch c.reply = nil; kind {
 	case "frame":
@@ -171,8 +177,14 @@ func (c *pythonCall) handleMessage(ctx context.Context, fields []string) (err er
 		}
 		c.frames = append(c.frames, frame)
 		return err
+	case "candidates":
+		for pair := range slices.Chunk(fields, 2) {
+			if len(pair) == 2 && display.IsSecretName(pair[0]) && display.IsPlausibleSecret(pair[1]) {
+				formatter.AddSecrets(pair[1:])
+			}
+		}
 	case "variable":
-		variable := Variable{formatter.FormatText(fields[0]), formatter.FormatText(fields[1])}
+		variable := Variable{formatter.FormatText(fields[0]), formatter.FormatSummary(fields[1])}
 		if !formatter.Reveal && display.IsSecretName(strings.TrimRight(fields[0], `'"])`)) {
 			variable.Value = display.Mask
 		}
@@ -182,8 +194,8 @@ func (c *pythonCall) handleMessage(ctx context.Context, fields []string) (err er
 	case "source":
 		c.reply, err = c.player.readSourceFile(ctx, fields[0])
 	case "module":
-		if c.console.ReadLine != nil && regexp.MustCompile(`^(/\.?[\w+-][\w.+-]*)*/lib/python3\.\d+t?(/\w+)+\.py$`).MatchString(fields[0]) {
-			c.reply, _ = os.ReadFile(fields[0]) // the importer tries another path if there is no text
+		if c.console.ReadLine != nil {
+			c.reply = readStandardModule(fields[0])
 		}
 	case "input":
 		if c.console.ReadLine != nil {
@@ -195,4 +207,18 @@ func (c *pythonCall) handleMessage(ctx context.Context, fields []string) (err er
 		}
 	}
 	return err
+}
+
+// readStandardModule returns nil unless path, with its links resolved, is a regular file of Python's standard library.
+// The recording chooses the path.
+func readStandardModule(path string) []byte {
+	pattern := regexp.MustCompile(`^(/\.?[\w+-][\w.+-]*)*/lib(64)?/python3\.\d+t?(/\w+)+\.py$`)
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil || !pattern.MatchString(path) || !pattern.MatchString(resolved) {
+		return nil
+	} else if status, err := os.Stat(resolved); err != nil || !status.Mode().IsRegular() {
+		return nil
+	}
+	content, _ := os.ReadFile(resolved) // the importer tries another path if there is no text
+	return content
 }

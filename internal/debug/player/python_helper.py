@@ -11,6 +11,7 @@ import sys
 CHANNEL = 1000
 MAX_MESSAGE_SIZE = 60000
 MAX_VALUE_LENGTH = 2000
+MAX_SECRET_LENGTH = 512
 
 
 def send_message(*fields):
@@ -37,6 +38,17 @@ def format_value(value):
     except Exception as error:
         text = "<repr raised %s>" % type(error).__name__
     return text if len(text) <= MAX_VALUE_LENGTH else text[:MAX_VALUE_LENGTH] + "..."
+
+
+def send_secret_candidates(frames: list) -> None:
+    """Sends the names and values of the short strings in the script's own frames and modules, of which the debugger masks the secret ones."""
+    scopes = [frame.f_locals for frame in frames if "/lib/python" not in frame.f_code.co_filename]
+    for module in list(sys.modules.values()):
+        if type(module) is type(sys) and "/lib/python" not in str(module.__dict__.get("__file__", "/lib/python")):
+            scopes.append(module.__dict__)
+    for scope in scopes:
+        pairs = [pair for pair in list(scope.items()) if type(pair[1]) is str and len(pair[1]) <= MAX_SECRET_LENGTH]
+        send_message("candidates", *(field for pair in pairs for field in pair))
 
 
 def send_stack(frames, _frame, _argument):
@@ -142,6 +154,8 @@ def run_command(caller, command, frame_index, argument):
         if frame_index >= len(frames):
             raise IndexError("the stack has %d frames, so frame %d does not exist" % (len(frames), frame_index))
         commands = {"stack": send_stack, "variables": send_variables, "evaluate": send_value, "pdb": run_pdb}
+        if command != "stack":
+            send_secret_candidates(frames)
         commands[command](frames, frames[frame_index], argument)
     except BaseException as error:
         send_message("error", "%s: %s" % (type(error).__name__, error))

@@ -61,7 +61,11 @@ func (t *Timeline) buildLane(ctx context.Context, processIndex int) (*Lane, erro
 	})
 	group.Go(func() error {
 		defer requests.closeChunk()
-		return t.VisitRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) { requests.addMark(new(t.newRequestMark(decoded))) })
+		return t.VisitRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) {
+			if !decoded.File.IsCheck { // a check has the number of the next access
+				requests.addMark(new(t.newRequestMark(decoded)))
+			}
+		})
 	})
 	if err := group.Wait(); err != nil {
 		return nil, err

@@ -40,13 +40,16 @@ type Mark struct {
 	Outcome   protocol.Outcome
 }
 
-// addRequest makes the mark of an access stand for a request. One send may complete several.
+// addRequest makes the mark of an access stand for a request. One send may complete several, and fails if any does.
 func (m *Mark) addRequest(request *Mark) {
-	if m.Kind != MarkWrite {
+	if m.Kind != MarkWrite && m.Kind != MarkError {
 		m.Kind = request.Kind
 	}
 	m.Label = display.Truncate(strings.TrimPrefix(m.Label+"; "+request.Label, "; "), maxLabelLength)
-	m.ChannelID, m.ReplyTime, m.Outcome = request.ChannelID, request.ReplyTime, request.Outcome
+	m.ChannelID, m.ReplyTime = request.ChannelID, request.ReplyTime
+	if m.Outcome != protocol.OutcomeFailed {
+		m.Outcome = request.Outcome
+	}
 }
 
 var markKinds = [...]string{MarkOther, MarkSend, MarkRead, MarkWrite, MarkRequest, MarkOutput, MarkError}

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
@@ -37,5 +39,21 @@ func TestWindowHasBoundedDetail(t *testing.T) {
 	edges := inspecttest.RequireValue(analyzer.ReadWindow(t.Context(), options)).Edges
 	if len(edges) != 1 || !edges[0].IsInferred() || edges[0].FromMark.Label != "SET k value-4999 -> OK" || edges[0].ToMark.Kind != MarkRead {
 		t.Errorf("edges are %+v, expected the last write before the read", edges)
+	}
+}
+
+func TestMarkShowsItsOwnRequests(t *testing.T) {
+	log := eventtest.NewLog()
+	a := inspecttest.AddClient(log, "a")
+	a.SendPayload(inspecttest.StoreDescriptor, inspecttest.EncodeCommand("INCR", "k")+inspecttest.EncodeCommand("SET", "j", "1"))
+	send := causal.AccessID{Number: a.GetLastAccess()}
+	a.ReceivePayload(inspecttest.StoreDescriptor, "-ERR value is not an integer\r\n+OK\r\n")
+	a.AddInput(unix.SYS_NEWFSTATAT, -int(unix.ENOENT), eventtest.NewBuffers(event.RolePath, "/work/date"), unix.AT_FDCWD, 1, 1).ForkChild()
+	analyzer := New(inspecttest.NewAnalyzer(t, log))
+	if mark := inspecttest.RequireValue(analyzer.FindMark(t.Context(), send, false)); mark.Outcome != protocol.OutcomeFailed {
+		t.Errorf("the pipeline has the mark %+v, expected a failed one", mark)
+	}
+	if mark := inspecttest.RequireValue(analyzer.FindMark(t.Context(), causal.AccessID{Number: a.GetLastAccess()}, false)); mark.Label != "" {
+		t.Errorf("the fork has the label %q, expected none", mark.Label)
 	}
 }

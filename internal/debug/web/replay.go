@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/player"
 )
@@ -26,7 +27,9 @@ type positionResponse struct {
 	Access      uint64 `json:"access"`
 	Description string `json:"description"`
 	// Time is absent unless the process is live.
-	Time     *float64 `json:"time,omitempty"`
+	Time *float64 `json:"time,omitempty"`
+	// GapTime is absent unless the process has stopped at a gap. It is that of the last access before the gap.
+	GapTime  *float64 `json:"gapTime,omitempty"`
 	HasEnded bool     `json:"hasEnded"`
 }
 
@@ -76,6 +79,16 @@ func (s *Server) closeReplay(_ context.Context, parameters *query) (any, error) 
 	return nil, s.replays.closeReplay(parameters.getText("tab"))
 }
 
+// findGapTime returns the offset of the last mark before the first access of a gap.
+func (s *Server) findGapTime(ctx context.Context, gap causal.AccessID) (float64, error) {
+	mark, err := s.timeline.FindMark(ctx, causal.AccessID{Process: gap.Process, Number: max(gap.Number, 1) - 1}, true)
+	if mark == nil {
+		start, _ := s.timeline.GetTimeSpan(gap.Process)
+		return s.getOffset(start), err
+	}
+	return s.getUnixOffset(mark.End), err
+}
+
 func (s *Server) describeStop(ctx context.Context, replayer *player.Player, isNew bool) (*replayResponse, error) {
 	response := &replayResponse{Current: replayer.GetCurrent(), HasEnded: true, Stack: []string{}, IsNew: isNew}
 	if instant := replayer.GetTime(); !instant.IsZero() {
@@ -87,6 +100,13 @@ func (s *Server) describeStop(ctx context.Context, replayer *player.Player, isNe
 			Description: s.timeline.GetProcessName(processIndex) + " " + position.Description}
 		if position.Access != 0 {
 			converted.Time, response.HasEnded = new(s.getOffset(position.Time)), false
+		}
+		if position.IsAtGap {
+			gapTime, err := s.findGapTime(ctx, causal.AccessID{Process: processIndex, Number: position.GapAccess})
+			if err != nil {
+				return nil, err
+			}
+			converted.GapTime = &gapTime
 		}
 		if position.Awaited != nil {
 			link, err := replayer.ExplainWait(processIndex)

@@ -141,5 +141,17 @@ func (s *Server) getAccess(ctx context.Context, parameters *query) (any, error) 
 	if parameters.err != nil {
 		return nil, parameters.err
 	}
-	return s.timeline.DescribeAccess(ctx, id, payloadLimit)
+	detail, err := s.timeline.DescribeAccess(ctx, id, payloadLimit)
+	if err != nil || len(detail.Text) < payloadLimit || parameters.getText("searched") == "" {
+		return detail, err
+	}
+	pattern, err := compileSearch(parameters.getText("searched"))
+	if err != nil || pattern.Match([]byte(detail.Text)) {
+		return detail, err
+	}
+	excerpt, err := s.timeline.FindExcerpt(ctx, id, pattern)
+	if excerpt != "" {
+		detail.Text += "\n\nLater in the payload: " + excerpt
+	}
+	return detail, err
 }

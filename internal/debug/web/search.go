@@ -28,14 +28,22 @@ func (s *Server) newMatchResponse(processIndex int, accessNumber uint64, instant
 	return matchResponse{processIndex, accessNumber, s.timeline.FormatAccess(processIndex, accessNumber), s.getOffset(instant), text}
 }
 
-// getMatches searches the given processes, or else all, for literal text, ignoring case. It looks
-// at requests as the page shows them, such as `GET vlan`, and at the bytes of payloads.
-func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error) {
-	const maxMatchCount, maxTextLength = 200, 1024
-	text := parameters.getText("text")
+func compileSearch(text string) (*inspect.Pattern, error) {
+	const maxTextLength = 1024
 	pattern, err := inspect.CompilePattern("(?i)" + regexp.QuoteMeta(text))
 	if err != nil || text == "" || len(text) > maxTextLength {
 		return nil, fmt.Errorf("%w: text has %d bytes, expected 1 to %d bytes of UTF-8", errInvalidParameter, len(text), maxTextLength)
+	}
+	return pattern, nil
+}
+
+// getMatches searches the given processes, or else all, for literal text, ignoring case. It looks
+// at requests as the page shows them, such as `GET vlan`, and at the bytes of payloads.
+func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error) {
+	const maxMatchCount = 200
+	pattern, err := compileSearch(parameters.getText("text"))
+	if err != nil {
+		return nil, err
 	}
 	processIndexes := parameters.getProcessesOrAll("processes")
 	if parameters.err != nil {

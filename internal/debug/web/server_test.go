@@ -17,9 +17,10 @@ import (
 func newServer(t *testing.T) *web.Server {
 	t.Helper()
 	log := eventtest.NewLog()
+	payload := "token=hunter2\n" + strings.Repeat(".", 5000) + "core-17"
 	server := log.AddScript("server", "10.0.0.2").ListenSocket(3, "10.0.0.2:80")
-	log.AddScript("client", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5000", "10.0.0.2:80").SendPayload(3, "token=hunter2").ExitProcess(0)
-	server.AcceptConnection(3, 4, "10.0.0.2:80", "10.0.0.1:5000").ReceivePayload(4, "token=hunter2").ExitProcess(0)
+	log.AddScript("client", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5000", "10.0.0.2:80").SendPayload(3, payload).ExitProcess(0)
+	server.AcceptConnection(3, 4, "10.0.0.2:80", "10.0.0.1:5000").ReceivePayload(4, payload).ExitProcess(0)
 	index, err := causal.Open(t.Context(), log, causal.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -58,6 +59,7 @@ func TestResponses(t *testing.T) {
 		{"GET", prefix, http.StatusOK, "<canvas"},
 		{"GET", prefix + "api/why", http.StatusOK, "null"},
 		{"GET", prefix + "api/access?process=1&access=4", http.StatusOK, "token=***"},
+		{"GET", prefix + "api/access?process=1&access=4&searched=CORE", http.StatusOK, "core-17"},
 		{"GET", prefix + "api/search?text=TOKEN", http.StatusOK, "server:6"},
 		{"GET", prefix + "api/access?process=2&access=1", http.StatusBadRequest, `process is "2"`},
 		{"GET", prefix + "api/access?process=0&access=99", http.StatusBadRequest, `access is "99"`},

@@ -9,7 +9,7 @@ func listDevicePatterns() []secretPattern {
 		words    = `(?:` + word + `[ \t]+){0,8}?`
 		encoding = `(?:(?:\d{1,3}|0x|(?:hmac-|cmac-|aes-)?(?:md5|sha|aes)[\w-]*|3?des\d*|ascii(?:-text)?|hex(?:adecimal)?|(?:irreversible-)?cipher(?:text)?|` +
 			`simple|plain(?:text)?|clear|encrypted|hashed|ENC|local|remote|level|key|key-string|password|pass-phrase|read|write|text|type|value)[ \t]+)*`
-		secret = `(?:\\"([^\r\n]*?)\\"|"([^"\r\n]*)"|((?:[^\s"\\]|\\[^nr"])+))`
+		secret = `(?:\\"([^\r\n]*?)\\"|"((?:[^"\\\r\n]|\\.)*\\?)"|((?:[^\s"\\]|\\[^nr"])(?:[^\s"\\]|\\[^nr"]|\\?"\w)*))`
 		value  = `[ \t]+` + encoding + secret
 		// mixedWord has at least six characters, with a letter and a digit.
 		mixedWord = `[a-z][^\s"'\\]{4,}\d[^\s"'\\]*|[a-z][^\s"'\\]*\d[^\s"'\\]{4,}|\d[^\s"'\\]*[a-z][^\s"'\\]{4,}`
@@ -24,6 +24,8 @@ func listDevicePatterns() []secretPattern {
 				`wpa-(?:psk|passphrase|hexkey)|pass-phrase|psksecret|psk set-key|sec(?:urity)?\.psk|auth_pass|` +
 				`(?:encrypted|simple|authentication|privacy|plain-text|area|domain|hello|local|login|auth|priv)-password(?:-value)?|(?:auth|priv)-pass)` +
 				`(?:[ \t]+(?:address|hostname)[ \t]+` + words + `key)?` + value},
+		// A passphrase may have spaces and quotation marks, so one that is not quoted extends to the end of its line.
+		{"wpa-passphrase|wpa-psk", `(?m)(?:^|\\n|#)[ \t]*wpa-(?:passphrase|psk)[ \t]+` + encoding + `(?:"((?:[^\r\n\\]|\\[^nr])*)"|((?:[^\s"\\]|\\[^nr"])(?:[^\r\n\\]|\\[^nr])*))`},
 		// Statements that have a key or a password after their operands.
 		{" key |\tkey ", `\b(?:(?:tacacs|radius|tacplus|hwtacacs|ldap)(?:-server)?|server-private|isakmp|pac|ospfv?3?|key-chain|client|failover)[ \t]+` + words + `key` + value},
 		{"password|passwd|secret", `\b(?:username|local-user|enable|neighbor|peer|ppp|isis|vtp|ftp|wlan|(?:tacacs|radius|tacplus)(?:-server)?)[ \t]+` +

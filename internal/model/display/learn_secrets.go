@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -66,11 +67,16 @@ func ListFormSecrets(form string) (secrets []string) {
 	return secrets
 }
 
+// getYAMLPropertyPattern matches the anchor and the tag before a value.
+var getYAMLPropertyPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\A(?:[&!][\w!/.:-]*[ \t]+){1,2}`) })
+
 func listSpanSecrets(content []byte, spans [][2]int, isCode bool) (secrets []string) {
 	for _, span := range spans {
 		value := string(content[span[0]:span[1]])
 		if isQuoted := span[0] > 0 && bytes.ContainsAny(content[span[0]-1:span[0]], `"'`); !isQuoted {
-			if value = strings.TrimRight(value, `',;)]`); isCall(value) || isCode && isExpression(value) {
+			if property := getYAMLPropertyPattern().FindString(value); property != "" {
+				value = strings.Trim(value[len(property):], `"'`)
+			} else if value = strings.TrimRight(value, `',;)]`); isCall(value) || isCode && isExpression(value) {
 				continue
 			}
 		}

@@ -48,6 +48,8 @@ func listSecretPatterns() []secretPattern {
 	const bulk = `\$\d+\r\n`
 	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
 	const literal = `[bru]{0,2}(?:(?:"""|")((?:[^"\\\r\n]|\\.)*)"|(?:'''|')([^'\r\n]*)')`
+	const partHeader, nextPart = `"\r?\n(?:[^\r\n]+\r?\n)*\r?\n`, `\r?\n--[^\r\n]*\r?\n[^\r\n]*name="\w*`
+	nameField := `(?:` + strings.Join(nameFieldSuffixes, "|") + `)`
 	secretNameHints := getSecretNameHints()
 	return slices.Concat(listDevicePatterns(), []secretPattern{getCommandPattern()}, []secretPattern{
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
@@ -71,6 +73,10 @@ func listSecretPatterns() []secretPattern {
 		{`pass"|pass'`, `["']pass["'][ \t]*(?:=>|:)[ \t]*["']([a-z ]*[^a-z "'\r\n][^"'\r\n]*)["']`},
 		// A field of a multipart form, and an element that an attribute names.
 		{"form-data", `form-data;[ \t]*name="?[^\s";]*` + secretName + `\]?"?(?:;[^\r\n]*)?\r?\n(?:[^\r\n]+\r?\n)*\r?\n((?s:.*?))(?:\r?\n--|\z)`},
+		// A name and its value as two adjacent fields of a form or a query, in either order.
+		{secretNameHints + "|form-data", nameField + `=[^\s&"']*` + secretName + `&\w*value=([^\s&"']+)|\b\w*value=([^\s&"']+)&\w*` + nameField + `=[^\s&"']*` + secretName + `\b|` +
+			nameField + partHeader + `[^\r\n]*` + secretName + nextPart + `value` + partHeader + `((?s:.*?))(?:\r?\n--|\z)|` +
+			`value` + partHeader + `([^\r\n]+)` + nextPart + nameField + partHeader + `[^\r\n]*` + secretName + `\r?\n`},
 		{secretNameHints, ` (?:name|key|id)=["'][^\s"']*` + secretName + `["'](?:[^<>]*[^<>/])?>([^<\s][^<]*)</`},
 		// String literals in code and in printed objects: after a subscript or a type, with a prefix, in a list, or as a default.
 		{secretNameHints + "|$pass", `(?:` + secretName + `|\$pass)\d?["']?[\]}]?(?:: *(?:str|string|bytes|Optional\[str\]|str \| None))?` +
@@ -78,7 +84,7 @@ func listSecretPatterns() []secretPattern {
 		{"getenv(|environ.", `(?:getenv|environ\.get|environ\.setdefault)\(["']\w*` + secretName + `["'], *` + literal},
 		{secretNameHints, `\$\{\w*` + secretName + `:?[-=]["']?([^\s"'$}]+)`},
 		// The first line of a block scalar of YAML.
-		{secretNameHints, secretName + `:[ \t]*[|>][+-]?\r?\n[ \t]+([^\s-][^\r\n]*)`},
+		{secretNameHints, secretName + `:[ \t]*(?:[&!]\S*[ \t]+)*[|>][+-]?\r?\n[ \t]+([^\s-][^\r\n]*)`},
 		// .netrc, .pgpass, ODBC connection strings, redis.conf and snmpd.conf.
 		{"login |login\t", `\b(?:machine[ \t]+\S+|default)\s+login[ \t]+\S+[ \t]+password[ \t]+(?:"([^"\r\n]*)"|(\S+))`},
 		{":5432:|:6432:|:*:", `(?m)^[\w.*/-]+:(?:\d+|\*):[\w*-]+:[\w*.@-]+:([^\r\n]+)`},

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"sync"
@@ -24,9 +25,9 @@ type Extent struct {
 type CodeFile struct {
 	file *os.File
 
-	mutex   sync.Mutex
-	size    uint64
-	extents map[event.Hash]func() (Extent, error)
+	mutex sync.Mutex
+	size  uint64
+	blobs map[event.Hash]*codeBlob
 }
 
 func newCodeFile() (*CodeFile, error) {
@@ -34,25 +35,33 @@ func newCodeFile() (*CodeFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the code file: %w", err)
 	}
-	return &CodeFile{file: os.NewFile(uintptr(descriptor), "reprise-code"), extents: map[event.Hash]func() (Extent, error){}}, nil
+	return &CodeFile{file: os.NewFile(uintptr(descriptor), "reprise-code"), blobs: map[event.Hash]*codeBlob{}}, nil
 }
 
-// Add returns the extent of the blob with the hash. It calls read the first time only.
+// codeBlob is the state of one blob. mutex is held while it is read.
+type codeBlob struct {
+	mutex    sync.Mutex
+	extent   Extent
+	isLoaded bool
+}
+
+// Add returns the extent of the blob with the hash. It calls read until that succeeds, since the context of one caller may end.
 func (c *CodeFile) Add(hash event.Hash, read func() ([]byte, error)) (Extent, error) {
 	c.mutex.Lock()
-	getExtent := c.extents[hash]
-	if getExtent == nil {
-		getExtent = sync.OnceValues(func() (Extent, error) {
-			content, err := read()
-			if err != nil {
-				return Extent{}, err
-			}
-			return c.appendBlob(content)
-		})
-		c.extents[hash] = getExtent
-	}
+	blob := cmp.Or(c.blobs[hash], &codeBlob{})
+	c.blobs[hash] = blob
 	c.mutex.Unlock()
-	return getExtent()
+	blob.mutex.Lock()
+	defer blob.mutex.Unlock()
+	if blob.isLoaded {
+		return blob.extent, nil
+	}
+	content, err := read()
+	if err == nil {
+		blob.extent, err = c.appendBlob(content)
+	}
+	blob.isLoaded = err == nil
+	return blob.extent, err
 }
 
 func (c *CodeFile) appendBlob(content []byte) (Extent, error) {

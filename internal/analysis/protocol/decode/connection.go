@@ -20,6 +20,8 @@ type Options struct {
 	IsDatagram bool
 	// FindScript is protocol.Conversation.FindScript.
 	FindScript func(hash string) []byte
+	// OnColumnValue is protocol.Conversation.OnColumnValue.
+	OnColumnValue func(column, value string)
 }
 
 // Statistics say how much of a connection was understood.
@@ -56,7 +58,7 @@ var errGap = errors.New("the recording has a gap")
 
 // NewConnection returns a Connection that passes each request to handler.
 func NewConnection(options Options, handler protocol.Handler) *Connection {
-	connection := &Connection{conversation: protocol.Conversation{IsDatagram: options.IsDatagram, FindScript: options.FindScript}}
+	connection := &Connection{conversation: protocol.Conversation{IsDatagram: options.IsDatagram, FindScript: options.FindScript, OnColumnValue: options.OnColumnValue}}
 	connection.conversation.Emit = func(request *protocol.Request) {
 		connection.guard.IsInHandler = true
 		handler(request)

@@ -74,6 +74,7 @@ type decoder struct {
 func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
 	// Inside TLS there is no greeting, so the client's capabilities stand.
 	created := &decoder{conversation: conversation, capabilities: math.MaxUint64, isAutocommit: true, statements: map[uint32]*prepared{}}
+	created.session.OnColumnValue = conversation.OnColumnValue
 	created.session.Dialect = syntax.Dialect{IsMySQL: true, HasBackslashEscapes: true}
 	return created
 }

@@ -59,7 +59,8 @@ type decoder struct {
 }
 
 func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
-	return &decoder{conversation: conversation, preparedStatements: map[string]*prepared{}, portals: map[string]*prepared{}}
+	return &decoder{conversation: conversation, preparedStatements: map[string]*prepared{}, portals: map[string]*prepared{},
+		session: sql.Session{OnColumnValue: conversation.OnColumnValue}}
 }
 
 // ResumeAfterGap assumes that the client has not given the name of a prepared statement to another.

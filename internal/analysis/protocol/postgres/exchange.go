@@ -27,6 +27,8 @@ type prepared struct {
 
 // exchange walks the messages of one request and of its reply in lockstep.
 type exchange struct {
+	// lastParsed is the statement of the last Parse, even if that failed.
+	lastParsed *prepared
 	*decoder
 	reply         []byte // the unread messages
 	notifications [][]byte
@@ -103,6 +105,7 @@ func (d *decoder) addDelivery(body []byte) {
 // applyMessage handles one message of the client.
 func (x *exchange) applyMessage(messageType byte, body []byte) (err error) {
 	if x.errorText != "" {
+		x.visitSkippedMessage(messageType, body)
 		return nil
 	}
 	switch messageType {
@@ -134,6 +137,25 @@ func (x *exchange) applyMessage(messageType byte, body []byte) (err error) {
 		return fmt.Errorf("more than %d prepared statements and portals", sql.MaxPreparedCount)
 	}
 	return err
+}
+
+// visitSkippedMessage gives Session.OnColumnValue the parameters that the server ignored after an error.
+func (x *exchange) visitSkippedMessage(messageType byte, body []byte) {
+	if x.session.OnColumnValue == nil {
+		return
+	}
+	var parse pgproto3.Parse
+	var bind pgproto3.Bind
+	if messageType == 'P' && parse.Decode(body) == nil {
+		x.lastParsed = x.newPrepared(&parse)
+	} else if messageType == 'B' && bind.Decode(body) == nil {
+		statement := findPrepared(x.preparedStatements, bind.PreparedStatement)
+		if bind.PreparedStatement == "" || x.preparedStatements[bind.PreparedStatement] == nil {
+			statement = cmp.Or(x.lastParsed, statement)
+		}
+		execution := sql.Execution{Instance: statement.instance, Parameters: statement.decodeParameters(&bind)}
+		execution.VisitColumnValues(x.session.OnColumnValue)
+	}
 }
 
 func newUnknownInstance() syntax.Instance { return syntax.Instance{Statement: &syntax.Statement{}} }
@@ -189,15 +211,19 @@ func (x *exchange) applyParse(body []byte) error {
 		return err
 	}
 	x.isUnrepeatable, x.hasParse = x.isUnrepeatable || parse.Name != "", true
+	if x.lastParsed = x.newPrepared(&parse); x.confirmStep("1", x.lastParsed) {
+		x.preparedStatements[parse.Name] = x.lastParsed
+	}
+	return nil
+}
+
+func (x *exchange) newPrepared(parse *pgproto3.Parse) *prepared {
 	parsed := &prepared{text: parse.Query, parameterTypes: parse.ParameterOIDs}
 	parsed.instance.Statement = &syntax.Statement{Kind: syntax.KindNoEffect}
 	if instances := syntax.Parse(parse.Query, x.session.Dialect); len(instances) > 0 {
 		parsed.instance = instances[0]
 	}
-	if x.confirmStep("1", parsed) {
-		x.preparedStatements[parse.Name] = parsed
-	}
-	return nil
+	return parsed
 }
 
 // isBinaryFormat applies the rule that a single format code covers every value.
@@ -213,6 +239,13 @@ func getType(types []uint32, index int) uint32 {
 	return 0
 }
 
+func (p *prepared) decodeParameters(bind *pgproto3.Bind) (parameters []sql.Datum) {
+	for index, content := range bind.Parameters {
+		parameters = append(parameters, decodeParameter(content, isBinaryFormat(bind.ParameterFormatCodes, index), getType(p.parameterTypes, index)))
+	}
+	return parameters
+}
+
 func (x *exchange) applyBind(body []byte) error {
 	var bind pgproto3.Bind
 	if err := bind.Decode(body); err != nil {
@@ -221,9 +254,7 @@ func (x *exchange) applyBind(body []byte) error {
 	x.isUnrepeatable = x.isUnrepeatable || bind.DestinationPortal != "" || bind.PreparedStatement == "" && !x.hasParse
 	portal := *findPrepared(x.preparedStatements, bind.PreparedStatement)
 	portal.resultFormats = bind.ResultFormatCodes
-	for index, content := range bind.Parameters {
-		portal.parameters = append(portal.parameters, decodeParameter(content, isBinaryFormat(bind.ParameterFormatCodes, index), getType(portal.parameterTypes, index)))
-	}
+	portal.parameters = portal.decodeParameters(&bind)
 	if x.confirmStep("2", &portal) {
 		x.portals[bind.DestinationPortal], x.boundStatement = &portal, x.preparedStatements[bind.PreparedStatement]
 	}

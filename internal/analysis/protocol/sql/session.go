@@ -28,6 +28,8 @@ const MaxPreparedCount = 1 << 16
 type Session struct {
 	Dialect  syntax.Dialect
 	Database string
+	// OnColumnValue is protocol.Conversation.OnColumnValue.
+	OnColumnValue func(column, value string)
 
 	request *protocol.Request
 	// firstOperationIndex is where the operations of the open transaction start in request.
@@ -45,7 +47,7 @@ type Session struct {
 // ResumeAfterGap returns the session that follows a gap in the recording. It keeps the settings, and
 // assumes that a transaction may be open that has written anything and has a snapshot of any age.
 func (s *Session) ResumeAfterGap() Session {
-	resumed := Session{Dialect: s.Dialect, Database: s.Database, server: s.server, transactionCount: s.transactionCount, resetSettings: s.resetSettings, settings: s.settings}
+	resumed := Session{Dialect: s.Dialect, Database: s.Database, OnColumnValue: s.OnColumnValue, server: s.server, transactionCount: s.transactionCount, resetSettings: s.resetSettings, settings: s.settings}
 	resumed.hasGap, resumed.mayHaveSnapshot = true, true
 	resumed.addUnknownWrite()
 	return resumed
@@ -146,6 +148,9 @@ func (s *Session) newChannelOperation(kind protocol.Kind, channel string, payloa
 func (s *Session) Execute(e *Execution) {
 	if e.Kind == syntax.KindExecute {
 		s.resolvePrepared(e)
+	}
+	if s.OnColumnValue != nil {
+		e.VisitColumnValues(s.OnColumnValue)
 	}
 	s.request.Action |= e.RequestAction
 	s.request.TrialConstraints |= e.GetTrialConstraints()

@@ -226,7 +226,7 @@ func trackFileWrites(requests []*Request, getTransfer func(*Request) *fileTransf
 				}
 				own.Value, contents[own.Target] = protocol.NewValue(transfer.payload), protocol.Value{}
 				continue
-			case transfer.call.IsOpen() && !wasAbsent[own.Target]:
+			case transfer.call.IsOpen() && (!wasAbsent[own.Target] || known.State == protocol.StateKnown || known.State == protocol.StateExists):
 				own.Kind = protocol.KindExpire // O_CREAT changes nothing of a file that exists
 				continue
 			case transfer.isSequential && known.State == protocol.StateKnown && len(known.Bytes) < MaxMessageSize:
@@ -246,7 +246,7 @@ func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer
 	openIndex, isAtEnd, writeTimes := 0, false, listFileWriteTimes(requests)
 	for index, current := range requests {
 		if !current.IsFile || len(current.Operations) != 1 || !current.Operations[0].IsRead() || current.Operations[0].IsOnLock() ||
-			current.Operations[0].IsRejected() {
+			current.Operations[0].IsRejected() || current.Errno != 0 && current.Errno != unix.ENOENT {
 			current.FirstAccess = current.Access
 			if joined = append(joined, current); current.IsFile {
 				open = nil

@@ -46,6 +46,9 @@ type Graph struct {
 	LockHolds      []*LockInterval
 	recorded       *plan.RecordedOrder
 	timelines      timelineCache
+	// localEdges holds the results of listLocalEdges, of which hasLocalPath has visited localVisitCount.
+	localEdges      map[int][]causal.Edge
+	localVisitCount int
 	// distantCount is the part of maxDistantCount that is used, and SearchLimits has the bounds that a search reached.
 	distantCount int
 	SearchLimits
@@ -87,7 +90,8 @@ func (o *Operation) GetFootprintID() FootprintID {
 func (r *Reader) NewGraph(ctx context.Context, requests []*Request) (*Graph, error) {
 	graph := &Graph{Reader: r, EdgesTo: map[traffic.RequestID][]causal.Edge{}, predecessors: map[*Request][]*Request{},
 		ByScript: map[int][]*Request{}, namespaces: map[NamespaceID]*namespaceIndex{}, overlapping: map[FootprintID][]*Operation{},
-		WritesByTarget: map[string]map[uint64][]*Operation{}, IsWritten: map[uint64]bool{}, recorded: plan.NewRecordedOrder(r.Index)}
+		WritesByTarget: map[string]map[uint64][]*Operation{}, IsWritten: map[uint64]bool{}, recorded: plan.NewRecordedOrder(r.Index),
+		localEdges: map[int][]causal.Edge{}}
 	if err := graph.orderRequests(ctx, requests); err != nil {
 		return nil, err
 	}
@@ -376,12 +380,12 @@ func (g *Graph) IsRecordedBefore(ctx context.Context, before, after *Request) bo
 	if before.ReplyAccess == 0 || before.ID.Process == after.ID.Process || !before.IsFile && !g.IsHidden[before.ChannelID] {
 		return false
 	}
-	isOrdered, err := g.recorded.IsOrdered(ctx, causal.AccessID{Process: before.ID.Process, Number: before.ReplyAccess},
-		after.GetAccessID())
+	reply := causal.AccessID{Process: before.ID.Process, Number: before.ReplyAccess}
+	isOrdered, err := g.recorded.IsOrdered(ctx, reply, after.GetAccessID())
 	if ctx.Err() == nil { // the end of the time for experiments fails no command
 		g.KeepReadError(err)
 	}
-	return isOrdered && err == nil
+	return isOrdered && err == nil || g.hasLocalPath(reply, causal.AccessID{Process: after.ID.Process, Number: after.Access - 1})
 }
 
 // IsSynchronized is IsRecordedBefore, and also true if the messages passed through a queue or a channel of a hidden component.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -16,6 +17,7 @@ import (
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/descriptor"
+	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
 
@@ -74,6 +76,8 @@ type Request struct {
 	// Call is that of a request on a file, and waitCount counts the sleeps and polls of its process before it.
 	Call      event.Call
 	waitCount int
+	// Errno is the error of a call on a file.
+	Errno syscall.Errno
 
 	// Position is the index in the order of effects, and snapshotPosition that of the state which its snapshot reads saw.
 	Position, snapshotPosition int
@@ -111,6 +115,14 @@ type Operation struct {
 // GetAccessID returns the access by which edges name the request.
 func (r *Request) GetAccessID() causal.AccessID {
 	return causal.AccessID{Process: r.ID.Process, Number: r.Access}
+}
+
+// FormatSummary returns Summary, with the error of a call on a file.
+func (r *Request) FormatSummary() string {
+	if r.Errno == 0 {
+		return r.Summary
+	}
+	return r.Summary + " -> " + display.GetErrnoName(r.Errno)
 }
 
 // HasMutation reports whether the request has an operation that changes state.

@@ -65,7 +65,7 @@ func (r *Reader) NewNotedStep(record *inspect.Record, note string) *Step {
 // NewRequestStep returns the step of a request with its role.
 func (r *Reader) NewRequestStep(subject *Request, note string) *Step {
 	return &Step{ID: subject.GetAccessID(), Process: r.Processes[subject.ID.Process].Name, Access: subject.Access,
-		Time: subject.SendTime.UTC(), Channel: subject.Channel, Text: subject.Summary, Note: note, After: []inspect.Link{},
+		Time: subject.SendTime.UTC(), Channel: subject.Channel, Text: subject.FormatSummary(), Note: note, After: []inspect.Link{},
 		Request: subject}
 }
 

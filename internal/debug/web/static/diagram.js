@@ -231,15 +231,21 @@ export class Diagram {
     }
   }
 
+  isOmittedByReplay({ process }) {
+    return Boolean(process && this.replayStop) && !this.replayStop.positions.some((position) => position.process === process.index);
+  }
+
   // Draws where the replay stands in each lane, and fades what it has not run yet.
   #drawCut(lanes) {
     const { replayStop, viewport, painter } = this;
-    if (!replayStop || replayStop.hasEnded) return;
+    if (!replayStop) return;
     const height = viewport.getLaneHeight();
     const points = lanes.flatMap((lane) => {
       const position = replayStop.positions.find((candidate) => candidate.process === lane.key);
-      const point = this.#getPoint(lane.key, Math.min(position?.time ?? Infinity, replayStop.time));
+      const time = position?.gapTime ?? (replayStop.hasEnded ? Infinity : Math.min(position?.time ?? Infinity, replayStop.time));
+      const point = this.#getPoint(lane.key, this.isOmittedByReplay(lane) ? -Infinity : time);
       painter.fillRectangle(point.x, point.y - height / 2, 2e5, height, { color: "background", alpha: 0.6 });
+      if (this.isOmittedByReplay(lane) || time === Infinity) return [];
       if (lane.key === replayStop.current) painter.drawDot(point, 13, { color: "text", alpha: 0.25 });
       return [{ x: point.x, y: point.y - height / 2 }, { x: point.x, y: point.y + height / 2 }];
     });
@@ -255,7 +261,7 @@ export class Diagram {
       if (component) this.#fillLane(lane, headerWidth - 1);
       const lines = [
         [(process ?? component).name, NAME_STYLE],
-        [component ? `hidden · ${component.protocol}` : process.host, { color: "muted", size: 11 }],
+        [component ? `hidden · ${component.protocol}` : `${this.isOmittedByReplay(lane) ? "not replayed · " : ""}${process.host}`, { color: "muted", size: 11 }],
         [[process?.hasFailed && process.status, process?.gapCount && `gaps: ${process.gapCount}`].filter(Boolean).join(", "), { color: "error", size: 11, isBold: true }],
       ];
       lines.forEach(([text, style], index) => painter.drawText(painter.shortenMiddle(text, headerWidth - 22, style), 14, y - 8 + 17 * index, style));

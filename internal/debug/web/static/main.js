@@ -18,7 +18,9 @@ const canvas = getElement("diagram");
 let viewport, diagram;
 // explained is the access that the explanation is about, unless it is about the failure.
 let explained, searchedText = "";
-let pendingCount = 0, isWindowLoading = false, isWindowStale = false, isPlaying = false, isMoving = false;
+let pendingCount = 0, isWindowLoading = false, isWindowStale = false, isPlaying = false;
+// lastMove ends when every move that was asked for has been made.
+let lastMove = Promise.resolve(), pendingMoveCount = 0;
 
 // Runs a task and shows its progress or error. aria-busy is false when no task is running.
 async function runTask(description, task, isRefresh = false) {
@@ -31,6 +33,7 @@ async function runTask(description, task, isRefresh = false) {
     await task();
   } catch (error) {
     Object.assign(status, { textContent: error.message, className: "failed" });
+    showNotice("");
     setPlaying(false);
   }
   if (--pendingCount > 0) return;
@@ -80,7 +83,21 @@ function showCause() {
   return refreshDiagram();
 }
 
-function zoomDiagram(factor, time = (viewport.start + viewport.end) / 2) {
+// Returns from the explanation of an access to that of the failure.
+const explainFailure = () => runTask("Explaining the failure", () => loadExplanation(undefined));
+
+function clearSelection() {
+  selectAccess(undefined);
+  if (explained) explainFailure();
+}
+
+// Returns the time of the selection if that is visible, and otherwise the middle of the view.
+function getZoomCenter() {
+  const time = diagram.selected?.time;
+  return time >= viewport.start && time <= viewport.end ? time : (viewport.start + viewport.end) / 2;
+}
+
+function zoomDiagram(factor, time = getZoomCenter()) {
   viewport.zoomAround(time, factor);
   refreshDiagram();
 }
@@ -106,7 +123,7 @@ function selectAccess(target) {
   refreshDiagram();
   if (!target) return showAccess(null);
   return runTask("Reading the access", async () => {
-    const detail = await fetchJSON("access", { process: target.process, access: target.access });
+    const detail = await fetchJSON("access", { process: target.process, access: target.access, searched: searchedText });
     if (getMarkKey(diagram.selected ?? {}) === getMarkKey(target)) showAccess(detail, searchedText, { seek: seekSelected, explain: explainSelected });
   });
 }
@@ -141,28 +158,32 @@ function selectInLane(process, time) {
   });
 }
 
+// Moves are made in turn. A step is dropped while another move waits, as when a key repeats.
+function moveReplay(action, id) {
+  if (!id && pendingMoveCount > 1) return lastMove;
+  const previousMove = lastMove;
+  pendingMoveCount++;
+  lastMove = runTask("Replaying", () => previousMove.then(() => makeMove(action, id)).finally(() => pendingMoveCount--));
+  return lastMove;
+}
+
 // The first move starts a replay of the explained scripts, or else the visible ones, at the first step.
 // Later steps continue that replay, whatever is explained or visible by then.
-async function moveReplay(action, id) {
-  if (isMoving) return;
+async function makeMove(action, id) {
   const steps = diagram.explanation?.steps ?? [];
   const isAtFirstStep = !id && steps.length && (diagram.replayStop?.hasEnded ?? true) && action === "forward";
   if (isAtFirstStep) {
     [action, id] = ["seek", { process: steps[0].process, access: steps[0].access }];
   }
   const processes = steps.length ? [diagram.explanation.process, ...steps.map((step) => step.process)] : viewport.listVisibleProcesses();
-  isMoving = true;
-  await runTask("Replaying", async () => {
-    const stop = await fetchJSON("replay", { tab: TAB, action, processes, ...id }, "POST");
-    const reason = id ? "The previous one did not include this script." : "The previous one was ended, because several other tabs have replays.";
-    showNotice(diagram.replayStop && (isAtFirstStep ? "The replay had ended, and is back at step 1." : stop.isNew && `A new replay has started. ${reason}`));
-    diagram.replayStop = stop;
-    showReplayStop(stop);
-    if (stop.hasEnded) setPlaying(false);
-    else viewport.revealPoint(stop.current, stop.time);
-    refreshDiagram();
-  });
-  isMoving = false;
+  const stop = await fetchJSON("replay", { tab: TAB, action, processes, ...id }, "POST");
+  const reason = id ? "The previous one did not include this script." : "The previous one was ended, because several other tabs have replays.";
+  showNotice(diagram.replayStop && (isAtFirstStep ? "The replay had ended, and is back at step 1." : stop.isNew && `A new replay has started. ${reason}`));
+  diagram.replayStop = stop;
+  showReplayStop(stop);
+  if (stop.hasEnded) setPlaying(false);
+  else viewport.revealPoint(stop.current, stop.time);
+  refreshDiagram();
 }
 
 function setPlaying(value) {
@@ -198,10 +219,13 @@ function exportWindow() {
   });
 }
 
-// The exact name of a process or component scrolls to its lane. Other text is searched for in the requests and payloads.
+// The exact name of a process or component scrolls to its lane, and ends the search. Other text is searched for in the requests and payloads.
 function searchRun(text) {
   const lane = viewport.lanes.find(({ process, component }) => (process ?? component).name === text.trim());
-  if (lane) return moveDiagram(0, lane.position * viewport.getLaneHeight() - viewport.scrollTop);
+  if (lane) {
+    moveDiagram(0, lane.position * viewport.getLaneHeight() - viewport.scrollTop);
+    return searchRun("");
+  }
   const [processes, scope] = getScope();
   return runTask(`Searching ${scope}`, async () => {
     const matches = text && await fetchJSON("search", { text, processes });
@@ -215,7 +239,8 @@ function searchRun(text) {
 function describePoint(x, y) {
   if (x < headerWidth) {
     const { process, component } = viewport.findLaneAt(y) ?? {};
-    return { text: process ? `${process.name} on ${process.host}, ${process.status}` : component?.name };
+    const omission = diagram.isOmittedByReplay({ process }) ? ", not replayed" : "";
+    return { text: process ? `${process.name} on ${process.host}, ${process.status}${omission}` : component?.name };
   }
   const mark = diagram.findMark(x, y);
   if (!mark) return diagram.findArrow(x, y) ?? {};
@@ -256,8 +281,8 @@ function connectPointer() {
 function connectControls() {
   const controls = [
     ["step-backward", ",", () => moveReplay("backward")], ["play", " ", togglePlaying], ["step-forward", ".", () => moveReplay("forward")],
-    ["zoom-out", "-", () => zoomDiagram(2)], ["zoom-in", "+", () => zoomDiagram(0.5)], ["show-cause", "f", showCause], ["show-all", "0", showWholeRun],
-    ["export", null, exportWindow], [null, "/", () => getElement("search").focus()], [null, "Escape", () => selectAccess(undefined)],
+    ["zoom-out", "-", () => zoomDiagram(2)], ["zoom-in", "+", () => zoomDiagram(0.5)], ["show-cause", "f", () => (explained ? explainFailure() : showCause())], ["show-all", "0", showWholeRun],
+    ["export", null, exportWindow], [null, "/", () => getElement("search").focus()], [null, "Escape", clearSelection],
     [null, "[", () => selectNeighbor(-1)], [null, "]", () => selectNeighbor(1)], [null, "k", () => selectInNextLane(-1)], [null, "j", () => selectInNextLane(1)],
     [null, "w", explainSelected], [null, "r", seekSelected],
     [null, "ArrowLeft", () => moveDiagram(-100, 0)], [null, "ArrowRight", () => moveDiagram(100, 0)],

@@ -83,10 +83,11 @@ export function showMatches(matches, searched, scope, onSelect) {
 
 export function showReplayStop(stop) {
   const maxPositionCount = 12;
-  const live = stop.positions.filter((position) => position.time !== undefined || stop.hasEnded);
+  const live = stop.positions.filter((position) => (position.time ?? position.gapTime) !== undefined || stop.hasEnded);
   const positions = live.filter((position, index) => index < maxPositionCount || position.process === stop.current);
+  const endTitle = live.some((position) => position.gapTime !== undefined) ? "The replay has halted at a gap" : "The replay has ended";
   showPanel("replay-panel",
-    createElement("h2", "", stop.hasEnded ? "The replay has ended" : "Replay"),
+    createElement("h2", "", stop.hasEnded ? endTitle : "Replay"),
     ...positions.map((position) => createElement("div", position.process === stop.current ? "" : "muted", position.description)),
     live.length > positions.length && createElement("div", "muted", `and ${live.length - positions.length} more`),
     ...stop.stack.map((frame) => createElement("div", "code frame", frame)));
