@@ -3,10 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/access"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
@@ -31,7 +34,17 @@ func openOverlappingRuns(ctx context.Context, own *recording.Recording, formatte
 			err = errors.Join(err, combined.Close())
 		}
 	}()
-	found, err := related.FindRuns(ctx, catalog, newRelatedSearch(own, overlap))
+	search := newRelatedSearch(own, overlap)
+	if overlap.ChecksClocks {
+		search.MeasureSkew = func(run, host string) time.Duration {
+			skew, err := measureClockSkew(ctx, catalog, own, run, host)
+			if err != nil {
+				combined.Omissions = append(combined.Omissions, fmt.Sprintf("the clock of %s could not be checked: %v", host, err))
+			}
+			return skew
+		}
+	}
+	found, err := related.FindRuns(ctx, catalog, search)
 	combined.Runs, combined.SkippedRuns = found.Runs, found.SkippedRuns
 	for _, omission := range found.Omissions {
 		combined.Omissions = append(combined.Omissions, string(omission))
@@ -61,6 +74,23 @@ func openOverlappingRuns(ctx context.Context, own *recording.Recording, formatte
 	}
 	combined.Analyzer, closers = inspect.NewAnalyzer(engine, index), append(closers, index.Close)
 	return combined, nil
+}
+
+// measureClockSkew returns by how much the clock of the first host of own was ahead of that of host in run.
+func measureClockSkew(ctx context.Context, catalog *recording.Catalog, own *recording.Recording, run, host string) (skew time.Duration, _ error) {
+	base := own.ListProcesses()[0].Script
+	if host == base.Host {
+		return 0, nil
+	}
+	other, err := catalog.OpenRecording(ctx, run)
+	if err != nil {
+		return 0, err
+	}
+	processes := other.ListProcesses()
+	if index := slices.IndexFunc(processes, func(process event.Process) bool { return process.Script.Host == host }); index >= 0 {
+		_, skew = access.NewAlignedClock(other.ListClockSamples(processes[index].Script.BootID), own.ListClockSamples(base.BootID))
+	}
+	return skew, other.Close()
 }
 
 func newRelatedSearch(own *recording.Recording, overlap inspect.Overlap) related.Search {

@@ -37,6 +37,10 @@ func (n *NextStep) FormatCommand(run string) string {
 // change the explanation.
 func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 	s.addScripts(ctx, explanation)
+	if len(s.ClockSkews) > 0 {
+		explanation.Caveats = append(explanation.Caveats,
+			"The clocks of the hosts differed. All times are by that of "+display.Escape(s.Processes[0].Script.Host)+".")
+	}
 	isConfirmed := explanation.Cause != nil && explanation.Cause.Confidence == finding.Confirmed
 	if isConfirmed && explanation.finding.IsCycle {
 		return

@@ -37,6 +37,8 @@ func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*E
 			overlap.Peers, overlap.Host = []string{waited.Request.Address}, ""
 		}
 	}
+	overlap.ChecksClocks = own.Cause != nil && (own.Cause.Kind == finding.ExternalWrite ||
+		own.finding.Fault != nil && own.finding.Fault.Request != nil && own.finding.Fault.Request.IsConflict())
 	if len(overlap.Peers) == 0 && overlap.Host == "" {
 		return own, nil
 	}
@@ -114,7 +116,7 @@ func isBetterExplanation(wider, own *Explanation) bool {
 // explainInCombination returns nil unless a finding has a request of another run.
 func (s *search) explainInCombination(ctx context.Context, combined *inspect.Analyzer, own *Explanation) (*Explanation, error) {
 	wider := *s.explainer
-	wider.Reader = &graph.Reader{Analyzer: combined, OnProgress: s.OnProgress}
+	wider.Reader = &graph.Reader{Analyzer: combined.AlignClocks(), OnProgress: s.OnProgress}
 	search, err := wider.startSearch(ctx, s.Failure.ID)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -207,4 +208,19 @@ func TestLastHolderOfAFileLockIsNamed(t *testing.T) {
 	c.sleepUntil(6).ExitProcess(0)
 	a.setSecond(2).awaitFileLock(3, "/work/lock", 4, unix.EINTR).ExitProcess(1)
 	requireStatements(t, newTestExplainer(t, log), "c held the lock", "At the same time")
+}
+
+func TestSkewedClockBlamesNoFormerHolder(t *testing.T) {
+	log := eventtest.NewLog()
+	former, holder, victim := addScript(log, "former"), addScript(log, "holder"), script{log.AddScript("victim", "10.0.0.2")}
+	sample := log.ListClockSamples(victim.Script.BootID)[0]
+	sample.Monotonic, sample.Realtime = 1, sample.Realtime-int64(2500*time.Millisecond)
+	log.AddClockSample("10.0.0.2", sample)
+	former.setSecond(1).asRedisClient().SendCommand("+OK\r\n", "SET", "lock", "former", "NX")
+	inspecttest.Client{Process: former.setSecond(2).Process}.SendCommand(":1\r\n", "DEL", "lock")
+	holder.setSecond(3).asRedisClient().SendCommand("+OK\r\n", "SET", "lock", "holder", "NX")
+	victim.setSecond(4).ConnectSocket(inspecttest.StoreDescriptor, "10.0.0.2:5000", inspecttest.StoreAddress)
+	inspecttest.Client{Process: victim.Process}.SendCommand("$-1\r\n", "SET", "lock", "victim", "NX")
+	victim.ExitProcess(1)
+	requireStatements(t, newTestExplainer(t, log), "holder held lock.* clocks of the hosts differed", "former held")
 }

@@ -40,7 +40,7 @@ type Explainer struct {
 
 // New returns an explainer that replays nothing. See player.NewExplainer.
 func New(analyzer *inspect.Analyzer) *Explainer {
-	return &Explainer{Reader: &graph.Reader{Analyzer: analyzer}}
+	return &Explainer{Reader: &graph.Reader{Analyzer: analyzer.AlignClocks()}}
 }
 
 // ErrNoFailure is the error of ExplainFailure for a run in which every script succeeded.

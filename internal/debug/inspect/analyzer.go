@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/model/access"
 )
 
 // Analyzer is an Engine with the causal index of its recording.
@@ -41,7 +40,7 @@ func (a *Analyzer) GetTimeSpan(processIndex int) (start, end time.Time) {
 	if span.LastTime == 0 {
 		return script.StartTime, script.StartTime
 	}
-	clock := access.NewClock(a.Log, script)
+	clock := a.GetClock(script)
 	return clock.GetWallTime(span.FirstTime), clock.GetWallTime(span.LastTime)
 }
 

@@ -17,6 +17,8 @@ type Overlap struct {
 	// Peers are addresses. Host may be empty.
 	Peers []string
 	Host  string
+	// ChecksClocks also selects the runs whose hosts had a wrong clock, which takes a longer search.
+	ChecksClocks bool
 	// MaxEventCount bounds the size of all runs together.
 	MaxEventCount uint64
 }

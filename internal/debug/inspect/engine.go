@@ -30,6 +30,10 @@ type Engine struct {
 	sshSource *traffic.SSHSource
 
 	mappedSecrets *mappedFileSearch[[]string]
+
+	// ClockSkews holds, by boot ID, what AlignClocks has added to the times of each host whose clock differed.
+	ClockSkews    map[string]time.Duration
+	alignedClocks map[string]*access.Clock
 }
 
 // NewEngine returns an engine that formats recorded data as formatter does.

@@ -111,7 +111,7 @@ func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordRead
 
 func (e *Engine) newRecordReader(reader *access.Reader, processIndex int) *recordReader {
 	script := e.Processes[processIndex].Script
-	records := &recordReader{source: e.source, reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}
+	records := &recordReader{source: e.source, reader: reader, processIndex: processIndex, script: script, clock: e.GetClock(script)}
 	records.mappedSecrets = e.mappedSecrets
 	records.ssh = e.sshSource.NewReader(processIndex, records.enqueueChannelData)
 	records.tls = traffic.NewTLSReader(records.enqueueDecryptedData)

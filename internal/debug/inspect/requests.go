@@ -98,7 +98,7 @@ func (a *Analyzer) isOmitted(use *traffic.FileUse) bool {
 
 // VisitAllRequests is VisitRequests with the requests to recorded scripts too, if the analyzer includes them.
 func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit func(*DecodedRequest)) error {
-	decoded := &DecodedRequest{clock: access.NewClock(a.Log, a.Processes[processIndex].Script)}
+	decoded := &DecodedRequest{clock: a.GetClock(a.Processes[processIndex].Script)}
 	var guessed [1]protocol.Operation
 	promptEnds := map[uint32]int64{} // by connection
 	isCodeLoad, err := a.newCodeLoadFilter()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"time"
 
 	"reprise/internal/debug/explain"
 	"reprise/internal/debug/inspect"
@@ -121,7 +122,7 @@ func (s *Server) buildExplanation(ctx context.Context, compute func(context.Cont
 	failure := explanation.Failure
 	response := &explanationResponse{
 		Failure: s.timeline.FormatAccess(failure.ID.Process, failure.Access) + " " + failure.Description, Process: failure.ID.Process,
-		Time: s.getOffset(failure.Time), Output: failure.Output, Steps: []stepResponse{}, Caveats: explanation.ListRemarks(s.runName),
+		Time: s.getHostOffset(failure.ID.Process, failure.Time), Output: failure.Output, Steps: []stepResponse{}, Caveats: explanation.ListRemarks(s.runName),
 		Title: explanation.FormatHeading(), Description: explanation.FormatDescription(), Command: explanation.FormatCommand("replay", s.runName),
 	}
 	for _, step := range explanation.Steps {
@@ -129,10 +130,15 @@ func (s *Server) buildExplanation(ctx context.Context, compute func(context.Cont
 		if step.Code != nil {
 			code = step.Code.FormatLine()
 		}
-		response.Steps = append(response.Steps, stepResponse{step.ID.Process, step.Access, step.FormatLocation(), s.getOffset(step.Time),
+		response.Steps = append(response.Steps, stepResponse{step.ID.Process, step.Access, step.FormatLocation(), s.getHostOffset(step.ID.Process, step.Time),
 			display.Escape(step.Channel), step.Text, step.Note, step.After, code})
 	}
 	return response, nil
+}
+
+// getHostOffset is getOffset for a time of an explanation. A lane has the times of its own host.
+func (s *Server) getHostOffset(processIndex int, instant time.Time) float64 {
+	return s.getOffset(instant.Add(-s.explainer.ClockSkews[s.timeline.Processes[processIndex].Script.BootID]))
 }
 
 func (s *Server) getAccess(ctx context.Context, parameters *query) (any, error) {

@@ -32,6 +32,8 @@ type Search struct {
 	Resources []resource.Use
 	// ExcludedRuns are the names of the runs that the caller already has.
 	ExcludedRuns []string
+	// MeasureSkew, if not nil, returns what must be added to the times of a host, by the clock samples of a run.
+	MeasureSkew func(run, host string) time.Duration
 	// MaxRunCount and MaxAccessCount bound Result.Runs.
 	MaxRunCount    int
 	MaxAccessCount uint64
@@ -59,6 +61,13 @@ func FindRuns(ctx context.Context, catalog *recording.Catalog, search Search) (R
 	runs, isVerified, err := catalog.ListActiveRuns(ctx, search.Period, search.listFilters())
 	if err != nil {
 		return Result{}, err
+	}
+	if search.MeasureSkew != nil && len(search.Peers) > 0 {
+		skewed, err := search.findSkewedRuns(ctx, catalog)
+		if err != nil {
+			return Result{}, err
+		}
+		runs = append(runs, skewed)
 	}
 	result := search.selectRuns(runs)
 	switch {

@@ -12,7 +12,6 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
@@ -129,7 +128,7 @@ func (r *Reader) readTrace(ctx context.Context, id causal.AccessID) (*Trace, err
 		case made != nil:
 			aliveTime = max(aliveTime, cmp.Or(made.Exit, made.Entry).Time)
 		case e != nil && e.Kind == event.KindEnd && e.Arguments[event.EndEarliestTime] != 0:
-			clock := access.NewClock(r.Log, r.Processes[id.Process].Script)
+			clock := r.GetClock(r.Processes[id.Process].Script)
 			found.EarliestEndTime = clock.GetWallTime(max(aliveTime, int64(e.Arguments[event.EndEarliestTime])))
 		case e != nil:
 			aliveTime = max(aliveTime, e.Time)
