@@ -16,7 +16,7 @@ long map_exclusion(int ring_descriptor) {
 // Returns the slot of the latest automaton, or NULL.
 static const struct automaton_state *find_update(void) {
   uint32_t generation = LOAD(ring->exclusion_generation);
-  if (generation && !update_slots) {
+  if (generation && !update_slots && IS_PERMITTED(REMAPPING)) {
     int kept = ((struct record_thread *)get_thread())->process->kept_descriptor;
     long descriptor = INVOKE(SYS_open, ring->path, O_RDONLY | O_CLOEXEC);
     long address = INVOKE(SYS_mmap, 0, 2 * EXCLUSION_SLOT_SIZE, PROT_READ, MAP_SHARED,
@@ -119,9 +119,16 @@ static bool is_interpreter(void) {
          match_query(QUERY_INTERPRETER, (char *)initial_stack[1], (uint64_t)(initial_stack + 2));
 }
 
-static bool is_first_argument(const char *path) {
-  return measure_checked(initial_stack[2], SIZE_MAX) > 0 &&
-         is_equal(get_file_name(path), get_file_name((char *)initial_stack[2]));
+// Returns whether path is the first argument of an interpreter that is no option.
+static bool is_interpreted_argument(const char *path) {
+  bool has_interpreter = false;
+  for (char **argument = (char **)initial_stack + 1;
+       measure_checked((uint64_t)*argument, SIZE_MAX) > 0; argument++)
+    if (match_query(QUERY_INTERPRETER, *argument, (uint64_t)(argument + 1)))
+      has_interpreter = true;
+    else if (!has_interpreter || **argument != '-')
+      return has_interpreter && is_equal(get_file_name(path), get_file_name(*argument));
+  return false;
 }
 
 // path may be a symbolic link to the script. A log or a lock file may have the script's name.
@@ -135,7 +142,7 @@ static OUT_OF_LINE bool is_script_excluded(int descriptor, const char *path) {
          (status.st_mode & (S_IXUSR | S_IXGRP | S_IXOTH) ||
           match_query(QUERY_EXTENSION, *resolved_path ? resolved_path : path,
                       (uint64_t)(initial_stack + 1)) ||
-          (is_first_argument(path) && match_query(QUERY_INTERPRETER, (char *)initial_stack[1], 0)));
+          is_interpreted_argument(path));
 }
 
 // An interpreter is not named after itself, and may read its script from the standard input.

@@ -72,7 +72,7 @@ type fileCache struct {
 type fileCacheEntry struct {
 	getBlob  func() (*blob, error)
 	lastUsed time.Time
-	checksum uint32          // from sampleRecurringFile
+	checksum uint32          // from checksumRecurringFile
 	isReader map[uint32]bool // by UID
 	// permanentFile, unless it is nil, keeps the entry for as long as it has a link, since a script may run it and then delete it.
 	permanentFile *os.File
@@ -110,7 +110,7 @@ func (c *fileCache) addFile(file *os.File, expected fileVersion, readerUID uint3
 		return nil, errors.Join(err, file.Close())
 	}
 	isPermanent := isOnPermanentMount(file)
-	checksum := sampleRecurringFile(file, version)
+	checksum := checksumRecurringFile(file, version)
 	c.mutex.Lock()
 	entry := c.entries[version]
 	if entry == nil || entry.checksum != checksum {
@@ -135,18 +135,14 @@ func (c *fileCache) addFile(file *os.File, expected fileVersion, readerUID uint3
 	return entry, nil
 }
 
-// sampleRecurringFile returns a checksum of up to 64 pages of a file whose version does not identify its content, and otherwise 0.
-func sampleRecurringFile(file *os.File, version fileVersion) (checksum uint32) {
-	const pageSize, maxPageCount = 4096, 64
+// checksumRecurringFile returns the checksum of a file whose version does not identify its content, and otherwise 0.
+func checksumRecurringFile(file *os.File, version fileVersion) uint32 {
 	if !sites.MayRecur(version.changed.Nano()) {
 		return 0
 	}
-	page := make([]byte, pageSize)
-	for offset := int64(0); offset < version.size; offset += max(pageSize, version.size/maxPageCount) {
-		size, _ := file.ReadAt(page, offset) // hashFile reports an error
-		checksum = crc32.Update(checksum, crc32.IEEETable, page[:size])
-	}
-	return checksum
+	digest := crc32.NewIEEE()
+	_, _ = io.Copy(digest, io.NewSectionReader(file, 0, version.size)) // hashFile reports an error
+	return digest.Sum32()
 }
 
 // reserveEntry evicts the least recently used entry of a full cache. A recent one may be the only way to a file that was sent.

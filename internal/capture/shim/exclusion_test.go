@@ -2,6 +2,7 @@ package shim_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"hash/crc64"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"reprise/internal/capture/ring"
 	"reprise/internal/fleet/testcluster"
 )
 
@@ -23,7 +25,7 @@ func startClusterWithExclusion(t *testing.T) (cluster *testcluster.Cluster, dire
 		"rotate_keys.sh": "#!/bin/sh\n" + shellCode, "rotate_keys_plain": shellCode, "rotate_keys.py": pythonCode,
 		"rotate_keys.txt": shellCode, "rotate_keys.yml": pythonCode, "ansible-playbook": "exec(open('rotate_keys.yml').read())",
 		"rotate_keys.awk": `BEGIN { print "KEY-" 6 * 7 }`, "rotate_keys.log": "logged\n", "renew é.sh": "#!/usr/bin/env sh\n" + shellCode,
-		"rotate_keys.pm": `print "KEY-", 6 * 7, "\n"; 1`, "vault": pythonCode,
+		"rotate_keys.pm": `print "KEY-", 6 * 7, "\n"; 1`, "vault": pythonCode, "rotate_keys": shellCode,
 		"nightly.sh": ". ./rotate_keys.sh",
 		"vault.py":   pythonCode, "sign.py": pythonCode, "tool.py": pythonCode, "wrapper": "#!/bin/sh\n\"$@\"\n",
 	} {
@@ -33,7 +35,7 @@ func startClusterWithExclusion(t *testing.T) (cluster *testcluster.Cluster, dire
 	}
 	const policy = "[recording]\nexclude = ['rotate_keys*', 'renew_', 'sign.py', '%s/vault*', 'command=* --un[s]eal ?', 'ba*', 'token*']\n"
 	cluster = testcluster.Start(t, fmt.Sprintf(policy, directory))
-	const setup = `cd "$0" && chmod +x *.sh *_plain wrapper && ln -s rotate_keys.sh daily && ln -s rotate_keys.py weekly && ln -s /bin/busybox ash &&
+	const setup = `cd "$0" && chmod +x *.sh *_plain wrapper && ln -s rotate_keys.sh daily && ln -s rotate_keys.py weekly && ln -s /bin/busybox ash && ln -s rotate_keys hourly &&
 		"$1" -m py_compile sign.py`
 	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", setup, directory, python))
 	return cluster, directory
@@ -49,7 +51,7 @@ func TestExcludedScriptIsNotRecordedHoweverItStarts(t *testing.T) {
 		`perl -e 'open STDIN, "rotate_keys.sh"; exec "sh"'`, `perl -e 'exec {"./rotate_keys.sh"} "other"'`, "env -i ./rotate_keys.sh",
 		python + ` -c 'import runpy; runpy.run_path("rotate_keys.py")'`, python + " -c 'import sign; pass'",
 		python + " ansible-playbook site.yml", "perl -I. -e 'use rotate_keys'", "./ash nightly.sh", "busybox sh nightly.sh",
-		"busybox sh <rotate_keys.sh", python + " vault",
+		"busybox sh <rotate_keys.sh", python + " vault", "busybox sh rotate_keys", "sh -e hourly",
 	} {
 		t.Run(code, func(t *testing.T) {
 			run := fmt.Sprint("run", index)
@@ -142,5 +144,32 @@ func TestNewExclusionAppliesToChildrenOfARunningScript(t *testing.T) {
 	}
 	if _ = input.Close(); command.Wait() != nil {
 		t.Errorf("the script ended with %v", command.ProcessState)
+	}
+}
+
+func TestNewExclusionDoesNotKillAProcessWhoseFilterForbidsMmap(t *testing.T) {
+	const script = `
+import ctypes, os, struct
+LOAD, JUMP_IF_EQUAL, RETURN, SYS_MMAP, KILL, ALLOW = 0x20, 0x15, 0x06, 9, 0x80000000, 0x7fff0000
+code = struct.pack("HBBI" * 4, LOAD, 0, 0, 0, JUMP_IF_EQUAL, 0, 1, SYS_MMAP, RETURN, 0, 0, KILL, RETURN, 0, 0, ALLOW)
+prctl, program = ctypes.CDLL(None).prctl, struct.pack("HP", 4, ctypes.cast(code, ctypes.c_void_p).value)
+assert prctl(38, 1, 0, 0, 0) == 0 and prctl(22, 2, program) == 0  # PR_SET_NO_NEW_PRIVS, PR_SET_SECCOMP
+os.write(1, b"\n"); os.read(0, 1); os.open(os.devnull, os.O_RDONLY); os._exit(0)`
+	cluster := testcluster.Start(t)
+	command := cluster.NewCommand("record", "--required", python, "-c", script)
+	input, _ := command.StdinPipe() // Start reports these errors too
+	output, _ := command.StdoutPipe()
+	if err := command.Start(); err != nil || !bufio.NewScanner(output).Scan() {
+		t.Fatalf("the script did not install its filter: %v", err)
+	}
+	cluster.AppendConfig("[recording]\nexclude = ['date']")
+	paths, _ := filepath.Glob(filepath.Join(cluster.LoadConfig().Agent.RingDirectory, "*.ring"))
+	mapping, err := ring.Map(strings.Join(paths, ""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	testcluster.WaitUntil(t, "the ring has the exclusion", func() bool { return mapping.GetHeader().ExclusionGeneration != 0 })
+	if err := errors.Join(mapping.Unmap(), input.Close(), command.Wait()); err != nil {
+		t.Errorf("the script ended with %v", err)
 	}
 }
