@@ -100,7 +100,7 @@ const (
 	EndFramed   ReplyEnd = iota // by the protocol's framing or, in an opaque request, by the next send
 	EndPrompt                   // by heuristics such as a prompt; a live replay expects exactly its bytes
 	EndOfStream                 // the client read the end of the stream after an opaque reply
-	EndUnread                   // the client did not read the body of an HTTP/1 response to its end
+	EndUnread                   // the client did not read the body of an HTTP response to its end
 )
 
 // Request is one request and its reply. It and every slice in it are valid only during
@@ -159,6 +159,10 @@ type Request struct {
 	HasUnknownEffects bool
 	// FormatStandalone is set in HTTP/2. It returns the request and its reply, if any, as HTTP/1.1 messages.
 	FormatStandalone func() (sent, reply []byte)
+	// IsAborted marks an HTTP/2 request that neither ended nor got a response.
+	IsAborted bool
+	// IsFragment marks a message of a gRPC call whose other messages share its reply.
+	IsFragment bool
 	// Summarize returns the text for GetRawSummary, which may exceed MaxSummaryPartSize.
 	Summarize func(*Request) Summary
 }

@@ -54,6 +54,8 @@ type Trials struct {
 	EncodeStatement func(text string) []byte
 	// IsLockFailure reports whether a reply is the error that FailAtLock causes.
 	IsLockFailure func(reply []byte) bool
+	// IsUndoIncomplete reports whether the reply to the first statement of Undo says that a change has remained. It may be nil.
+	IsUndoIncomplete func(reply []byte) bool
 	// IsCatalogConflict reports whether a reply is an error that only the wait for a concurrent definition causes. It may be nil.
 	IsCatalogConflict func(reply []byte) bool
 	IsError           func(reply []byte) bool

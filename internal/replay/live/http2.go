@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/grpc"
 	"reprise/internal/analysis/protocol/http2"
 	"reprise/internal/analysis/protocol/rest"
@@ -59,7 +58,7 @@ func (r *route) acceptsHTTP2(ctx context.Context) bool {
 }
 
 // exchangeHTTP2 takes a request and returns its response in the form of HTTP/1.1.
-func exchangeHTTP2(ctx context.Context, transport *http.Transport, sent []byte, timeout time.Duration) ([]byte, error) {
+func exchangeHTTP2(ctx context.Context, transport *http.Transport, sent []byte, maxBodySize int, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(sent)))
@@ -75,11 +74,12 @@ func exchangeHTTP2(ctx context.Context, transport *http.Transport, sent []byte, 
 		return nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, protocol.MaxBufferedSize))
+	body, err := io.ReadAll(io.LimitReader(response.Body, int64(maxBodySize)))
 	exchange := rest.Exchange{Response: response}
 	exchange.SetResponseBody(body)
 	if grpc.IsCall(request.Header) && len(body) == 0 {
-		exchange.Response = new(grpc.NewErrorResponse(cmp.Or(grpc.GetErrorText(response.Header), grpc.GetErrorText(response.Trailer))))
+		exchange.Response = new(grpc.NewErrorResponse(cmp.Or(response.Header.Get("Grpc-Status"), response.Trailer.Get("Grpc-Status")),
+			cmp.Or(grpc.GetErrorText(response.Header), grpc.GetErrorText(response.Trailer))))
 	}
 	return exchange.FormatResponse(), err
 }

@@ -89,8 +89,9 @@ func (e *effect) addSuccessor(successor *effect) {
 
 // connectionLoader is the state of one recorded connection while one process is read.
 type connectionLoader struct {
-	recorded *traffic.Connection
-	effects  []*effect
+	hasFragment bool // see protocol.Request.IsFragment
+	recorded    *traffic.Connection
+	effects     []*effect
 	// unsolicited is what an opaque peer sent by itself, such as a greeting. It is expected before the next reply.
 	unsolicited                    []byte
 	getTime                        func(monotonic int64) time.Time
@@ -98,6 +99,9 @@ type connectionLoader struct {
 }
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
+	if l.hasFragment = l.hasFragment || request.IsFragment; request.IsAborted { // sending it would complete it
+		return
+	}
 	isOpaque := request.IsOpaque || request.ReplyEnd == protocol.EndPrompt
 	followsSessionEnd, endsStream := request.ErrorClass == protocol.ErrorExpired, request.ReplyEnd == protocol.EndOfStream
 	answersChallenge := request.Role == protocol.RoleChallengeAnswer
@@ -190,6 +194,9 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 	}
 	if recorded.HasUnrecordedSend {
 		return newRefusal("the recording lacks the bytes that sendfile sent to %q", target.component.Name)
+	}
+	if l.hasFragment {
+		return newRefusal("a gRPC call to %q streams several messages for one reply, and only single messages can be forwarded", target.component.Name)
 	}
 	selected, err := decode.FindProtocol(recorded.Statistics.Protocol)
 	if err != nil {

@@ -30,8 +30,9 @@ var errNotCompared = errors.New("the reply is not compared")
 
 // mismatchError describes a reply of the scratch service that differs from the recorded one.
 type mismatchError struct {
-	actual   string
-	hasReply bool
+	isIrreversible bool // the request could not be undone, and must not be tried again
+	actual         string
+	hasReply       bool
 }
 
 func (e *mismatchError) Error() string { return e.actual }
@@ -149,7 +150,7 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 	}
 	var err error
 	if c.replies, c.requestCount = nil, len(requests); transport != nil {
-		err = c.exchangeStreams(ctx, transport, requests, timeout)
+		err = c.exchangeStreams(ctx, transport, current, requests, timeout)
 	} else {
 		err = c.exchangeBytes(current, slices.Concat(requests...), timeout)
 	}
@@ -185,9 +186,14 @@ func (c *scratchConnection) compareReply(current *effect, actual scratchReply) e
 	return nil
 }
 
-func (c *scratchConnection) exchangeStreams(ctx context.Context, transport *http.Transport, requests [][]byte, timeout time.Duration) error {
+func (c *scratchConnection) exchangeStreams(ctx context.Context, transport *http.Transport, current *effect, requests [][]byte, timeout time.Duration) error {
+	maxBodySize := protocol.MaxBufferedSize
+	if current.hasPartialReply { // the response may never end
+		recorded, _ := http1.ParseExchange(current.Sent, current.Reply)
+		maxBodySize = len(recorded.ResponseBody)
+	}
 	for _, request := range requests {
-		reply, err := exchangeHTTP2(ctx, transport, request, timeout)
+		reply, err := exchangeHTTP2(ctx, transport, request, maxBodySize, timeout)
 		if err != nil {
 			return err
 		}
@@ -254,11 +260,11 @@ func (c *scratchConnection) compareOpaqueReply(current *effect) error {
 
 func describeMismatch(current *effect, summary string, actual []byte) error {
 	if summary != current.summary || bytes.Equal(actual, current.Reply) {
-		return &mismatchError{summary, true}
+		return &mismatchError{actual: summary, hasReply: true}
 	}
 	offset := 0
 	for offset < min(len(actual), len(current.Reply)) && actual[offset] == current.Reply[offset] {
 		offset++
 	}
-	return &mismatchError{fmt.Sprintf("%s, which differs at byte %d of the reply", summary, offset), true}
+	return &mismatchError{actual: fmt.Sprintf("%s, which differs at byte %d of the reply", summary, offset), hasReply: true}
 }

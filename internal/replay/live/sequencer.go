@@ -386,7 +386,7 @@ func (q *sequencer) collectResult(timeout <-chan time.Time) error {
 }
 
 func (q *sequencer) finishStep(result trialResult) error {
-	if _, isMismatch := errors.AsType[*mismatchError](result.err); isMismatch && !result.isFinal {
+	if mismatch, isMismatch := errors.AsType[*mismatchError](result.err); isMismatch && !result.isFinal && !mismatch.isIrreversible {
 		if result.triedVersion, result.wouldWait = q.version, errors.Is(result.err, errWouldWait); !result.wouldWait {
 			result.mismatchVersions = append(result.mismatchVersions, q.version)
 		}

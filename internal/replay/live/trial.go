@@ -206,7 +206,13 @@ func (t *trial) runTrial(lockStatement string) error {
 			return t.keepRequest()
 		}
 	}
-	if undoErr := t.undoRequest(steps); undoErr != nil {
+	if undoErr := t.runStatements(steps.Undo); undoErr != nil {
+		return undoErr
+	}
+	if isMismatch && !wouldWait && (t.statement.isFailed || !t.statement.isObserver) && t.statements.IsUndoIncomplete != nil {
+		mismatch.isIrreversible = t.statements.IsUndoIncomplete(t.connection.replies[0].content)
+	}
+	if undoErr := t.undoSnapshot(); undoErr != nil {
 		return undoErr
 	}
 	return err
@@ -229,7 +235,7 @@ func (t *trial) executeUncommitted() error {
 	statements.Alone.Keep = []string{statements.WaitAtLock} // any statement other than the commit
 	t.statements, t.isPremature = &statements, false
 	err := t.runTrial(statements.FailAtLock)
-	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch {
+	if mismatch, isMismatch := errors.AsType[*mismatchError](err); isMismatch && !mismatch.isIrreversible {
 		return nil
 	}
 	t.isUncommitted = err == nil
@@ -246,10 +252,10 @@ func (t *trial) checkSnapshot() error {
 	return nil
 }
 
-// undoRequest starts the transaction again if the request has taken its snapshot.
-func (t *trial) undoRequest(steps *protocol.TrialSteps) error {
-	if err := t.runStatements(steps.Undo); err != nil || !t.statement.transaction.TakesSnapshot {
-		return err
+// undoSnapshot starts the transaction again if the request has taken its snapshot.
+func (t *trial) undoSnapshot() error {
+	if !t.statement.transaction.TakesSnapshot {
+		return nil
 	}
 	if err := t.runStatements([]string{t.statements.Rollback}); err != nil {
 		return err

@@ -113,6 +113,9 @@ func compareHTTPReplies(request, recorded, actual []byte) bool {
 		if isEqual, isEtcd := etcd.CompareCalls(request, recorded, actual); isEtcd {
 			return isEqual
 		}
+		if status := first.Response.Header.Get("Grpc-Status"); status != "" && status != second.Response.Header.Get("Grpc-Status") {
+			return false
+		}
 	}
 	api, _ := rest.SelectAPI(etcd.Gateway, first.Request)
 	return first.Response.StatusCode == second.Response.StatusCode && bytes.Equal(api.NormalizeBody(first.ResponseBody), api.NormalizeBody(second.ResponseBody))

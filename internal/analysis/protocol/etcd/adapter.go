@@ -109,12 +109,7 @@ func CompareCalls(request, recorded, actual []byte) (isEqual, isEtcd bool) {
 		case parsed.interpretCall().isOpaque:
 			return parsed.describeUnmodeledResponse()
 		}
-		switch parsed.method {
-		case methodRange:
-			description = fmt.Append(nil, parsed.response.getInteger(rangeCount))
-		case methodDeleteRange:
-			description = fmt.Append(nil, parsed.response.getInteger(deleteCount))
-		}
+		description = fmt.Append(nil, listCounts(parsed.method, parsed.response, 0))
 		for _, operation := range parsed.listOperations() {
 			operation.Revision, operation.PreviousRevision, operation.StoreRevision = 0, 0, 0
 			description = fmt.Appendln(description, &operation)
@@ -123,6 +118,26 @@ func CompareCalls(request, recorded, actual []byte) (isEqual, isEtcd bool) {
 	}
 	isEqual = bytes.Equal(describeReply(recorded), describeReply(actual))
 	return isEqual, isEtcd
+}
+
+// listCounts returns the numbers of found and deleted keys in a response, also inside its transactions.
+func listCounts(method string, response message, depth int) (counts []int64) {
+	switch {
+	case method == methodRange:
+		return []int64{response.getInteger(rangeCount)}
+	case method == methodDeleteRange:
+		return []int64{response.getInteger(deleteCount)}
+	case method != methodTransaction || depth > maxTransactionDepth:
+		return nil
+	}
+	for _, step := range response.listMessages(transactionResponses) {
+		for _, alternative := range transactionSteps {
+			if nested, isFound := findMessage(step, alternative.response); isFound {
+				counts = append(counts, listCounts(alternative.method, nested, depth+1)...)
+			}
+		}
+	}
+	return counts
 }
 
 type lease struct {

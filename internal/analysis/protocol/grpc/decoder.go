@@ -63,8 +63,8 @@ func FormatMessage(payload []byte) []byte {
 }
 
 // NewErrorResponse stands for a call that ended without a message, in protocol.Request.FormatStandalone.
-func NewErrorResponse(errorText string) http.Response {
-	return http.Response{StatusCode: http.StatusBadRequest, Header: http.Header{"Grpc-Message": {errorText}}}
+func NewErrorResponse(status, errorText string) http.Response {
+	return http.Response{StatusCode: http.StatusBadRequest, Header: http.Header{"Grpc-Status": {status}, "Grpc-Message": {errorText}}}
 }
 
 // addData calls handle for each message that a DATA frame completes.
@@ -99,8 +99,8 @@ type call struct {
 	// With threads, it can be recorded before the exit of the send that it answers.
 	earlyEnd     message
 	earlyOutcome protocol.Outcome
-	// errorClass is that of the grpc-status that ended the call.
-	errorClass protocol.ErrorClass
+	status       string // the grpc-status that ended the call
+	sentCount    int    // of messages
 	// hasSentEnd means that the client has ended its side of the stream.
 	hasSentEnd, isDone bool
 }
@@ -126,7 +126,7 @@ func (c *call) AwaitsRequest() bool { return !c.firstSend.IsPresent() }
 
 func (c *call) AddSent(part *http2.Part) {
 	c.partialRequest.addData(part.Data, &part.Position, func(request message) {
-		if !c.firstSend.IsPresent() {
+		if c.sentCount++; !c.firstSend.IsPresent() {
 			c.firstSend = request.position
 		}
 		c.openRequests, c.openSize = append(c.openRequests, request), c.openSize+requestOverhead+len(request.content)
@@ -150,7 +150,7 @@ func (c *call) AddReceived(part *http2.Part) {
 	case part.Header == nil: // such as the error page of a proxy
 		c.End(part.Position, "a response without a gRPC status", protocol.OutcomeUnknown)
 	default:
-		c.errorClass = classifyStatus(part.Header.Get("Grpc-Status"))
+		c.status = part.Header.Get("Grpc-Status")
 		c.End(part.Position, GetErrorText(part.Header), getErrorOutcome(part.Header.Get("Grpc-Status")))
 	}
 }
@@ -219,7 +219,7 @@ func (c *call) emitRequest(requestIndex int, response message, outcome protocol.
 	}
 	request := protocol.Request{Send: sent.position, Reply: response.position, Outcome: outcome, IsNotification: requestIndex < 0}
 	if response.content == nil && response.position.IsPresent() {
-		request.ErrorClass = cmp.Or(c.errorClass, protocol.ErrorOther)
+		request.ErrorClass = cmp.Or(classifyStatus(c.status), protocol.ErrorOther)
 	}
 	request.FormatStandalone = func() (formattedRequest, formattedReply []byte) {
 		exchange := rest.Exchange{Request: &http.Request{Method: http.MethodPost, RequestURI: c.header.Get(":path"), Host: c.header.Get(":authority"), Header: c.header},
@@ -227,11 +227,12 @@ func (c *call) emitRequest(requestIndex int, response message, outcome protocol.
 		if response.content != nil {
 			exchange.Response = &http.Response{StatusCode: http.StatusOK}
 		} else if outcome == protocol.OutcomeFailed {
-			exchange.Response = new(NewErrorResponse(response.errorText))
+			exchange.Response = new(NewErrorResponse(c.status, response.errorText))
 		}
 		return exchange.FormatRequest(), exchange.FormatResponse()
 	}
 	c.service.InterpretCall(Exchange{c.header.Get(":path"), sent.getPayload(), response.getPayload(), response.errorText}, &request)
+	request.IsFragment = request.IsOpaque && c.sentCount > 1 && response.content == nil
 	isCompressed := sent.content != nil && sent.getPayload() == nil || response.content != nil && response.getPayload() == nil
 	if request.IsOpaque || isCompressed {
 		c.conversation.UndecodedSize += int64(len(sent.content) + len(response.content))

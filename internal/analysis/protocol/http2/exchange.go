@@ -113,7 +113,20 @@ func (s *exchangeStream) interpretExchange() *protocol.Request {
 	if s.hasReplied {
 		request.Send = protocol.Message{First: s.send.First, Last: s.send.Last}
 	}
+	request.IsAborted = !s.hasRequestEnded && s.exchange.Response == nil
+	_, isStreaming := rest.SelectAPI(s.api, s.exchange.Request)
+	isUnread := s.hasRequestEnded && s.exchange.Response != nil && !s.hasResponseEnded && !isStreaming
+	if isUnread {
+		request.ReplyEnd = protocol.EndUnread
+	}
 	request.FormatStandalone = func() (sent, reply []byte) {
+		if isUnread {
+			partial := s.exchange
+			if partial.Response.Header.Get("Content-Encoding") == "" { // a part of an encoded body cannot be decoded
+				partial.ResponseBody = s.responseBody
+			}
+			return partial.FormatRequest(), partial.FormatResponse()
+		}
 		if !s.hasResponseEnded { // it cannot be compared
 			return s.exchange.FormatRequest(), nil
 		}

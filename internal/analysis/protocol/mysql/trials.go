@@ -26,7 +26,7 @@ var trials = protocol.Trials{
 	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseStartup,
 	FailAtLock: "SET innodb_lock_wait_timeout = 0, lock_wait_timeout = 0", Rollback: "ROLLBACK",
 	FormatSequenceQuery: formatSequenceQuery, FormatSequenceUpdate: formatSequenceUpdate, ParseInsertID: parseInsertID,
-	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
+	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply, IsUndoIncomplete: hasWarning,
 }
 
 // formatSequenceQuery returns a statement that MySQL refuses, which caches the column auto_increment.
@@ -65,4 +65,10 @@ func isErrorReply(reply []byte) bool {
 func isLockFailure(reply []byte) bool {
 	packets := filterReply(commandQuery, reply)
 	return len(packets) > 0 && string(packets[len(packets)-1]) == string(binary.LittleEndian.AppendUint16([]byte{markerError}, codeLockWaitTimeout))
+}
+
+// hasWarning takes an OK packet. A rollback warns only of a table without transactions.
+func hasWarning(reply []byte) bool {
+	const warningCountOffset = headerSize + 5 // after the marker, two zero counts and the status
+	return len(reply) > warningCountOffset && reply[headerSize] == markerOK && reply[warningCountOffset] != 0
 }
