@@ -131,7 +131,7 @@ func (s *FaultScore) AddHistory(history *History, accesses map[string]*Call, edg
 	for _, edge := range edges {
 		from, to := accesses[edge.From], accesses[edge.To]
 		switch {
-		case from == nil || to == nil || strings.HasPrefix(edge.Rule, "send_"): // those rules order accesses, and say nothing of effects
+		case from == nil || to == nil || strings.HasPrefix(edge.Rule, "send_") || edge.Rule == peerOrderRule: // those rules order accesses, and say nothing of effects
 		case edge.Confidence == "guess":
 			s.GuessCount += countIf(from.Rank != 0)
 			s.WrongGuessCount += countIf(from.Rank != 0 && isReversed(from, to))

@@ -17,6 +17,9 @@ const staleReadRule, cachedCopyRule = "stale_read", "cached_copy"
 // An edge of unseenConflictRule guesses only that its requests conflict. Counting it among the guesses would hide their error rate.
 const unseenConflictRule = "unseen_conflict"
 
+// An edge of peerOrderRule orders two sends, and says nothing of their effects. It is neither judged nor part of a path.
+const peerOrderRule = "peer_order"
+
 var grades = []string{"proven", "likely", "guess"}
 
 // edge is a line of `edges --json`.
@@ -112,6 +115,10 @@ func (s *Score) addRecording(truth *Truth, edges []edge) error {
 	order := newGraph(truth)
 	counted := map[claim]bool{}
 	for _, edge := range edges {
+		if edge.Rule == peerOrderRule {
+			s.RejectedCount += countIf(edge.IsRejected)
+			continue
+		}
 		from, fromError := parseAccess(edge.From)
 		to, toError := parseAccess(edge.To)
 		if err := cmp.Or(fromError, toError); err != nil {

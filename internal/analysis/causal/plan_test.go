@@ -174,7 +174,7 @@ func getEnds(edge *causal.Edge) (from, to vertex) {
 		return vertex{edge.From.Process, uint64(edge.FromRequest.Number), effectPhase}, vertex{edge.To.Process, uint64(edge.ToRequest.Number), effectPhase}
 	}
 	from, to = vertex{edge.From.Process, edge.From.Number, causal.PhaseEntry}, vertex{edge.To.Process, edge.To.Number, causal.PhaseExit}
-	if edge.Rule == infer.RuleSendOrder {
+	if edge.Rule == infer.RuleSendOrder || edge.Rule == infer.RulePeerOrder {
 		to = vertex{edge.To.Process, edge.To.Number, causal.PhaseEntry}
 	}
 	return from, to

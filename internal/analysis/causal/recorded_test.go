@@ -217,13 +217,13 @@ func TestSemaphoreSharedAcrossFork(t *testing.T) {
 	parent, other := s.AddScript("parent", "10.0.0.1"), s.AddScript("other", "10.0.0.1")
 	child := parent.ForkChild()
 	s.nameAccess("fork", parent)
-	parent.EnterAccess(event.CallSemaphoreWait, nil, address).ExitAccess(0, nil)
+	s.nameAccess("take", parent.EnterAccess(event.CallSemaphoreWait, nil, address).ExitAccess(0, nil))
 	s.nameAccess("attempt", child.EnterAccess(event.CallSemaphoreWait, nil, address).ExitAccess(-int(unix.EAGAIN), nil))
 	s.nameAccess("wait", child.EnterAccess(event.CallSemaphoreWait, nil, address))
 	other.EnterAccess(event.CallSemaphorePost, nil, address).ExitAccess(0, nil)
 	s.nameAccess("post", parent.EnterAccess(event.CallSemaphorePost, nil, address).ExitAccess(0, nil))
 	child.ExitAccess(0, nil)
-	s.requireEdges(t, "fork -> attempt fork_start recorded", "post -> wait release_acquire likely")
+	s.requireEdges(t, "fork -> attempt fork_start recorded", "take -> attempt write_read likely", "post -> wait release_acquire likely")
 }
 
 func TestReceiveOfZeroBytesIsNotEndOfFile(t *testing.T) {

@@ -100,8 +100,10 @@ type scenario struct {
 	hasUnseenConflicts bool
 	// hasListenEdges makes it include those from a listen to a connect, which every recorded connection has.
 	hasListenEdges bool
-	names          map[string]string // by PROCESS:NUMBER
-	portCount      int
+	// hasPeerOrder makes it and findEdge include those that keep a failure or an unknown request in its recorded order.
+	hasPeerOrder bool
+	names        map[string]string // by PROCESS:NUMBER
+	portCount    int
 }
 
 func newScenario() *scenario { return &scenario{Log: eventtest.NewLog(), names: map[string]string{}} }
@@ -176,7 +178,8 @@ func (s *scenario) describeEdges(t *testing.T) []string {
 	index := openIndex(t, s.Log, s.config)
 	requireVersionedIndex(t, index)
 	for _, edge := range listEdges(t, index) {
-		if edge.Rule == infer.RuleUnseenConflict && !s.hasUnseenConflicts || edge.Rule == infer.RuleListenConnect && !s.hasListenEdges {
+		if edge.Rule == infer.RulePeerOrder && !s.hasPeerOrder ||
+			edge.Rule == infer.RuleUnseenConflict && !s.hasUnseenConflicts || edge.Rule == infer.RuleListenConnect && !s.hasListenEdges {
 			continue
 		}
 		line := fmt.Sprintf("%s -> %s %s %s", getName(edge.From), getName(edge.To), edge.Rule, edge.Confidence)
@@ -201,7 +204,7 @@ func (s *scenario) requireEdges(t *testing.T, expected ...string) {
 func (s *scenario) findEdge(t *testing.T, from, to string) causal.Edge {
 	t.Helper()
 	for _, edge := range listEdges(t, openIndex(t, s.Log, s.config)) {
-		if s.names[edge.From.Format(s.ListProcesses())] == from && s.names[edge.To.Format(s.ListProcesses())] == to {
+		if s.names[edge.From.Format(s.ListProcesses())] == from && s.names[edge.To.Format(s.ListProcesses())] == to && (edge.Rule != infer.RulePeerOrder || s.hasPeerOrder) {
 			return edge
 		}
 	}

@@ -215,7 +215,7 @@ func TestOpaqueRequests(t *testing.T) {
 
 func TestTimingNeedsMoreThanClockError(t *testing.T) {
 	const deviceAddress = "10.0.0.200:23"
-	for errorBound, expected := range map[time.Duration][]string{time.Millisecond: {"first -> second timing likely"}, 10 * time.Millisecond: nil} {
+	for errorBound, expected := range map[time.Duration][]string{time.Millisecond: {"first -> second timing likely"}, 10 * time.Millisecond: {"first -> second overlap guess"}} {
 		s := newScenario()
 		s.addClient("p", "10.0.0.1", deviceAddress).addExchange("first", 0, 10, "a\n", "b\n")
 		s.addClient("q", "10.0.0.2", deviceAddress).addExchange("second", 20, 30, "c\n", "d\n")

@@ -33,8 +33,7 @@ func (o *Orderer) OrderOpaque(operations []Operation, hints *Hints) {
 	sortByTime(keys, o.operations)
 	for position := 1; position < len(keys); position++ {
 		from, to := &operations[keys[position-1].index], &operations[keys[position].index]
-		// Requests that overlap only because of the clock error stay unordered.
-		if graded := gradeByTime(RuleOverlap, from, to); graded.confidence == Guess && (from.End >= to.Start || !isMeasured(from, to)) {
+		if graded := gradeByTime(RuleOverlap, from, to); graded.confidence == Guess {
 			if from.estimateEffect() > to.estimateEffect() {
 				graded.basis, graded.detail = BasisReadBack, 0
 			}

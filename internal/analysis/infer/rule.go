@@ -71,19 +71,24 @@ const (
 const (
 	RuleSendOrder    Rule = iota + RuleStartListing + 1 // two sends, of which one is asynchronous
 	RuleSendDelivery                                    // a send, and a later receive that it may have caused
+	RulePeerOrder                                       // two uses of one peer, of which one failed or may have other effects than those on its keys
 )
 
 // OrdersTransfers reports whether the rule's edges name accesses that need not stand for requests.
-func (r Rule) OrdersTransfers() bool { return r == RuleSendOrder || r == RuleSendDelivery }
+func (r Rule) OrdersTransfers() bool {
+	return r == RuleSendOrder || r == RuleSendDelivery || r == RulePeerOrder
+}
 
 // HoldsEntry reports whether an edge between two accesses ends at the Entry of its target, rather than at the Exit.
-func (r Rule) HoldsEntry() bool { return r == RuleForkStart || r == RuleSendOrder }
+func (r Rule) HoldsEntry() bool {
+	return r == RuleForkStart || r == RuleSendOrder || r == RulePeerOrder
+}
 
 var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",
 	"write_read", "read_write", "write_write", "revision", "chain", "release_acquire", "message", "timing", "overlap", "content",
 	"two_hops", "configured", "request_reply", "cached_copy", "stale_read", "unseen_conflict", "exec_return", "listen_connect",
 	"exit_check",
-	"fifo_open", "buffer_space", "close_notify", "continue_resume", "start_listing", "send_order", "send_delivery"}
+	"fifo_open", "buffer_space", "close_notify", "continue_resume", "start_listing", "send_order", "send_delivery", "peer_order"}
 
 func (r Rule) String() string {
 	if int(r) < len(ruleNames) {
@@ -128,6 +133,7 @@ const (
 	BasisUnknownSession       // nothing: the requests do not overlap, and a gap may hide that they use one database
 	BasisSentEarlier          // nothing: the send was entered first, and may have reached the same server
 	BasisRecovered            // nothing: a read of its value ends an unanswered write
+	BasisBarrier              // nothing: the access was entered first, and one of the two is a Contact with IsBarrier
 )
 
 // restsOnValues reports whether another write of the same value would void the evidence.
@@ -214,6 +220,8 @@ func (e Evidence) String() string {
 		text = "sent earlier, and the server may have passed it on or been busy with it"
 	case BasisRecovered:
 		text = "the request was not answered, but explains a value that was read before the other was sent"
+	case BasisBarrier:
+		text = "earlier use of the same peer, and one of the two failed or may have other effects than those on its keys"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

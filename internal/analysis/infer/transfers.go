@@ -144,13 +144,18 @@ func (s *transferSweep) addTransferEdge(from, to *Transfer) {
 	if to.IsSend {
 		edge.Rule = RuleSendOrder
 	}
-	switch delay := to.Time - from.Time; {
-	case from.Host != to.Host && max(from.ClockError, to.ClockError) == UnknownError:
-		edge.Basis = BasisWallClock
-	case from.Host != to.Host && delay <= int64(from.ClockError)+int64(to.ClockError):
-		edge.Basis, edge.Detail = BasisEstimate, uint64(delay)
-	default:
-		edge.IsTimeOrdered = true
-	}
+	edge.gradeDelay(to.Time-from.Time, from.Host == to.Host, from.ClockError, to.ClockError)
 	*s.appendEdge() = edge
+}
+
+// gradeDelay says how well the clocks show the order of two events that are delay nanoseconds apart.
+func (e *Edge) gradeDelay(delay int64, isSameHost bool, fromError, toError uint32) {
+	switch {
+	case !isSameHost && max(fromError, toError) == UnknownError:
+		e.Basis = BasisWallClock
+	case !isSameHost && delay <= int64(fromError)+int64(toError):
+		e.Basis, e.Detail = BasisEstimate, uint64(delay)
+	default:
+		e.IsTimeOrdered = true
+	}
 }

@@ -39,6 +39,8 @@ type datagram struct {
 	// amount is what was added to a semaphore, or taken from it; see matchSemaphore. For a datagram it is the size.
 	amount                                       uint16
 	isSend, isSemaphore, isCreation, isValueRead bool
+	// isCheck marks an input. accessTime is then the Entry that follows it.
+	isCheck bool
 	// isByPath marks a Unix socket. Its key has the host and the file name, and its destinationHost the directory.
 	isByPath bool
 	// isUnsolicited marks a receive on a socket whose first transfer was one.
@@ -55,15 +57,13 @@ type messageMatcher struct{}
 
 // Scan implements Matcher. The datagrams of sockets come from streamMatcher, which follows their polls.
 func (messageMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access) error {
-	if scanned.Exit != nil && s.pendingValueReads != nil {
-		s.addValueReads(scanned)
-	}
 	switch call := scanned.Entry.Call; {
-	case scanned.Description.IsSocket() || scanned.GetErrno() != 0:
+	case scanned.Description.IsSocket():
 	case call == event.CallSemaphorePost || call == event.CallSemaphoreWait:
 		s.addPOSIXSemaphoreCall(scanned)
 	case call.GetEffects().Wait == event.WaitSemaphore:
 		s.addSystemVSemaphoreCall(scanned)
+	case scanned.GetErrno() != 0:
 	case call == unix.SYS_MQ_TIMEDSEND || call == unix.SYS_MQ_TIMEDRECEIVE || call == unix.SYS_MSGSND || call == unix.SYS_MSGRCV:
 		s.addQueueMessage(scanned)
 	case call.IsOpen():

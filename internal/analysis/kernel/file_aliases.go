@@ -9,7 +9,7 @@ import (
 	"reprise/internal/analysis/traffic"
 )
 
-// Only an open that succeeds records its resolved path. If a check or an inotify event shows a change that no recorded
+// Only an open that succeeds records its resolved path. If a check, an inotify event or the creation of a lock file shows a change that no recorded
 // call made under its own path, it is guessed to follow the last change of the same file name in another directory.
 // An exec, and a check that is no request, follow the last change of its own path.
 
@@ -32,6 +32,11 @@ func (s *Scanner) AddFileOperation(request *traffic.Request, source *protocol.Op
 	s.addTableSignal(request, source)
 	if s.source.HasSeveralHosts {
 		s.addNetworkSignals(request, source)
+	}
+	if use := &request.File; use.MayBeLock && source.Kind == protocol.KindRead {
+		addSignal(source.Key, signalLockCheck, request.Reply.Last.Time)
+	} else if use.MayBeLock { // before its own change
+		addSignal(source.Key, signalLockCheck, request.Send.Last.Time-1)
 	}
 	switch use := &request.File; {
 	case use.ShowsChange:
@@ -81,7 +86,7 @@ func (p *Pass) matchSignalsOfName(worker int, signals []fileSignal) {
 				followedOwnSources[pair] = ownSource
 				p.addAccessEdge(worker, ownSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Likely, IsToCheck: signal.isCheck})
 			}
-		} else if !hasSource && followedSources[signal.process] != lastSource {
+		} else if (!hasSource || signal.kind == signalLockCheck && ownSource != lastSource) && followedSources[signal.process] != lastSource {
 			followedSources[signal.process] = lastSource
 			p.addAccessEdge(worker, lastSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Guess, IsToCheck: signal.isCheck})
 		}

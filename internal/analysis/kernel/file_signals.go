@@ -43,6 +43,7 @@ const (
 	signalAddressBind
 	signalNameChange
 	signalNameCheck
+	signalLockCheck
 	signalLookup
 	signalNetworkChange
 	signalNetworkRead

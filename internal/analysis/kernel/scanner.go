@@ -90,6 +90,7 @@ func (s *Scanner) addInput(input *event.Event) {
 func (s *Scanner) addEntry(entry *event.Event) {
 	s.lastEntry = accessTime{entry.Time, s.process, uint32(entry.Access)}
 	s.lifecycle.addInputChecks(s.lastEntry)
+	s.addValueReads(s.lastEntry)
 	if len(s.checkedOutputs) > 0 {
 		s.addOutputRelays(s.lastEntry)
 	}

@@ -28,7 +28,7 @@ const allSemaphores = math.MaxUint64
 type semaphoreScanner struct {
 	// semaphoreAdjustments has what the end of the process adds to each.
 	semaphoreAdjustments map[semaphoreKey]int
-	// pendingValueReads are the GETVAL calls since the last Exit.
+	// pendingValueReads are the GETVAL calls since the last Entry.
 	pendingValueReads []semaphoreKey
 }
 
@@ -46,15 +46,19 @@ func (s *Scanner) addSemaphoreControl(input *event.Event) {
 	}
 }
 
-func (s *Scanner) addValueReads(exited *access.Access) {
+func (s *Scanner) addValueReads(entry accessTime) {
 	for _, key := range s.pendingValueReads {
-		s.addSemaphoreRecord(key, datagram{accessTime: accessTime{exited.Exit.Time, s.process, uint32(exited.GetNumber())}, isValueRead: true})
+		s.addSemaphoreRecord(key, datagram{accessTime: entry, isValueRead: true, isCheck: true})
 	}
 	s.pendingValueReads = nil
 }
 
-// addSemaphoreChange notes a successful call that adds change to the semaphore with the given key, or waits for zero if change is 0.
+// addSemaphoreChange notes a call that adds change to the semaphore with the given key, or waits for zero if change is 0. One that failed has read the value.
 func (s *Scanner) addSemaphoreChange(key semaphoreKey, made *access.Access, change int) {
+	if made.GetErrno() != 0 {
+		s.addSemaphoreRecord(key, datagram{accessTime: accessTime{made.Exit.Time, s.process, uint32(made.GetNumber())}, isValueRead: true})
+		return
+	}
 	if change != 0 {
 		s.addSemaphorePost(key, accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, max(change, 0))
 	}
@@ -111,7 +115,7 @@ func (s *Scanner) addSystemVSemaphoreCall(made *access.Access) {
 		number, change := binary.LittleEndian.Uint16(operation), int(int16(binary.LittleEndian.Uint16(operation[2:])))
 		key := s.hashSystemVSemaphore(made.Entry.Arguments[0], number)
 		s.addSemaphoreChange(key, made, change)
-		if binary.LittleEndian.Uint16(operation[4:])&undoFlag != 0 && made.Exit != nil {
+		if binary.LittleEndian.Uint16(operation[4:])&undoFlag != 0 && made.Exit != nil && made.GetErrno() == 0 {
 			if s.semaphoreAdjustments == nil {
 				s.semaphoreAdjustments = map[semaphoreKey]int{}
 			}
@@ -170,12 +174,12 @@ func (p *Pass) matchSemaphore(worker int, changes []datagram) {
 			lastChange = change.accessTime
 		} else if assignment.access != 0 && !followsAssignment[change.process] {
 			followsAssignment[change.process] = true
-			p.addAccessEdge(worker, assignment, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely})
+			p.addAccessEdge(worker, assignment, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely, IsToCheck: change.isCheck})
 		}
 		switch {
 		case change.isValueRead:
 			if lastChange != assignment {
-				p.addAccessEdge(worker, lastChange, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely})
+				p.addAccessEdge(worker, lastChange, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely, IsToCheck: change.isCheck})
 			}
 		case change.isCreation:
 			if posts = nil; change.isSend { // SETVAL or SETALL

@@ -47,6 +47,16 @@ func (s *Scanner) addInheritedTerminals() {
 	}
 }
 
+// addTerminalListener says that a recorded process serves the slave of master, which is therefore no hidden component.
+func (s *Scanner) addTerminalListener(master *descriptor.Description) {
+	if master == nil || master.Terminal == "" {
+		return
+	}
+	if listener := traffic.NewEndpoint(s.script, descriptor.Address{Path: master.Terminal}, false); !slices.Contains(s.listeners, listener) {
+		s.listeners = append(s.listeners, listener)
+	}
+}
+
 // textSuffix holds the last four bytes of a payload that are neither spaces nor control characters,
 // which a terminal passes unchanged. The last one is the lowest.
 type textSuffix uint32

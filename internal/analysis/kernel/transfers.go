@@ -200,6 +200,9 @@ func (s *Scanner) markTransferGap() {
 
 // ScanInput implements Matcher.
 func (streamMatcher) ScanInput(s *Scanner, input *event.Event) {
+	if input.Call == unix.SYS_IOCTL && uint32(input.Arguments[1]) == unix.TIOCGPTN {
+		s.addTerminalListener(s.reader.GetTable().Get(int(input.Arguments[0])))
+	}
 	if input.Call != unix.SYS_IOCTL || uint32(input.Arguments[1]) != unix.TIOCINQ || input.GetErrno() != 0 {
 		return
 	}

@@ -3,7 +3,9 @@ package traffic
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -96,8 +98,12 @@ func NewResolver(source *access.Source, services []Service) *Resolver {
 }
 
 // ResolveEndpoint returns the channel that script reaches at endpoint. Streams and datagrams to one address reach one server, as in DNS.
-func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint) *Channel {
+// zone is the result of descriptor.ParseZone.
+func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint, zone uint32) *Channel {
 	channel := Channel{Name: endpoint.Address.String()}
+	if address := endpoint.Address.IP; zone != 0 {
+		channel.Name = netip.AddrPortFrom(address.Addr().WithZone(strconv.Itoa(int(zone))), address.Port()).String()
+	}
 	identity := GetLocalHost(script, endpoint) + " " + channel.Name
 	if endpoint.Scope != "" && r.hasSeveralHosts {
 		channel.Name += "@" + script.Host

@@ -10,12 +10,13 @@ import (
 	"reprise/internal/analysis/protocol/opaque"
 	"reprise/internal/analysis/protocol/proxy"
 	"reprise/internal/analysis/protocol/ssh"
+	"reprise/internal/analysis/protocol/tlsrecord"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 )
 
 // getConnection returns nil if the process is not the client: the socket has no named
-// peer, or a datagram came from an address to which the socket has sent nothing. So it does after the close of SSH.
+// peer, or a datagram came from an address to which the socket has sent nothing, or is the reply of a server. So it does after the close of SSH.
 func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Description, message access.Message, isSend bool, table *descriptor.Table) (*Connection, error) {
 	if description == d.lastDescription {
 		return d.lastConnection, nil
@@ -34,13 +35,18 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 	}
 	connection, isKnown := owner.connections[peer]
 	switch {
-	case isKnown:
+	case isKnown && (connection != nil || !isSend || !owner.hasSentFirst):
 	case isDatagram && !isSend:
 		if transfer := owner.fileTransfer; transfer != nil && transfer.server == peer.IP.Addr() {
 			connection = transfer.connection
 		}
 		owner.connections[peer] = connection
 	default:
+		owner.hasSentFirst = owner.hasSentFirst || len(owner.connections) == 0
+		if zone := descriptor.ParseZone(message.Address); isDatagram && zone != 0 {
+			description = new(*description)
+			description.RemoteZone = zone
+		}
 		connection = d.newConnection(description, peer)
 		owner.connections[peer] = connection
 		if err := d.startConnection(ctx, connection, description, chunk{content: message.Payload, isSent: isSend}); err != nil {
@@ -58,7 +64,7 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 // startConnection recognizes TLS and SSH by the first chunk.
 func (d *Decoder) startConnection(ctx context.Context, connection *Connection, description *descriptor.Description, first chunk) error {
 	d.startDecoder(connection, connection.Channel.protocol)
-	if connection.Endpoint.IsDatagram {
+	if connection.Endpoint.IsDatagram || description.Path == consolePath {
 		return nil
 	}
 	if description.HasLostTransfers && http1.MatchRequestLine(first.content) != protocol.MatchYes { // other protocols have a state, such as the database
@@ -86,7 +92,7 @@ func (d *Decoder) newConnection(description *descriptor.Description, peer descri
 		return &Connection{Number: d.connectionCount, Channel: d.resolver.resolveTunnel(d.script, peer.Path), Endpoint: Endpoint{Address: peer}}
 	}
 	return &Connection{
-		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint), Endpoint: endpoint, Local: description.Local,
+		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint, description.RemoteZone), Endpoint: endpoint, Local: description.Local,
 	}
 }
 
@@ -104,7 +110,7 @@ func (d *Decoder) dispatchChunk(ctx context.Context, connection *Connection, des
 		d.addSSHCiphertext(connection, added)
 	case connection.tls != nil:
 		d.addCiphertext(connection, added)
-	case added.isSent && mysql.IsTLSRequest(added.content): // the server has greeted in plaintext
+	case added.isSent && (mysql.IsTLSRequest(added.content) || tlsrecord.IsClientHello(added.content) && !connection.Endpoint.IsDatagram): // as after STARTTLS
 		connection.tls = &tlsState{}
 		d.addCiphertext(connection, added)
 	default:

@@ -57,11 +57,11 @@ func getNamingTag(request *protocol.Request) *protocol.Tag {
 // GetStartTime returns the earliest time at which the request can have taken effect. An HTTP server can act on a header,
 // and an SQL server on the first message of a statement. Any other decoded request needs its last byte.
 func (r *Request) GetStartTime() int64 {
-	switch decoder := r.Connection.decoder; {
+	switch {
 	case r.IsNotification:
 		return r.Reply.First.Time
-	case r.IsOpaque, r.Send.First.Time < r.Send.Last.Time && r.Send.First.Access != 0 && decoder != nil &&
-		decode.GetTraits(decoder.GetProtocolName()).HasAny(protocol.TraitSQL|protocol.TraitResourcePaths):
+	case r.IsOpaque, r.Send.First.Time < r.Send.Last.Time && r.Send.First.Access != 0 &&
+		r.Connection.GetTraits().HasAny(protocol.TraitSQL|protocol.TraitResourcePaths):
 		return r.Send.First.Time
 	default:
 		return r.Send.Last.Time
@@ -121,6 +121,14 @@ type Connection struct {
 	proxy   *proxyState // set while the connection may become a tunnel
 }
 
+// GetTraits returns those of the protocol, as far as that is known.
+func (c *Connection) GetTraits() protocol.Traits {
+	if c.decoder == nil {
+		return decode.GetTraits(c.Statistics.Protocol)
+	}
+	return decode.GetTraits(c.decoder.GetProtocolName())
+}
+
 // Handler receives the output of a Decoder. OnClose and OnServerClose may be nil.
 type Handler struct {
 	OnRequest func(*Request)
@@ -135,6 +143,8 @@ type Handler struct {
 type socket struct {
 	connections  map[descriptor.Address]*Connection
 	fileTransfer *fileTransfer
+	// hasSentFirst marks a client. It may learn an address from a reply, as after a broadcast, and then send requests to it.
+	hasSentFirst bool
 }
 
 // Decoder decodes the traffic of one process.
@@ -156,8 +166,9 @@ type Decoder struct {
 	family        *family
 	sharedCursors map[descriptor.ID]*sharedCursor
 	// lastTime is the time of the last event that has one, and thread the thread of the last event.
-	lastTime int64
-	thread   uint32
+	lastTime   int64
+	thread     uint32
+	lastAccess uint64
 	// findScript is set at the first event. scriptError is its failure.
 	findScript  func(hash string) []byte
 	scriptError error
@@ -198,7 +209,7 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 	if current.Kind == event.KindEntry && (d.kernel.change != nil || len(d.kernel.inputUses) > 0) {
 		d.flushKernelUses(made)
 	}
-	d.lastTime = max(d.lastTime, current.Time)
+	d.lastTime, d.lastAccess = max(d.lastTime, current.Time), max(d.lastAccess, current.Access)
 	resolved, err := d.sshReader.resolvePipe(ctx, made)
 	if err == nil {
 		err = d.dispatchEvent(ctx, current, resolved, table)
@@ -285,6 +296,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 			d.markConnection(target, (*decode.Connection).MarkGap)
 		}
 	}
+	made = resolveConsole(made)
 	if d.addIndirectFileUse(made, table); !made.Description.IsSocket() {
 		d.addFileAccess(made, table)
 		return d.sessions.decryptor.addDeviceRead(ctx, made)

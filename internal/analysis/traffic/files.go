@@ -50,6 +50,8 @@ type FileUse struct {
 	HasCloseEvent bool
 	// ShowsChange is true for a read of inotify events, and for a check whose result differs from the last one of its process.
 	ShowsChange bool
+	// MayBeLock is true for a creation that found its name taken, and for the next that succeeds.
+	MayBeLock bool
 }
 
 // fileState turns file accesses into requests. The key is the path, and content is not compared.
@@ -65,7 +67,8 @@ type fileState struct {
 	// statusChecks has those since the last access, each with the checkCount at its last call. checkedStates has the last results by path.
 	statusChecks  map[statusCheck]checkCall
 	checkCount    int
-	inputTime     int64 // of the last timed event before the current input
+	refusedName   string // of the last creation that failed with EEXIST, until one succeeds
+	inputTime     int64  // of the last timed event before the current input
 	checkedStates map[string]protocol.State
 	statuses      map[descriptor.ID]event.FileStatus // of the open files, as last seen
 	watchedPaths  map[watchID]string
@@ -128,6 +131,10 @@ func (d *Decoder) addFileAccess(exited *access.Access, table *descriptor.Table) 
 	case len(files.watchedPaths) > 0 && description != nil && description.Kind == descriptor.KindOther && exited.IsReceive():
 		files.addNotifications(description.ID, exited.Exit.Buffers.Find(event.RolePayload))
 	}
+	if operations := files.request.Operations; files.refusedName != "" && (files.use.MayCreate || files.use.ChangesNames) &&
+		len(operations) > 0 && filepath.Base(string(operations[len(operations)-1].Key)) == files.refusedName {
+		files.use.MayBeLock, files.refusedName = true, ""
+	}
 	use := files.use
 	d.emitFileRequest(getAccessSpan(exited))
 	if use.MayCreate && use.LinkPath != "" { // a stat, and an open that fails, know only the unresolved path
@@ -150,7 +157,9 @@ func (f *fileState) addFailureOperations(failed *access.Access, table *descripto
 		exists := errno == unix.EEXIST && (effect == event.FileOpen || effect == event.FileCreate || effect == event.FileReplace)
 		isAbsent := errno == unix.ENOENT && (effect == event.FileOpen || effect == event.FileRemove)
 		if exists || isAbsent {
-			f.addOperation(protocol.KindRead, "", paths[index], protocol.NewExistence(exists).State)
+			if f.addOperation(protocol.KindRead, "", paths[index], protocol.NewExistence(exists).State); exists {
+				f.use.MayBeLock, f.refusedName = true, filepath.Base(paths[index])
+			}
 			return
 		}
 	}

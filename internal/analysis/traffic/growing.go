@@ -12,9 +12,11 @@ import (
 )
 
 // NewGrowingResolver returns a Resolver for a log to which processes and events are still being added. It decodes each
-// process by itself, which is right unless IsSharedUse is true of some access, or HasMissedScript becomes true.
+// process by itself, which is right unless IsSharedUse or PassesConnection is true of some access, or HasMissedScript becomes true.
 func NewGrowingResolver(source *access.Source, services []Service, hasSeveralHosts bool) *Resolver {
-	return &Resolver{source: source, sshSource: NewSSHSource(source), services: services, hasSeveralHosts: hasSeveralHosts}
+	sshSource := NewSSHSource(source)
+	sshSource.isGrowing = true
+	return &Resolver{source: source, sshSource: sshSource, services: services, hasSeveralHosts: hasSeveralHosts}
 }
 
 // AddProcesses follows access.Source.AddProcesses. No other call may be running.

@@ -172,9 +172,14 @@ func (d *Decoder) addUnrecordedCommand(entry *event.Event, table *descriptor.Tab
 	use, arguments := kernelstate.ClassifyCommand(entry)
 	span := callSpan{entry.Call, entry.Thread, entry.Access, entry.Time, d.lastTime, false}
 	d.emitKernelRequest(kernelUse{TableUse: use, network: table.GetNetworkNamespace()}, span)
+	for _, name := range kernelstate.ListCommandPaths(entry) {
+		if _, isSetting := kernelstate.ClassifyPath(name); isSetting {
+			d.emitKernelRequest(kernelUse{setting: name, isSettingWritten: true}, span)
+		}
+	}
 	for _, argument := range slices.Compact(slices.Sorted(slices.Values(arguments))) {
 		name := table.ResolvePath(unix.AT_FDCWD, argument)
-		if use.Written == event.TableMounts && !strings.HasPrefix(argument, "-") { // it may be the mount point
+		if use.Written&event.TableMounts != 0 && !strings.HasPrefix(argument, "-") { // it may be the mount point
 			d.files.use = FileUse{IsByName: true, ChangesNames: true, IsOrderOnly: true}
 			d.files.addOperation(protocol.KindWrite, "", name, protocol.StateUnknown)
 			d.emitFileRequest(span)

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/ssh"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
@@ -45,7 +47,7 @@ func (s *SSHSource) listPipeTunnels(ctx context.Context, processIndex int) ([]*p
 		return tunnels, nil
 	}
 	processes := s.source.ListProcesses()
-	var pending *pipeTunnel // it has sent its version line
+	pending := map[int]*pipeTunnel{} // by relay, those that have sent their version lines
 	err := s.readEvents(ctx, processIndex, descriptor.ID{Process: -1}, func(_ *event.Event, transfer *access.Access) error {
 		if transfer == nil || !isOwnPipe(transfer) {
 			return nil
@@ -53,12 +55,16 @@ func (s *SSHSource) listPipeTunnels(ctx context.Context, processIndex int) ([]*p
 		id := transfer.Description.ID
 		switch {
 		case startsPipeTunnel(transfer):
-			pending = &pipeTunnel{sendID: id, relayIndex: findChild(processes, processIndex, id.Access)}
-		case pending == nil || pending.relayIndex < 0 || !transfer.IsReceive():
-		case findChild(processes, processIndex, id.Access) == pending.relayIndex:
-			target, relay := describeRelay(processes[pending.relayIndex].Argv)
-			pending.receiveID, pending.socket = id, newTunnelSocket(pending.sendID, target, relay)
-			tunnels, pending = append(tunnels, pending), nil
+			if relayIndex := findChild(processes, processIndex, id.Access); relayIndex >= 0 {
+				pending[relayIndex] = &pipeTunnel{sendID: id, relayIndex: relayIndex}
+			}
+		case len(pending) > 0 && transfer.IsReceive():
+			if tunnel := pending[findChild(processes, processIndex, id.Access)]; tunnel != nil {
+				target, relay := describeRelay(processes[tunnel.relayIndex].Argv)
+				tunnel.receiveID, tunnel.socket = id, newTunnelSocket(tunnel.sendID, target, relay)
+				tunnels = append(tunnels, tunnel)
+				delete(pending, tunnel.relayIndex)
+			}
 		}
 		return nil
 	})
@@ -90,15 +96,15 @@ func describeRelay(arguments []string) (target, relay string) {
 		return fmt.Sprintf("command-%08x", uint32(hashIdentity(strings.Join(arguments, "\x00"))))
 	}
 	last := len(arguments) - 1
-	if index := slices.Index(arguments, "-W"); index > 0 && index < last {
-		host, port, err := net.SplitHostPort(arguments[index+1])
-		jump := arguments[last]
-		if index+1 == last {
-			jump = arguments[index-1]
+	options, jump := parseSSHArguments(arguments)
+	if host, port, err := net.SplitHostPort(options['W']); err == nil && jump != "" {
+		if jump = jump[strings.LastIndexByte(jump, '@')+1:]; options['p'] != "" && ":"+options['p'] != sshPort {
+			jump = net.JoinHostPort(jump, options['p'])
 		}
-		if err == nil {
-			return net.JoinHostPort(host, port), jump[strings.LastIndexByte(jump, '@')+1:]
+		for _, earlier := range slices.Backward(strings.FieldsFunc(options['J'], func(character rune) bool { return character == ',' })) {
+			jump += "@" + earlier[strings.LastIndexByte(earlier, '@')+1:]
 		}
+		return net.JoinHostPort(host, port), jump
 	}
 	if last > 1 {
 		if _, err := strconv.ParseUint(arguments[last], 10, 16); err == nil {
@@ -108,8 +114,36 @@ func describeRelay(arguments []string) (target, relay string) {
 	return formatHash(arguments), "relay"
 }
 
-// resolvePipe returns transfer with the socket of its pipeTunnel as the description, or else unchanged. transfer may be nil.
+// parseSSHArguments returns the values of the options of ssh by their letters, and its destination.
+func parseSSHArguments(arguments []string) (options map[byte]string, destination string) {
+	const lettersWithValues = "BbcDEeFIiJLlmOoPpQRSWw"
+	options = map[byte]string{}
+	// A wrapper such as sshpass has options of its own, which can hold a password.
+	programIndex := slices.IndexFunc(arguments, func(argument string) bool { return path.Base(argument) == ssh.Name })
+	for index := max(programIndex, 0) + 1; index < len(arguments); index++ {
+		letters, isOption := strings.CutPrefix(arguments[index], "-")
+		if !isOption {
+			destination = cmp.Or(destination, letters)
+		} else if offset := strings.IndexAny(letters, lettersWithValues); offset >= 0 {
+			letter, value := letters[offset], letters[offset+1:]
+			if value == "" && index+1 < len(arguments) {
+				index++
+				value = arguments[index]
+			}
+			if port, isPort := strings.CutPrefix(strings.ToLower(value), "port"); letter == 'o' && isPort {
+				letter, value = 'p', strings.TrimLeft(port, "= ")
+			}
+			options[letter] = cmp.Or(options[letter], value)
+		}
+	}
+	return options, destination
+}
+
+// resolvePipe returns transfer with the socket of its pipeTunnel, or the original of a passed socket, as the description, or else unchanged. transfer may be nil.
 func (r *SSHReader) resolvePipe(ctx context.Context, transfer *access.Access) (*access.Access, error) {
+	if usesPassedSocket(transfer) {
+		return r.resolvePassedSocket(ctx, transfer)
+	}
 	if transfer == nil || transfer.Description == nil || !transfer.Description.IsPair || !transfer.IsSend() && !transfer.IsReceive() {
 		return transfer, nil
 	}
@@ -170,14 +204,17 @@ type nestedMessage struct {
 	chunk  // without content at the end of the channel
 }
 
+func (d *Decoder) newTunnelID(first protocol.Tag) descriptor.ID {
+	d.tunnelCount++
+	return descriptor.ID{Access: first.Access, Process: int32(d.processIndex), Ordinal: 1 + d.tunnelCount}
+}
+
 // queueNestedMessage reports whether message belongs to a forwarded channel of parent that carries SSH.
 func (d *Decoder) queueNestedMessage(parent *Connection, message *ssh.Message) bool {
 	state, channel := parent.ssh, message.Channel
 	_, isDecoded := state.channels[channel]
 	if state.tunnels[channel] == nil && !isDecoded && channel.Target != "" && ssh.IsVersionLine(message.Content) {
-		d.tunnelCount++
-		id := descriptor.ID{Access: message.Tag.Access, Process: int32(d.processIndex), Ordinal: 1 + d.tunnelCount}
-		state.tunnels[channel] = newTunnelSocket(id, channel.Target, parent.Channel.Name)
+		state.tunnels[channel] = newTunnelSocket(d.newTunnelID(message.Tag), channel.Target, parent.Channel.Name)
 	}
 	socket := state.tunnels[channel]
 	if socket != nil {

@@ -25,11 +25,15 @@ type SSHSource struct {
 	started map[int]map[descriptor.ID]bool
 	// pipeTunnels caches listPipeTunnels.
 	pipeTunnels map[int][]*pipeTunnel
+	// passedSockets caches listPassedSockets, which finds none if the log isGrowing.
+	passedMutex   sync.Mutex
+	passedSockets map[string]passedSockets
+	isGrowing     bool
 }
 
 // NewSSHSource returns the SSHSource of a recording.
 func NewSSHSource(source *access.Source) *SSHSource {
-	return &SSHSource{source: source, started: map[int]map[descriptor.ID]bool{}, pipeTunnels: map[int][]*pipeTunnel{}}
+	return &SSHSource{source: source, started: map[int]map[descriptor.ID]bool{}, pipeTunnels: map[int][]*pipeTunnel{}, passedSockets: map[string]passedSockets{}}
 }
 
 // ForgetProcesses drops what has been read, for a log whose processes have grown. No other call may be running.
@@ -229,6 +233,12 @@ func (s *SSHSource) hasStarted(ctx context.Context, processIndex int, id descrip
 
 // readEvents reads a process until it releases the description lastID.
 func (s *SSHSource) readEvents(ctx context.Context, processIndex int, lastID descriptor.ID, visit func(*event.Event, *access.Access) error) error {
+	return s.readEventsWithTable(ctx, processIndex, lastID, func(current *event.Event, made *access.Access, _ *descriptor.Table) error {
+		return visit(current, made)
+	})
+}
+
+func (s *SSHSource) readEventsWithTable(ctx context.Context, processIndex int, lastID descriptor.ID, visit func(*event.Event, *access.Access, *descriptor.Table) error) error {
 	reader, err := s.source.OpenTransient(ctx, processIndex)
 	if err != nil {
 		return err
@@ -242,7 +252,7 @@ func (s *SSHSource) readEvents(ctx context.Context, processIndex int, lastID des
 			break
 		}
 		if err = readErr; err == nil {
-			err = visit(current, made)
+			err = visit(current, made, reader.GetTable())
 		}
 	}
 	return err

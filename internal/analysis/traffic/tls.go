@@ -6,7 +6,10 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/proxy"
 	"reprise/internal/analysis/protocol/tlsrecord"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -40,6 +43,10 @@ type tlsState struct {
 	isDecrypted  bool
 	hasSentData  bool
 	libraryNames string
+
+	hasPlaintext bool
+	// inner is the socket that stands for the plaintext if that starts with a handshake with a proxy, and otherwise nil.
+	inner *descriptor.Description
 }
 
 // tlsSessions holds what the sessions of a process share. The maps find the connection of a session that has no descriptor.
@@ -76,7 +83,7 @@ func (d *Decoder) decryptChunk(connection *Connection, added chunk) bool {
 		state.decryption = tlsrecord.NewSession(&d.sessions.decryptor.keys, func(message tlsrecord.Message) {
 			d.startPlaintext(connection)
 			state.isDecrypted = true
-			connection.addChunk(chunk{message.Content, message.Tag, message.IsSent})
+			d.addDecryptedChunk(connection, chunk{message.Content, message.Tag, message.IsSent})
 		})
 	}
 	if state.decryption == nil {
@@ -91,6 +98,22 @@ func (d *Decoder) decryptChunk(connection *Connection, added chunk) bool {
 		connection.addChunk(added)
 	}
 	return state.isDecrypted
+}
+
+// addDecryptedChunk passes plaintext to the decoder or, at an https:// proxy, to a connection of its own.
+func (d *Decoder) addDecryptedChunk(connection *Connection, added chunk) {
+	state := connection.tls
+	if !state.hasPlaintext && added.isSent && proxy.IsHandshakeStart(added.content) {
+		state.inner = &descriptor.Description{
+			ID: d.newTunnelID(added.tag), Kind: descriptor.KindSocket, SocketType: unix.SOCK_STREAM, Remote: connection.Endpoint.Address,
+		}
+	}
+	if state.hasPlaintext = true; state.inner == nil {
+		connection.addChunk(added)
+		return
+	}
+	added.content = bytes.Clone(added.content)
+	d.nestedMessages = append(d.nestedMessages, nestedMessage{state.inner, added})
 }
 
 // startPlaintext discards the handshake, unless the connection already has plaintext.
@@ -122,7 +145,7 @@ func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
 		state.lastReceive, state.unclaimedSize = added.tag, 0
 	case len(state.unsent) > 0:
 		for _, plaintext := range state.unsent {
-			connection.addChunk(chunk{plaintext, added.tag, true})
+			d.addDecryptedChunk(connection, chunk{plaintext, added.tag, true})
 		}
 		state.lastSend, state.unsent = added.tag, state.unsent[:0]
 	case connection.IsTLS || state.unclaimedSize > 0 || measureFirstData(added.content) > 0:
@@ -206,9 +229,9 @@ func (d *Decoder) addSessionPlaintext(connection *Connection, input *event.Event
 	hasDescriptor := int64(input.Arguments[1]) >= 0
 	switch {
 	case input.Call == event.CallTLSRead:
-		connection.addChunk(chunk{plaintext, state.lastReceive, false})
+		d.addDecryptedChunk(connection, chunk{plaintext, state.lastReceive, false})
 	case !event.PrecedesCiphertext(input) && (hasDescriptor || state.unclaimedSize > len(plaintext)):
-		connection.addChunk(chunk{plaintext, state.lastSend, true})
+		d.addDecryptedChunk(connection, chunk{plaintext, state.lastSend, true})
 		state.unclaimedSize = 0
 	default:
 		state.unsent = append(state.unsent, bytes.Clone(plaintext))
@@ -242,6 +265,9 @@ func (d *Decoder) findSession(input *event.Event, table *descriptor.Table) *Conn
 }
 
 func (d *Decoder) closeSession(connection *Connection) {
+	if inner := connection.tls.inner; inner != nil {
+		d.nestedMessages = append(d.nestedMessages, nestedMessage{inner, chunk{tag: protocol.Tag{Access: d.lastAccess, Time: d.lastTime, Thread: d.thread}}})
+	}
 	if !connection.IsTLS {
 		connection.flushHandshake()
 	} else if d.sessions.bySession[connection.tls.session] == connection {

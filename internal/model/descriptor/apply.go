@@ -189,7 +189,9 @@ func (t *Table) applyConnect(entry, exit *event.Event) {
 		return
 	}
 	t.updateLocalAddress(number, exit)
-	t.update(number, func(d *Description) { d.Remote = remote })
+	t.update(number, func(d *Description) {
+		d.Remote, d.RemoteZone = remote, ParseZone(entry.Buffers.Find(event.RolePeerAddress))
+	})
 }
 
 func (t *Table) applyAccept(entry, exit *event.Event) {
@@ -231,6 +233,9 @@ func (t *Table) applyOpen(entry, exit *event.Event) {
 		if output := t.findOutput(opened.Device, opened.Inode); output != nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
 			opened.Stream = output.Stream // another name of the stream, such as a symbolic link to /dev/stdout
 		}
+	}
+	if opened.Kind == KindDevice {
+		opened.ConsoleName = formatConsoleName(event.ParseDeviceNumber(exit.Buffers.Find(event.RoleFileStatus)))
 	}
 	t.identifyTerminal(&opened)
 	t.create(entry, int(exit.Result), opened)

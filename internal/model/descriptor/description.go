@@ -85,13 +85,17 @@ type Description struct {
 	// A master has it only once the process has asked for its number.
 	Terminal         string
 	IsTerminalMaster bool
+	// ConsoleName is set for a serial port or a slave that was opened by a path, and is the same for every link to it.
+	ConsoleName string
 
 	// Family is AF_INET, AF_INET6, AF_UNIX or another address family.
 	Family int
 	// SocketType is SOCK_STREAM, SOCK_DGRAM or another type, without flags.
 	SocketType    int
 	Local, Remote Address
-	IsAccepted    bool
+	// RemoteZone is the ParseZone of the address that was passed to connect.
+	RemoteZone uint32
+	IsAccepted bool
 	// Protocol is the third argument of socket, and Network the namespace in which that was called.
 	Protocol int
 	Network  NetworkNamespace
@@ -146,6 +150,19 @@ func ParseAddress(sockaddr []byte) Address {
 	default:
 		return Address{}
 	}
+}
+
+// ParseZone returns the interface index of the sockaddr of a link-local IPv6 address, and otherwise 0. Only its own host
+// knows that index, so it is no part of an Address.
+func ParseZone(sockaddr []byte) uint32 {
+	const scopeOffset = 24
+	if len(sockaddr) < unix.SizeofSockaddrInet6 {
+		return 0
+	}
+	if address := ParseAddress(sockaddr).IP.Addr(); !address.Is6() || !address.IsLinkLocalUnicast() {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(sockaddr[scopeOffset:])
 }
 
 // IsZero reports whether the address is absent or unnamed.

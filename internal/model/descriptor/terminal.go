@@ -15,6 +15,25 @@ const terminalDirectory = "/dev/pts/"
 // GetControllingTerminal returns the slave of the pseudoterminal that a recorded process made the controlling terminal, or nil.
 func (t *Table) GetControllingTerminal() *Description { return t.controllingTerminal }
 
+// formatConsoleName returns the usual path of a serial port or of the slave of a pseudoterminal, and "" for any other device.
+func formatConsoleName(deviceNumber uint64) string {
+	const serialMajor, firstSerialMinor, slaveMajor, modemMajor, usbMajor, lowDensityMajor = 4, 64, 136, 166, 188, 204
+	switch major, minor := unix.Major(deviceNumber), int(unix.Minor(deviceNumber)); {
+	case major == slaveMajor:
+		return terminalDirectory + strconv.Itoa(minor)
+	case major == serialMajor && minor >= firstSerialMinor:
+		return "/dev/ttyS" + strconv.Itoa(minor-firstSerialMinor)
+	case major == lowDensityMajor && minor >= firstSerialMinor:
+		return "/dev/ttyAMA" + strconv.Itoa(minor-firstSerialMinor)
+	case major == modemMajor:
+		return "/dev/ttyACM" + strconv.Itoa(minor)
+	case major == usbMajor:
+		return "/dev/ttyUSB" + strconv.Itoa(minor)
+	default:
+		return ""
+	}
+}
+
 // identifyTerminal completes the description of a device that is being opened.
 func (t *Table) identifyTerminal(opened *Description) {
 	switch {

@@ -18,6 +18,15 @@ type FileStatus struct {
 	UID, GID                     uint32
 }
 
+// ParseDeviceNumber returns the st_rdev of the struct stat of a character device, and otherwise 0.
+func ParseDeviceNumber(encoded []byte) uint64 {
+	var raw unix.Stat_t
+	if copyToStruct(&raw, encoded); raw.Mode&unix.S_IFMT != unix.S_IFCHR {
+		return 0
+	}
+	return raw.Rdev
+}
+
 // IsRegular reports whether the status is that of a regular file.
 func (s FileStatus) IsRegular() bool { return s.Mode&unix.S_IFMT == unix.S_IFREG }
 

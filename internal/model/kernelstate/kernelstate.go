@@ -36,8 +36,8 @@ var tables = [...]Table{
 	{event.TableRoutes, "routes", addressTables},
 	{event.TableNeighbors, "neighbors", addressTables},
 	{event.TableTrafficControl, "traffic control", event.TableLinks},
-	{event.TableNetfilter, "netfilter", 0},
-	{event.TableIPsec, "ipsec", 0},
+	{event.TableNetfilter, "netfilter", event.TableModules},
+	{event.TableIPsec, "ipsec", event.TableModules},
 	{event.TableGenericNetlink, "generic netlink", event.TableLinks},
 }
 

@@ -33,26 +33,73 @@ var tools = map[string]tool{
 	"iptables": {event.TableNetfilter, iptablesQueries}, "ip6tables": {event.TableNetfilter, iptablesQueries},
 }
 
-// ClassifyCommand returns the tables that the command line of an exec may use, and the arguments of its tool. Only that line is recorded
-// of a set-user-ID program such as mount, and of one that sudo runs.
-func ClassifyCommand(entry *event.Event) (use event.TableUse, arguments []string) {
-	var words []string
+// listCommands returns the words of each command in the command line of an exec, which may be that of a shell.
+func listCommands(entry *event.Event) (commands [][]string) {
+	var line strings.Builder
 	for role, argument := range entry.Buffers.All() {
 		if role == event.RoleArgument {
-			words = append(words, strings.Fields(string(argument))...) // it may be the command of a shell
+			line.WriteString(string(argument) + " ")
 		}
 	}
-	for index, word := range words {
-		found, isKnown := tools[path.Base(word)]
-		if !isKnown {
-			continue
+	splitText := func(text, separators string) []string {
+		return strings.FieldsFunc(text, func(character rune) bool { return strings.ContainsRune(separators, character) })
+	}
+	for _, command := range splitText(line.String(), ";|&()`\n") {
+		commands = append(commands, splitText(command, " \t<>'\""))
+	}
+	return commands
+}
+
+// ClassifyCommand returns the tables that the command line of an exec may use, and the arguments of its tools. Only that line is recorded
+// of a set-user-ID program such as mount, and of one that sudo runs.
+func ClassifyCommand(entry *event.Event) (use event.TableUse, arguments []string) {
+	isInOtherNamespace := false
+	for _, words := range listCommands(entry) {
+		for index, word := range words {
+			isInOtherNamespace = isInOtherNamespace || path.Base(word) == "nsenter"
+			found, isKnown := tools[path.Base(word)]
+			if !isKnown {
+				continue
+			}
+			operands, own := words[index+1:], event.TableUse{Written: found.tables}
+			if slices.Contains(operands, "netns") && slices.Contains(operands, "exec") { // any program may follow
+				isInOtherNamespace = true
+				use.Written |= found.tables
+				continue
+			}
+			if len(operands) == 0 || slices.ContainsFunc(operands, func(operand string) bool { return slices.Contains(found.queryWords, operand) }) {
+				own = own.ConvertToRead()
+			}
+			use.Add(own)
+			arguments = append(arguments, operands...)
+			break
 		}
-		use, arguments = event.TableUse{Written: found.tables}, words[index+1:]
-		isQueryWord := func(argument string) bool { return slices.Contains(found.queryWords, argument) }
-		if len(arguments) == 0 || slices.ContainsFunc(arguments, isQueryWord) {
-			use = use.ConvertToRead()
+	}
+	for _, name := range ListCommandPaths(entry) {
+		named, _ := ClassifyPath(name)
+		if use.Read |= named; strings.HasPrefix(name, "/proc/sys/") || strings.HasPrefix(name, "/sys/") {
+			use.Written |= named
 		}
-		break
+	}
+	if isInOtherNamespace && use.Written != 0 { // each table of that unknown namespace depends on one of these
+		use.Written |= event.TableLinks | event.TableModules
 	}
 	return use, arguments
+}
+
+// ListCommandPaths returns the files in /proc and /sys that the command line of an exec names, also as the operands of sysctl.
+func ListCommandPaths(entry *event.Event) (paths []string) {
+	for _, words := range listCommands(entry) {
+		followsSysctl := false
+		for _, word := range words {
+			name, _, _ := strings.Cut(strings.TrimPrefix(word, "of="), "=")
+			if IsKernelPath(name) {
+				paths = append(paths, path.Clean(name))
+			} else if followsSysctl && strings.IndexAny(name, "-./") > 0 {
+				paths = append(paths, "/proc/sys/"+strings.ReplaceAll(name, ".", "/"))
+			}
+			followsSysctl = followsSysctl || path.Base(word) == "sysctl"
+		}
+	}
+	return paths
 }

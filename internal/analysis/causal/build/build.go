@@ -85,6 +85,7 @@ type builder struct {
 	keys, tokens   operationPartitions
 	opaqueRequests *spill.Partitions[infer.Operation]
 	peerTransfers  *spill.Partitions[infer.Transfer]
+	contacts       *spill.Partitions[infer.Contact]
 	// sharedFiles and lookups are described in files.go.
 	sharedFiles operationPartitions
 	lookups     *spill.Partitions[infer.Operation]
@@ -144,7 +145,7 @@ func (b *builder) runStages(ctx context.Context, stages ...stage) error {
 }
 
 func (b *builder) freeStores() error {
-	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers,
+	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers, b.contacts,
 		b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.edges, b.sources)
 	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
 }
@@ -191,6 +192,7 @@ func (b *builder) createStores(budget int64, partitionCount, edgePartitionCount 
 	b.keys = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.tokens = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.opaqueRequests = b.newOperations(partitionCount)
+	b.contacts = spill.NewPartitions[infer.Contact](b.scanStore, workerCount, partitionCount)
 	b.peerTransfers = spill.NewPartitions[infer.Transfer](b.scanStore, workerCount, partitionCount)
 	b.sharedFiles, b.lookups = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}, b.newOperations(partitionCount)
 	b.edges = spill.NewPartitions[indexfile.StoredEdge](b.edgeStore, workerCount, edgePartitionCount)

@@ -26,6 +26,7 @@ type history struct {
 	// opaqueRequests, tokens and transfers are indexed likewise, and are loaded whole.
 	opaqueRequests, tokens [historyShardCount][]infer.Operation
 	transfers              [historyShardCount][]infer.Transfer
+	contacts               [historyShardCount][]infer.Contact
 	dropped                [historyShardCount]infer.DroppedValues
 	proofs                 proofTracker
 	// conclusions are those of the last period, by address.
@@ -96,6 +97,9 @@ func (h *history) addOperations(scan *builder, processes []*followedProcess) {
 		visitPartition(shard, func(operation *infer.Operation) {
 			h.opaqueRequests[shard] = append(h.opaqueRequests[shard], *operation)
 		}, scan.opaqueRequests)
+		for batch := range scan.contacts.AllBatches(shard, 0, 1) {
+			h.contacts[shard] = append(h.contacts[shard], batch...)
+		}
 		for batch := range scan.peerTransfers.AllBatches(shard, 0, 1) {
 			h.transfers[shard] = append(h.transfers[shard], batch...)
 		}
@@ -196,6 +200,7 @@ func (p *period) loadHistory(ctx context.Context) error {
 			}
 		}
 		loader.loadOperations(w, h.tokens[shard], p.tokens)
+		loader.loadContacts(w, shard, h.contacts[shard])
 		loader.loadTransfers(w, h.transfers[shard])
 		for index := range loader.convertOperations(h.opaqueRequests[shard]) {
 			request := &loader.converted[index]
@@ -303,7 +308,7 @@ func (p *period) compactHistory(settledTime int64) error {
 			count += h.lookups[shard].operationCount
 		}
 		h.tokens[shard], h.opaqueRequests[shard] = slices.DeleteFunc(h.tokens[shard], isServed), slices.DeleteFunc(h.opaqueRequests[shard], isServed)
-		h.transfers[shard] = p.compactTransfers(h.transfers[shard])
+		h.transfers[shard], h.contacts[shard] = p.compactTransfers(h.transfers[shard]), p.compactContacts(h.contacts[shard])
 		repeatedCount.Add(int64(count + len(h.tokens[shard]) + len(h.opaqueRequests[shard])))
 		keptCount.Add(int64(h.keys[shard].operationCount + h.sharedFiles[shard].operationCount + h.lookups[shard].operationCount))
 	})

@@ -79,6 +79,9 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	if err := state.orderTransfers(ctx); err != nil {
 		return err
 	}
+	if err := state.orderContacts(ctx); err != nil {
+		return err
+	}
 	for index := range b.metadata.Components {
 		component := &b.metadata.Components[index]
 		for _, address := range state.context.Addresses {

@@ -162,7 +162,7 @@ func (s *scanner) addMark(current *event.Event, made *access.Access) {
 	case s.failure != nil:
 	case current.Time < host.boundary && host.floor != math.MinInt64:
 		s.failure = newWholeRunError("the time of access %d goes back by more than the margin", current.Access)
-	case current.Kind == event.KindEntry && traffic.IsSharedUse(made):
+	case current.Kind == event.KindEntry && traffic.IsSharedUse(made), traffic.PassesConnection(current, made, s.reader.GetTable()):
 		s.failure = newWholeRunError("access %d uses a connection or a lock that processes share", current.Access)
 	}
 }

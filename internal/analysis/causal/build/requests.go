@@ -84,6 +84,7 @@ func (s *scanner) addRequest(request *traffic.Request) {
 	if request.Pairing == protocol.PairingGreeting {
 		request.Outcome = protocol.OutcomeUnknown
 	}
+	s.addRequestContact(request)
 	if !request.IsOpaque {
 		s.addDecodedTransfers(request)
 	}
@@ -173,6 +174,7 @@ func (s *scanner) newReceiveOperation(receive protocol.Tag) infer.Operation {
 
 // addServerClose implements traffic.Handler.OnServerClose.
 func (s *scanner) addServerClose(connection *traffic.Connection, receive protocol.Tag, openTime int64) {
+	s.awaitedPeers = append(s.awaitedPeers, s.getContactPeer(connection.Channel, connection.Endpoint))
 	s.selectConnection(connection)
 	s.selectAddress(s.connection.addressID)
 	operation := s.newReceiveOperation(receive)

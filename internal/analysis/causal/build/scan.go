@@ -77,6 +77,7 @@ type scanner struct {
 	// isInGap is true until the first timed event after a gap.
 	isInGap bool
 	requestScanner
+	contactScanner
 
 	kernelScanner *kernel.Scanner
 	// followed is nil unless the scan proceeds in steps. failure is then its first error outside addEvent.
@@ -99,7 +100,7 @@ func (b *builder) flushScan(ctx context.Context) error {
 	return b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.flushLabels(&b.workers[writer])
 		for _, partitions := range []interface{ Flush(int) }{
-			b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers,
+			b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers, b.contacts,
 			b.sharedFiles.reads, b.sharedFiles.writes, b.lookups,
 		} {
 			partitions.Flush(writer)
@@ -143,6 +144,7 @@ func (b *builder) newScanner(processIndex int, scan *processScan, reader *access
 	reader.GetTable().OnRelease = func(description *descriptor.Description) {
 		s.decoder.Release(description, reader.GetLastEntry())
 		s.kernelScanner.Release(description)
+		s.addCloseContact(description)
 	}
 	return s
 }
@@ -181,6 +183,9 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 			s.gaps[len(s.gaps)-1].End, _ = s.clock.ConvertTime(current.Time)
 			s.isInGap = false
 		}
+	}
+	if made != nil {
+		s.addSocketContacts(current, made)
 	}
 	if made != nil && s.followed != nil {
 		s.addMark(current, made)

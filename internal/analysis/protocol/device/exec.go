@@ -51,7 +51,9 @@ func executeStatements(whole *command) (combined result) {
 		state.dialect = &junosDialect{}
 	}
 	statements := getStatementPattern().FindAllString(whole.line, -1)
-	if len(statements) == 1 {
+	if len(statements) == 1 && strings.HasPrefix(whole.line, "!") { // the negation of a shell, since nobody logs in to send a comment
+		return result{isUnknown: true}
+	} else if len(statements) == 1 {
 		return state.executeCommand(whole)
 	}
 	for _, statement := range statements {

@@ -193,6 +193,8 @@ func (d *iosDialect) executeOperational(typed *command, words []string) result {
 		return result{isUnknown: true}
 	case "show":
 		return executeShow(typed.output, words[1:])
+	case "enable", "disable", "exit", "end", "logout", "quit": // on other devices, such a word with operands is a change
+		return result{isUnknown: len(words) > 2 || len(words) == 2 && strings.Trim(words[1], "0123456789") != ""}
 	case "configure":
 		return d.enterConfiguration(typed, words[1:])
 	case "write":

@@ -85,6 +85,9 @@ func classifyServerCommand(name []byte, arguments [][]byte) protocol.Action {
 		if len(arguments) > 1 && (bytes.EqualFold(arguments[1], []byte("PAUSE")) || bytes.EqualFold(arguments[1], []byte("UNPAUSE"))) {
 			return protocol.ActionDefine
 		}
+		if len(arguments) > 1 && bytes.EqualFold(arguments[1], []byte("LIST")) {
+			return protocol.ActionStatus
+		}
 		return protocol.ActionSession
 	case "WATCH", "UNWATCH", "RESET", "SELECT", "READONLY", "READWRITE", "PING", "ECHO", "ASKING", "COMMAND":
 		return protocol.ActionSession

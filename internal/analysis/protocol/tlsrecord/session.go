@@ -179,7 +179,10 @@ func (s *Session) decryptRecords(source *direction) {
 
 func (s *Session) addHandshakeFragment(fragment []byte, isSent bool) {
 	if s.suite == 0 {
-		s.suite = parseHello(fragment).suite
+		// A client derives its keys after the ServerHello. Thousands of other sessions may have set theirs since the ClientHello.
+		if s.suite = parseHello(fragment).suite; s.suite != 0 && !isSent {
+			s.sent.firstKeyNumber, s.received.firstKeyNumber = s.keys.count-keyLookbackCount, s.keys.count-keyLookbackCount
+		}
 	}
 	if s.handshake != nil {
 		s.handshake.addFragment(fragment, isSent)

@@ -149,3 +149,17 @@ func FuzzHandshake(f *testing.F) {
 		}
 	})
 }
+
+func TestSearchOmitsTheKeysBeforeTheServerHello(t *testing.T) {
+	c := &conversation{}
+	c.Session = NewSession(&c.keys, func(Message) {})
+	c.addAccess(true, newHeader(typeHandshake, 1), []byte{clientHello})
+	for number := range 1000 { // of other sessions
+		c.addKeys(number)
+	}
+	hello := slices.Concat([]byte{serverHello}, make([]byte, 38), []byte{0x13, 0x01})
+	c.addAccess(false, newHeader(typeHandshake, len(hello)), hello)
+	if keyCount := c.keys.count - min(c.sent.firstKeyNumber, c.received.firstKeyNumber); keyCount > keyLookbackCount {
+		t.Errorf("the session would try %d earlier keys, expected at most %d", keyCount, keyLookbackCount)
+	}
+}

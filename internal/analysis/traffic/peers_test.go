@@ -1,0 +1,79 @@
+package traffic
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/access"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+)
+
+func describePeerRequest(request *Request) string {
+	return request.Connection.Channel.Name + " " + request.GetSummary()
+}
+
+func TestJumpHostIsTheDestinationOfItsCommand(t *testing.T) {
+	for command, expected := range map[string]string{
+		"ssh east -q -W router:22":                "east",
+		"ssh -W router:22 admin@east -p 22":       "east",
+		"ssh -qW router:22 -p2222 east":           "east:2222",
+		"ssh -o Port=2222 -l a east -W router:22": "east:2222",
+		"sshpass -p secret ssh -W router:22 east": "east",
+		"ssh -J outer -W router:22 east":          "east@outer",
+	} {
+		if target, relay := describeRelay(strings.Fields(command)); target != "router:22" || relay != expected {
+			t.Errorf("%s reaches %s through %s, expected router:22 through %s", command, target, relay, expected)
+		}
+	}
+}
+
+func TestConcurrentRelaysEachHaveATunnel(t *testing.T) {
+	log := eventtest.NewLog()
+	client := log.AddScript("client", clientHost)
+	for _, first := range []int{10, 20} {
+		client.CreatePipe(first, first+1).CreatePipe(first+2, first+3).ForkChild().ExecProgram("nc", fmt.Sprint("router", first), "22")
+	}
+	client.WritePayload(11, "SSH-2.0-a\r\n").WritePayload(21, "SSH-2.0-a\r\n").ReadPayload(12, "SSH-2.0-b\r\n").ReadPayload(22, "SSH-2.0-b\r\n")
+	if tunnels, err := NewSSHSource(access.NewSource(log)).listPipeTunnels(t.Context(), 0); err != nil || len(tunnels) != 2 {
+		t.Errorf("found %d tunnels with the error %v, expected 2", len(tunnels), err)
+	}
+}
+
+func TestLinkLocalAddressIsOnePeerOnEachLink(t *testing.T) {
+	log := eventtest.NewLog()
+	for _, zone := range []uint32{2, 3} {
+		address := binary.LittleEndian.AppendUint32(eventtest.EncodeAddress("[fe80::1]:6379")[:24], zone)
+		client := log.AddScript(fmt.Sprint("client", zone), clientHost).OpenSocket(storeSocket, unix.AF_INET6, unix.SOCK_STREAM)
+		addCommand(client.EnterAccess(unix.SYS_CONNECT, eventtest.NewBuffers(event.RolePeerAddress, address), storeSocket).ExitAccess(0, nil), "+PONG", "PING")
+	}
+	requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return request.Connection.Channel.Name }), "[fe80::1%2]:6379", "[fe80::1%3]:6379")
+}
+
+const clientHelloRecord = "\x16\x03\x01\x00\x01\x01"
+
+// addHookedExchange adds a request and its reply in the TLS session of storeSocket.
+func addHookedExchange(client *eventtest.Process, request, reply string) {
+	const ciphertext = "\x17\x03\x03\x00\x01x"
+	client.SendPayload(storeSocket, ciphertext).AddInput(event.CallTLSWrite, 1, eventtest.NewBuffers(event.RolePayload, request), 0x1000, storeSocket)
+	client.ReceivePayload(storeSocket, ciphertext).AddInput(event.CallTLSRead, 1, eventtest.NewBuffers(event.RolePayload, reply), 0x1000, storeSocket)
+}
+
+func TestPlaintextAfterSTARTTLSIsDecoded(t *testing.T) {
+	log := eventtest.NewLog()
+	client := addClient(log, "client").SendPayload(storeSocket, "STARTTLS\r\n").ReceivePayload(storeSocket, "220 ready\r\n")
+	addHookedExchange(client.SendPayload(storeSocket, clientHelloRecord), "NOOP\r\n", "250 ok\r\n")
+	requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return string(request.Send.Bytes) }), "STARTTLS\r\n", "NOOP\r\n")
+}
+
+func TestTunnelThroughAnEncryptedProxyIsDecoded(t *testing.T) {
+	log := eventtest.NewLog()
+	client := addClient(log, "client").SendPayload(storeSocket, clientHelloRecord)
+	addHookedExchange(client, "CONNECT db:6379 HTTP/1.1\r\nHost: db\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\n")
+	addHookedExchange(client, encodeCommand("DEL", "mtu"), ":1\r\n")
+	requireEqual(t, describeRequests(t, log, nil, describePeerRequest), "db:6379@"+storeAddress+" DEL mtu -> 1")
+}
