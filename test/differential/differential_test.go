@@ -38,6 +38,7 @@ var scripts = map[string]string{
 	"descriptors":  `./setuid-sh -c "[ /proc/self/fd/1 -ef /proc/$$/fd/1 ] && ls /proc/self/fd"; exit`,
 	"identity":     `trap '' HUP; (exec -a other ./setuid-sh -c "[ \$\$ = $BASHPID ] && echo \$0; grep SigIgn /proc/self/status; exec perl -le 'print wait'"); exit`,
 	"group-signal": `setsid -w ./setuid-sh -c 'echo last; trap "exit 7" TERM; kill 0'; exit`,
+	"spawn":        `/usr/bin/python3 -Sc 'import subprocess, sys; sys.exit(subprocess.call(["./setuid-sh", "-c", "cat small"]))'; exit`,
 	"failed-exec":  `./headerless; ./sudo; ./small; ./absent; exit`,
 	"large-read":   `cksum large; tail -c 2000000 large >copy; rm large; head -c 1500000 copy; exit`,
 }

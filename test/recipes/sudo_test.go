@@ -48,9 +48,13 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 		"environment":             {policy: link, caller: "nobody", rules: anyCommand + "\nnobody ALL=(ALL) NOPASSWD: /usr/bin/id", step: "! sudo -E id -un"},
 		"traced":                  {policy: link, caller: "nobody", rules: anyCommand + "\nDefaults log_subcmds", step: step, output: "daemon\n"},
 		"traced-record":           {caller: "nobody", rules: anyCommand + "\nDefaults log_subcmds", step: "sudo reprise record id -un", output: "root\n"},
-		"reprise-as-argument":     {policy: link, caller: "nobody", rules: anyCommand, step: "sudo -u daemon env -u reprise id -un", output: "daemon\n", isLinked: true},
-		"replaced-binary":         {policy: link, caller: "root", rules: anyCommand, step: "install /bin/false /usr/local/bin/reprise-binary; " + step, output: "daemon\n"},
-		"invalid-format":          {policy: link, caller: "root", rules: anyCommand, step: "echo : >/opt/sudo; chmod 4755 /opt/sudo; /opt/sudo id"},
+		"linked-with-options":     {policy: link, caller: "nobody", rules: anyCommand, step: "sudo -H -E -u daemon id -un", output: "daemon\n", isLinked: true},
+		"working-directory":       {policy: link, caller: "root", rules: anyCommand, step: "cd /opt; cp /bin/false id; PATH=:$PATH; " + step, output: "daemon\n"},
+		"absent-interpreter": {policy: link, caller: "root", rules: anyCommand,
+			step: "cd /opt; echo '#!/absent' >id; chmod 755 id; sudo ./id; first=$?; runuser -u daemon ./id; [ $first$? = 11 ]"},
+		"reprise-as-argument": {policy: link, caller: "nobody", rules: anyCommand, step: "sudo -u daemon env -u reprise id -un", output: "daemon\n", isLinked: true},
+		"replaced-binary":     {policy: link, caller: "root", rules: anyCommand, step: "install /bin/false /usr/local/bin/reprise-binary; " + step, output: "daemon\n"},
+		"invalid-format":      {policy: link, caller: "root", rules: anyCommand, step: "echo : >/opt/sudo; chmod 4755 /opt/sudo; /opt/sudo id"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

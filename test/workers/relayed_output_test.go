@@ -33,6 +33,7 @@ func TestRelayedOutputKeepsItsPositionInEveryMode(t *testing.T) {
 		isInexact         bool
 	}{
 		{arguments: "order", output: "first\nsecond password=Zq7v7006652x\nend\n"},
+		{arguments: "order --until await_flag:12", output: "first\nsecond password=Zq7v7006652x\n"},
 		{arguments: "gap", output: "before\n", status: driver.ExitGap},
 		{arguments: "daemon --until run_daemon:50", output: "before\n"},
 		{arguments: "overlap", output: "end\n", isInexact: true},
@@ -41,7 +42,7 @@ func TestRelayedOutputKeepsItsPositionInEveryMode(t *testing.T) {
 			result := f.RunCommand(append(strings.Fields("replay --reveal "+test.arguments), flags...)...)
 			output := regexp.MustCompile(`\[\w+\] *|\x00`).ReplaceAllString(result.Stdout, "")
 			// A child need not have started when its parent stops.
-			isExpected := output == test.output || output == "" && strings.Contains(test.arguments, "--until")
+			isExpected := output == test.output || output == "" && strings.Contains(test.arguments, "daemon --until")
 			if !isExpected || result.ExitStatus != test.status || strings.Contains(result.Stderr, inexactNotice) != test.isInexact {
 				t.Errorf("with %q the output is %q and the status %d, expected %+v\n%s", flags, output, result.ExitStatus, test, result.Stderr)
 			}

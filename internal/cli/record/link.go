@@ -69,24 +69,40 @@ func linkCommand(path string, argv []string, launcher *ring.Launcher, ringDirect
 	if argv[index-1] != "--" {
 		options = append(options, "--")
 	}
-	linked := slices.Concat(options, recordCommand, []string{"--run", run, "--"}, command)
-	agentCheck := slices.Concat(options, recordCommand, []string{checkFlag, ringDirectory})
-	checks := []linkCheck{{arguments: agentCheck}}
-	if filepath.Base(path) == "sudo" { // a listing precedes the attempt, whose denial sudo would report as an incident
-		list := []string{"-n", "-l"}
-		keepsEnvironment := slices.ContainsFunc(options, func(option string) bool { return option == "-E" || strings.HasPrefix(option, "--preserve-env") })
-		checks = []linkCheck{
-			{list, func(listing string) bool { return isLinkHarmless(listing, keepsEnvironment) }},
-			{arguments: slices.Concat(list, linked)}, {arguments: slices.Concat(list, options, command)},
-			{arguments: slices.Concat(list, agentCheck)}, {arguments: slices.Concat(list[:1], agentCheck)},
-		}
-	} else if _, err := launch.FindExecutable(command[0]); err != nil {
-		return nil // runuser reports that in its own words
+	linked := slices.Concat(recordCommand, []string{"--run", run, "--"}, command)
+	agentCheck := slices.Concat(recordCommand, []string{checkFlag, ringDirectory, command[0]})
+	checks := []linkCheck{{arguments: slices.Concat(options, agentCheck)}}
+	if filepath.Base(path) == "sudo" {
+		checks = listSudoChecks(options, command, linked, agentCheck)
 	}
 	if !runChecks(path, checks, cmp.Or(time.Duration(launcher.CheckTimeout), defaultCheckTimeout)) {
 		return nil
 	}
-	return slices.Concat(argv[:1], linked)
+	return slices.Concat(argv[:1], options, linked)
+}
+
+// listSudoChecks lists each command before the attempt, whose denial sudo would report as an incident.
+func listSudoChecks(options, command, linked, agentCheck []string) []linkCheck {
+	keepsEnvironment := slices.ContainsFunc(options, func(option string) bool { return option == "-E" || strings.HasPrefix(option, "--preserve-env") })
+	list := slices.DeleteFunc(append([]string{"-n", "-l"}, options...), func(option string) bool { // a listing rejects these
+		return slices.Contains([]string{"-E", "--preserve-env", "-H", "--set-home"}, option)
+	})
+	var listedCommand string
+	return []linkCheck{
+		{list[:2], func(listing string) bool { return isLinkHarmless(listing, keepsEnvironment) }},
+		{arguments: slices.Concat(list, linked)},
+		{slices.Concat(list, command), func(output string) bool { listedCommand = output; return true }},
+		{arguments: slices.Concat(list, agentCheck)},
+		{slices.Concat(list[:1], options, agentCheck), func(output string) bool { return isSameProgram(listedCommand, strings.TrimSpace(output)) }},
+	}
+}
+
+// isSameProgram reports whether a command that sudo has listed runs the file at path. sudo and record may search other directories.
+func isSameProgram(listedCommand, path string) bool {
+	words := strings.Split(strings.TrimSpace(listedCommand), " ")
+	listed, listedError := os.Stat(strings.Join(words[:min(len(words), 1+strings.Count(path, " "))], " "))
+	found, foundError := os.Stat(path)
+	return words[0] == path || listedError == nil && foundError == nil && os.SameFile(listed, found)
 }
 
 // linkCheck is a call of sudo or runuser that must succeed.

@@ -4,6 +4,7 @@ package record
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,10 +14,11 @@ import (
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/launch"
 	"reprise/internal/capture/ring"
+	"reprise/internal/capture/shim"
 	"reprise/internal/fleet/config"
 )
 
-// checkFlag starts the command that shows whether the target user of sudo reaches the same agent.
+// checkFlag starts the command that shows whether the target user of sudo reaches the same agent, and which file it would execute.
 const checkFlag = "--check-agent"
 
 // describeLauncher returns nil if the shim is to execute sudo and runuser itself.
@@ -42,8 +44,8 @@ func runInternalCommand(flag string, arguments []string) {
 	switch {
 	case flag == launch.ChildFlag && len(arguments) >= 2:
 		err = execPrivileged(arguments[0], arguments[1], arguments[2:])
-	case flag == checkFlag && len(arguments) == 1:
-		err = checkAgent(arguments[0])
+	case flag == checkFlag && len(arguments) == 2:
+		err = errors.Join(checkAgent(arguments[0]), printProgram(arguments[1]))
 	default:
 		return
 	}
@@ -62,6 +64,16 @@ func execPrivileged(ringPath, path string, argv []string) error {
 		}
 	}
 	return fmt.Errorf("execute %s: %w", path, launch.Exec(path, argv))
+}
+
+// printProgram prints the file that record would execute for name. It returns an error if that exec would fail.
+func printProgram(name string) error {
+	if _, err := shim.ListPrograms([]string{name}); err != nil && !errors.Is(err, shim.ErrUnrecordable) {
+		return err
+	}
+	path, err := launch.FindExecutable(name)
+	fmt.Println(path)
+	return err
 }
 
 // checkAgent returns nil if the caller's configuration leads to the agent of ringDirectory, and that admits scripts.
