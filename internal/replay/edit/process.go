@@ -114,7 +114,7 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 		return Required
 	case p.isStaleBytecode(target.path) && isBytecodeCall(call):
 		return Replaced
-	case filepath.Base(target.path) == bytecodeDirectory && (call.Call == unix.SYS_MKDIR || call.Call == unix.SYS_MKDIRAT):
+	case filepath.Base(target.path) == bytecodeDirectory && call.Call.GetEffects().Paths[0] == event.FileCreate:
 		return Optional
 	case (filepath.Base(target.path) == bytecodeDirectory || isTimeZoneFile(target.path)) && !isWritable(call, target) && isReadingCall(call):
 		return Optional
