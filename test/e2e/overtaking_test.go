@@ -37,7 +37,10 @@ func TestCrossedRequestsAreOrderedAtTheReply(t *testing.T) {
 	tracePath := filepath.Join(f.TempDir(), "trace.jsonl")
 	f.requireSuccess(f.client.NewCommand("replay", "crossed", "--trace", tracePath))
 	listed := f.requireSuccess(f.client.NewCommand("edges", "crossed", "--json")).Stdout
-	verdict, err := tracecheck.CheckTrace(strings.NewReader(f.readFile(tracePath)), strings.NewReader(listed))
+	listAccesses := func(accessRange string) ([]byte, error) {
+		return []byte(f.requireSuccess(f.client.NewCommand("dump", "crossed", "--json", accessRange)).Stdout), nil
+	}
+	verdict, err := tracecheck.CheckTraceWithReplies(listAccesses, strings.NewReader(f.readFile(tracePath)), strings.NewReader(listed))
 	if err != nil || verdict.DirectCount < 2 || verdict.ViolationCount > 0 {
 		t.Errorf("the verdict is %+v with the error %v, expected two honored edges", verdict, err)
 	}

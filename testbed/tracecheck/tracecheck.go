@@ -78,7 +78,11 @@ type process struct {
 	latestLines []uint32
 }
 
-type edge struct{ fromProcess, fromAccess, toAccess uint32 }
+type edge struct {
+	fromProcess, fromAccess, toAccess uint32
+	// holdsEntry says that the gate is the entry of toAccess.
+	holdsEntry bool
+}
 
 // gatedEdge has a gateAccess of 0 if it names no gate.
 type gatedEdge struct {
@@ -100,7 +104,9 @@ type checker struct {
 	indexes   map[string]uint32
 	processes []*process
 	// lateEdges do not claim to hold the exit of their targets.
-	lateEdges []gatedEdge
+	lateEdges    []gatedEdge
+	listAccesses AccessLister
+	listed       map[accessID]listedAccess
 
 	orderLineCount uint32
 }
@@ -108,7 +114,12 @@ type checker struct {
 // CheckTrace returns an error only for unreadable input. orderTraces are traces of the threaded
 // processes. No process may be in two of them.
 func CheckTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
-	c := &checker{indexes: map[string]uint32{}}
+	return CheckTraceWithReplies(nil, trace, edges, orderTraces...)
+}
+
+// CheckTraceWithReplies is like CheckTrace, but with listAccesses it can accept a request that another process has overtaken.
+func CheckTraceWithReplies(listAccesses AccessLister, trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
+	c := &checker{indexes: map[string]uint32{}, listAccesses: listAccesses}
 	if err := forEachLine(io.MultiReader(orderTraces...), c.addOrderLine); err != nil {
 		return Verdict{}, fmt.Errorf("trace of threaded processes: %w", err)
 	}
@@ -121,7 +132,9 @@ func CheckTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, erro
 	if err := forEachLine(edges, c.addEdge); err != nil {
 		return Verdict{}, fmt.Errorf("edges: %w", err)
 	}
-	c.addLateEdges()
+	if err := c.addLateEdges(); err != nil {
+		return Verdict{}, err
+	}
 	err := c.checkPaths()
 	return c.Verdict, err
 }
@@ -229,12 +242,13 @@ func (c *checker) addEdge(line []byte) error {
 	fromIndex, fromAccess, fromErr := c.parseAccess(findField(line, `"from":"`))
 	toIndex, toAccess, toErr := c.parseAccess(findField(line, `"to":"`))
 	c.EdgeCount++
-	added, gateErr := gatedEdge{edge: edge{fromIndex, fromAccess, toAccess}, toProcess: toIndex}, error(nil)
+	added, gateErr := gatedEdge{edge: edge{fromProcess: fromIndex, fromAccess: fromAccess, toAccess: toAccess}, toProcess: toIndex}, error(nil)
 	if gate := findField(line, `"gate":"`); len(gate) > 0 {
 		_, added.gateAccess, gateErr = c.parseAccess(gate)
 		added.isExitGate = string(findField(line, `"gate_phase":"`)) == "exit"
+		added.holdsEntry = added.gateAccess == toAccess && !added.isExitGate
 	}
-	if origin := string(findField(line, `"origin":"`)); added.gateAccess > toAccess && origin != "recorded" || added.gateAccess == 0 && origin == "inferred" {
+	if added.gateAccess > toAccess && string(findField(line, `"origin":"`)) != "recorded" {
 		c.lateEdges = append(c.lateEdges, added)
 	} else {
 		c.checkEdge(added)

@@ -87,9 +87,47 @@ func TestOnlyAnOvertakenSendMayExitBeforeItsEdge(t *testing.T) {
 		"recorded edges":     {gated, strings.ReplaceAll(crossed, "inferred", "recorded"), 1},
 		"neither is traced":  {"c:1 c:1.", crossed, 0},
 	} {
-		verdict, err := CheckTrace(formatTrace(test.trace), strings.NewReader(test.edges))
+		verdict, err := CheckTraceWithReplies(newAccessLister(3), formatTrace(test.trace), strings.NewReader(test.edges))
 		if err != nil || verdict.ViolationCount != test.expectedViolationCount {
 			t.Errorf("%s: got %+v and %v, expected %d violations", name, verdict, err, test.expectedViolationCount)
+		}
+	}
+}
+
+// newAccessLister lists five accesses to one peer. Those from firstReply on are receives.
+func newAccessLister(firstReply int) AccessLister {
+	return func(string) (rows []byte, _ error) {
+		call := "sendto"
+		for access := 1; access <= 5; access++ {
+			if access == firstReply {
+				call = "recvfrom"
+			}
+			rows = fmt.Appendf(rows, `{"access":%d,"call":%q,"result":1,"peer":"server"}`+"\n", access, call)
+		}
+		return rows, nil
+	}
+}
+
+func TestOvertakingExcusesNoOtherCycleOrLateGate(t *testing.T) {
+	formatEdge := func(from, to, gate, phase string) string {
+		return fmt.Sprintf(`{"from":%q,"to":%q,"origin":"inferred","gate":%q,"gate_phase":%q}`+"\n", from, to, gate, phase)
+	}
+	const serial = "a:1 a:1. a:2 a:2. a:3 a:3. b:1 b:1. b:2 b:2. b:3 b:3. a:4 a:4. a:5 a:5."
+	forward := formatEdge("a:3", "b:1", "b:1", "entry")
+	for name, test := range map[string]struct {
+		trace, edges string
+		listAccesses AccessLister
+	}{
+		"one edge has no gate":   {serial, forward + formatEdge("b:3", "a:1", "", ""), newAccessLister(2)},
+		"gate after the reply":   {serial, forward + formatEdge("b:3", "a:1", "a:5", "exit"), newAccessLister(2)},
+		"unknown reply":          {serial, forward + formatEdge("b:3", "a:1", "a:5", "exit"), nil},
+		"no edge has a gate":     {serial, formatEdge("a:3", "b:1", "", "") + formatEdge("b:3", "a:1", "", ""), newAccessLister(2)},
+		"both gates are late":    {"a:1 a:1. b:1 b:1. a:2 a:2. b:2 b:2. a:3 b:3 a:3. b:3.", formatEdge("a:2", "b:1", "b:3", "exit") + formatEdge("b:2", "a:1", "a:3", "exit"), newAccessLister(3)},
+		"path from a later exit": {"b:1 a:1 a:1. a:2 a:2. a:3 b:2 b:2. b:1. a:3.", formatEdge("a:2", "b:1", "b:1", "exit") + formatEdge("b:2", "a:1", "a:3", "exit"), newAccessLister(3)},
+	} {
+		verdict, err := CheckTraceWithReplies(test.listAccesses, formatTrace(test.trace), strings.NewReader(test.edges), formatTrace(test.trace))
+		if err != nil || verdict.ViolationCount == 0 {
+			t.Errorf("%s: got %+v and %v, expected a violation", name, verdict, err)
 		}
 	}
 }

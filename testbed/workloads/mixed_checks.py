@@ -73,7 +73,7 @@ def check_traces(fleet: Fleet, names: list[str], report: Report) -> None:
     for label, patterns in (("threaded", THREADED_SCRIPTS), ("subset", TRACED_SCRIPTS)):
         selected = [name for name in names if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
         check_replay(fleet, label, selected, ["--trace", f"{label}.trace"], report)
-        command = f"reprise edges {RUN} --json | checktrace -order threaded.trace {label}.trace"
+        command = f"reprise edges {RUN} --json | checktrace -run {RUN} -order threaded.trace {label}.trace"
         result = subprocess.run(["bash", "-o", "pipefail", "-c", command], env=fleet.get_environment("admin"),
                                 cwd=fleet.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         report.add_result(result.returncode == 0, f"trace of {label}: {result.stdout.strip()[:500]}")

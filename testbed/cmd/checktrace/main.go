@@ -1,6 +1,6 @@
 // Command checktrace checks a `replay --trace` file of any size against `edges --json`:
 //
-//	reprise edges RUN --json | checktrace [-order THREADED_TRACE] TRACE
+//	reprise edges RUN --json | checktrace [-order THREADED_TRACE] [-run RUN] TRACE
 //
 // THREADED_TRACE is that of a replay of all scripts with threads. Package tracecheck says what is checked.
 package main
@@ -10,11 +10,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 
 	"reprise/testbed/tracecheck"
 )
 
-func checkFiles(tracePath, orderPath string) (tracecheck.Verdict, error) {
+func checkFiles(tracePath, orderPath, run string) (tracecheck.Verdict, error) {
 	trace, err := os.Open(tracePath)
 	if err != nil {
 		return tracecheck.Verdict{}, err
@@ -29,17 +30,24 @@ func checkFiles(tracePath, orderPath string) (tracecheck.Verdict, error) {
 		defer orderTrace.Close()
 		orderTraces = append(orderTraces, orderTrace)
 	}
-	return tracecheck.CheckTrace(trace, os.Stdin, orderTraces...)
+	var listAccesses tracecheck.AccessLister
+	if run != "" {
+		listAccesses = func(accessRange string) ([]byte, error) {
+			return exec.Command("reprise", "dump", run, "--json", accessRange).Output()
+		}
+	}
+	return tracecheck.CheckTraceWithReplies(listAccesses, trace, os.Stdin, orderTraces...)
 }
 
 func main() {
 	orderPath := flag.String("order", "", "the `trace` of a replay of all scripts with threads")
+	run := flag.String("run", "", "the `run`, in which reprise from PATH looks up the replies to overtaken requests")
 	flag.Parse()
 	if flag.NArg() != 1 {
-		fmt.Fprintln(os.Stderr, "usage: reprise edges RUN --json | checktrace [-order THREADED_TRACE] TRACE")
+		fmt.Fprintln(os.Stderr, "usage: reprise edges RUN --json | checktrace [-order THREADED_TRACE] [-run RUN] TRACE")
 		os.Exit(2)
 	}
-	verdict, err := checkFiles(flag.Arg(0), *orderPath)
+	verdict, err := checkFiles(flag.Arg(0), *orderPath, *run)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "checktrace:", err)
 		os.Exit(2)
