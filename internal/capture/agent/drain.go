@@ -131,7 +131,7 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 		(p.encoder == nil || p.encoder.GetSize()-initialSize < maxBatchSize) {
 		e := p.heldEvent
 		if e == nil {
-			if e = p.takeEvent(); e == nil {
+			if e = a.takeEvent(p); e == nil {
 				isDrained = true
 				break
 			}

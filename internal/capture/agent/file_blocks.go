@@ -16,9 +16,9 @@ const (
 	// Blocks are aligned, so readers of a file in the fleet name the same blobs. The small ones are for a script that reads only a part of
 	// a large one, or not within maxBlockWait. What fills no small block either is divided as it was read, and under minBlockBlobSize is a literal.
 	fileBlockSize, smallBlockSize, minBlockBlobSize = 1 << 20, 64 << 10, minMatchedPayloadSize
-	// cachedBlockCount bounds how far the reads of all scripts may be ahead of the payloads that repeat their bytes.
+	// The size of cachedBlockCount large blocks bounds how far the reads of all scripts may be ahead of the payloads that repeat their bytes.
 	cachedBlockCount = 64
-	// The word at each multiple of anchorSpacing in a cached block is in a hash table.
+	// The word at each multiple of anchorSpacing in the file of a cached block is in a hash table.
 	anchorSpacing, anchorBits, wordSize = 1024, 17, 8
 	minMatchSize                        = 256
 )
@@ -79,19 +79,20 @@ func (l *blockLocation) open() (io.ReadCloser, error) {
 	}{io.NewSectionReader(file, l.Offset, int64(l.Size)), file}, nil
 }
 
-// anchor is a word of the block that was in a slot. It may be outdated.
+// anchor locates a word in some file. Each script that reads that file looks for it in its own blocks. It may be outdated.
 type anchor struct {
 	tag      uint16 // further bits of the word's hash
-	position uint16 // in units of anchorSpacing from the start of slot 0
+	position uint32 // in units of anchorSpacing
 }
-
-const _ uint16 = cachedBlockCount*fileBlockSize/anchorSpacing - 1 // each position fits
 
 // blockCache has the latest blocks, and finds their bytes in payloads. The drain loop owns it.
 type blockCache struct {
-	slots    [cachedBlockCount]*fileBlock
-	nextSlot int
-	anchors  *[1 << anchorBits]anchor // nil while the cache is empty
+	blocks []*fileBlock // oldest first, as in each transferState
+	// Scripts that read the same bytes share one blob, which counts once in size.
+	byHash    map[event.Hash]*blob
+	useCounts map[*blob]int
+	size      int
+	anchors   *[1 << anchorBits]anchor // nil while the cache is empty
 }
 
 func (c *blockCache) getAnchor(word []byte) (entry *anchor, tag uint16) {
@@ -102,43 +103,78 @@ func (c *blockCache) getAnchor(word []byte) (entry *anchor, tag uint16) {
 
 func (c *blockCache) addBlock(block *fileBlock) {
 	if c.anchors == nil {
-		c.anchors = new([1 << anchorBits]anchor)
+		*c = blockCache{byHash: map[event.Hash]*blob{}, useCounts: map[*blob]int{}, anchors: new([1 << anchorBits]anchor)}
+	}
+	if block.blob.location == nil { // a location is that of one user's file
+		block.blob = cmp.Or(c.byHash[block.blob.hash], block.blob)
+		c.byHash[block.blob.hash], block.content = block.blob, block.blob.content
 	}
 	// Of equal words the first stays, from which a run of padding matches furthest.
-	content := block.content
-	for offset := (len(content) - wordSize) &^ (anchorSpacing - 1); offset >= 0; offset -= anchorSpacing {
-		entry, tag := c.getAnchor(content[offset:])
-		*entry = anchor{tag, uint16((c.nextSlot*fileBlockSize + offset) / anchorSpacing)}
+	for offset := (block.getEnd() - wordSize) &^ (anchorSpacing - 1); offset >= block.offset; offset -= anchorSpacing {
+		entry, tag := c.getAnchor(block.content[offset-block.offset:])
+		*entry = anchor{tag, uint32(offset / anchorSpacing)}
 	}
-	c.slots[c.nextSlot], c.nextSlot = block, (c.nextSlot+1)%cachedBlockCount
+	if c.useCounts[block.blob]++; c.useCounts[block.blob] == 1 {
+		c.size += block.blob.size
+	}
+	c.blocks, block.owner.blocks = append(c.blocks, block), append(block.owner.blocks, block)
+	const maxBlockCount = 1 << 15
+	for c.size > cachedBlockCount*fileBlockSize || len(c.blocks) > maxBlockCount {
+		oldest := c.blocks[0]
+		c.releaseBlob(oldest.blob)
+		c.blocks[0], c.blocks = nil, c.blocks[1:]
+		oldest.owner.blocks[0], oldest.owner.blocks = nil, oldest.owner.blocks[1:]
+	}
 }
 
-func (c *blockCache) removeBlocks(isObsolete func(*fileBlock) bool) {
-	for slot, block := range c.slots {
-		if block != nil && isObsolete(block) {
-			c.slots[slot] = nil
+func (c *blockCache) releaseBlob(released *blob) {
+	if c.useCounts[released]--; c.useCounts[released] != 0 {
+		return
+	}
+	c.size -= released.size
+	if delete(c.useCounts, released); c.byHash[released.hash] == released {
+		delete(c.byHash, released.hash)
+	}
+}
+
+func (c *blockCache) removeBlocks(owner *transferState) {
+	for _, block := range owner.blocks {
+		c.releaseBlob(block.blob)
+	}
+	owner.blocks = nil
+	if c.blocks = slices.DeleteFunc(c.blocks, func(block *fileBlock) bool { return block.owner == owner }); len(c.blocks) == 0 {
+		*c = blockCache{}
+	}
+}
+
+// findBlock returns the latest cached block of t that has word at offset in its file, or nil.
+func (t *transferState) findBlock(offset int64, word []byte) *fileBlock {
+	const maxSearchedCount = 1024
+	for _, block := range slices.Backward(t.blocks[max(0, len(t.blocks)-maxSearchedCount):]) {
+		if block.offset <= offset && offset < block.getEnd() && bytes.HasPrefix(block.content[offset-block.offset:], word) {
+			return block
 		}
 	}
-	if !slices.ContainsFunc(c.slots[:], func(block *fileBlock) bool { return block != nil }) {
-		c.anchors = nil
-	}
+	return nil
 }
 
 // matchPayload returns a reference for payload, or nil if it repeats nothing of the blocks of transfer. Framing such as that of SFTP becomes
 // literals. The search ends after maxLiteralSize bytes without a match, so ciphertext costs the same at any size.
 func (c *blockCache) matchPayload(payload []byte, transfer *transferState) (reference event.Reference, blobs []*blob) {
 	const maxLiteralSize = 3 * anchorSpacing / 2
+	var missed anchor
 	for position := 0; c.anchors != nil && position+wordSize <= min(len(payload), maxLiteralSize); position++ {
 		found, tag := c.getAnchor(payload[position:])
-		if found.tag != tag {
+		if found.tag != tag || *found == missed {
 			continue
 		}
-		distance := int(found.position) * anchorSpacing
-		block, offset := c.slots[distance/fileBlockSize], distance%fileBlockSize
-		if block == nil || offset > len(block.content) || block.owner != transfer {
+		fileOffset := int64(found.position) * anchorSpacing
+		block := transfer.findBlock(fileOffset, payload[position:][:wordSize])
+		if block == nil {
+			missed = *found // padding has the same word at each position
 			continue
 		}
-		start, content := position, block.content
+		start, offset, content := position, int(fileOffset-block.offset), block.content
 		for start > 0 && offset > 0 && payload[start-1] == content[offset-1] {
 			start, offset = start-1, offset-1
 		}

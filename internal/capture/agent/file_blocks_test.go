@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -27,7 +28,7 @@ func TestPayloadMatchesOnlyBlocksOfItsOwnSources(t *testing.T) {
 	for index := range 3 {
 		saved := &blob{hash: event.Hash{byte(index)}, size: fileBlockSize, content: content[index*fileBlockSize:][:fileBlockSize]}
 		blobs[saved.hash] = saved.content
-		cache.addBlock(&fileBlock{owner: transfer, content: saved.content, blob: saved})
+		cache.addBlock(&fileBlock{offset: int64(index) * fileBlockSize, size: fileBlockSize, owner: transfer, content: saved.content, blob: saved})
 	}
 	for range 300 {
 		const size = 30000
@@ -42,6 +43,29 @@ func TestPayloadMatchesOnlyBlocksOfItsOwnSources(t *testing.T) {
 		if foreign, _ := cache.matchPayload(payload, new(transferState)); foreign != nil {
 			t.Fatal("a payload refers to the block of another script")
 		}
+	}
+}
+
+func TestConcurrentReadersOfOneFileEachMatchTheirPayloads(t *testing.T) {
+	content, transfers := make([]byte, 2*fileBlockSize), make([]transferState, 50)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	var cache blockCache
+	for index := range transfers {
+		size := []int{fileBlockSize, smallBlockSize, 4096}[index%3]
+		for offset := 0; offset < len(content); offset += size {
+			part := content[offset:][:size]
+			cache.addBlock(&fileBlock{offset: int64(offset), size: int64(size), owner: &transfers[index], content: part,
+				blob: &blob{hash: sha256.Sum256(part), size: size, content: part}})
+		}
+	}
+	for index := range transfers {
+		if reference, _ := cache.matchPayload(content[100:30000], &transfers[index]); reference == nil || len(reference) > 1000 {
+			t.Errorf("script %d gets a reference of %d bytes, expected one without literals", index, len(reference))
+		}
+		cache.removeBlocks(&transfers[index])
+	}
+	if cache.anchors != nil {
+		t.Error("the cache is not empty after the end of all transfers")
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"reprise/internal/capture/ring"
@@ -27,6 +28,8 @@ const (
 	// The search for adjacent reads examines maxPeekedCount events, with lookaheadRatio bytes of buffers for each byte of the file.
 	// A script that sends the file has each byte in up to three events of a process.
 	maxPeekedCount, lookaheadRatio = 1 << 14, 4
+	// These bound the memory of all processes. With maxInMemoryCount series being hashed the others wait, and from maxQueuedSize on none reads ahead.
+	maxInMemoryCount, maxQueuedSize = 8, 2 * maxAgentMemory
 	// maxJoinedReadSize is the size of the largest read that is processed with an earlier one.
 	maxJoinedReadSize = 8 << 20
 )
@@ -108,10 +111,13 @@ func (a *Agent) referenceFileRead(p *process) (isReady bool) {
 
 // startSeries starts to hash the blocks of the current read of p and of those that follow it, unless it is to wait for more.
 func (a *Agent) startSeries(p *process) {
+	if p.lookahead.isWaiting = a.sources.inMemoryCount.Load() >= maxInMemoryCount; p.lookahead.isWaiting {
+		return
+	}
 	p.lookahead.detachCurrent() // the task may outlast its timeout
 	first, _ := p.parseFileRead(&p.lookahead.current)
 	extraSize := int64(0)
-	if a.sources.seriesCount.Load() < maxPrefetchCount {
+	if a.sources.seriesCount.Load() < maxPrefetchCount && a.sources.queuedSize < maxQueuedSize/4 {
 		extraSize = prefetchSize
 	}
 	series, isAtLimit := a.listAdjacentReads(p, first, extraSize)
@@ -126,10 +132,15 @@ func (a *Agent) startSeries(p *process) {
 	if p.lookahead.isWaiting = len(blocks) == 0 || blocks[len(blocks)-1].getEnd() < first.getEnd(); p.lookahead.isWaiting {
 		return
 	}
-	s := p.script
+	s, inMemoryCount := p.script, int64(1)
+	if slices.ContainsFunc(series, func(read fileRead) bool { return read.payload == nil }) {
+		inMemoryCount = 0 // its file system may hang
+	}
 	a.sources.seriesCount.Add(1)
+	a.sources.inMemoryCount.Add(inMemoryCount)
 	p.pendingRead = &pendingRead{series, startHeldTask(a, p, func() savedRead {
 		defer a.sources.seriesCount.Add(-1)
+		defer a.sources.inMemoryCount.Add(-inMemoryCount)
 		err := a.fillBlocks(s, series, blocks)
 		if err != nil && len(series) > 1 { // the first read may be intact
 			blocks = planBlocks(series[:1], blocks[0].offset, func(fileRead) bool { return false })
@@ -149,6 +160,9 @@ func (a *Agent) listAdjacentReads(p *process, first fileRead, extraSize int64) (
 	end, remainingSize := first.getEnd(), lookaheadRatio*(fileBlockSize+extraSize)
 	maxEnd := (end+fileBlockSize-1)/fileBlockSize*fileBlockSize + extraSize
 	for index := 0; end < maxEnd && remainingSize > 0 && index < maxPeekedCount; index++ {
+		if index == len(p.lookahead.queue) && a.sources.queuedSize >= maxQueuedSize {
+			break
+		}
 		next := a.peekEvent(p, index)
 		if next == nil {
 			return series, false

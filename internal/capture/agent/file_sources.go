@@ -77,8 +77,9 @@ type sourceTable struct {
 	sources map[sourceKey]*fileSource
 	active  map[*fileSource]bool // those in which a ring may have an unread range
 	mounts  settledMounts
-	// seriesCount is the number of series of reads that are being hashed.
-	seriesCount atomic.Int64
+	// seriesCount is the number of series of reads that are being hashed, and inMemoryCount that of those that need no file.
+	seriesCount, inMemoryCount atomic.Int64
+	queuedSize                 int // of the buffers in each lookahead.queue; the drain loop owns it
 	// watchCount is the number of calls of watchPath. Once isStopping is set, each checks one more time.
 	watchCount atomic.Int64
 	isStopping atomic.Bool

@@ -3,8 +3,10 @@ package agent
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
 )
 
@@ -76,6 +79,22 @@ func TestCopyOfBlobIsPreferredToItsLocation(t *testing.T) {
 		if unlinked := new(stream).listUnlinked([]*upload{{blobs: blobs[:1]}, {blobs: blobs[1:]}}); r.batch.blobs[0] != copied || unlinked[0] != copied {
 			t.Error("a block whose bytes were in a ring depends on its file")
 		}
+	}
+}
+
+// Release 0.3.0 did not sync the copies of blocks, so a power loss may have emptied them.
+func TestSpooledBlockSurvivesLossOfItsCopy(t *testing.T) {
+	cluster, block, path := storetest.Start(t), newTestBlob(fileBlockSize), filepath.Join(t.TempDir(), "image")
+	s := startTestStream(t, cluster)
+	block.location = &blockLocation{Path: []byte(path), Size: block.size, Reader: credentials{UID: uint32(os.Geteuid())}}
+	spooled := s.spool.listBlobs(s.spool.writeFile(&spoolContent{Run: "run"}, []*blob{block}))
+	if err := errors.Join(os.WriteFile(path, block.content, 0o600), os.Truncate(spooled[0].spoolPath, 0)); err != nil {
+		t.Fatal(err)
+	}
+	s.addUpload(&upload{blobs: spooled})
+	cluster.WaitUntil("the upload is saved", s.isIdle)
+	if err := cluster.NewClient(pki.RoleAdmin).ReadBlob(t.Context(), quorum.Hash(block.hash), io.Discard); err != nil {
+		t.Errorf("the block was not saved from its file: %v", err)
 	}
 }
 

@@ -28,10 +28,11 @@ type lookahead struct {
 }
 
 // takeEvent returns the next event of p, or nil if there is none at present. It is valid until the next call.
-func (p *process) takeEvent() *event.Event {
+func (a *Agent) takeEvent(p *process) *event.Event {
 	l := &p.lookahead
 	if l.isDetached = len(l.queue) != 0; l.isDetached {
 		l.current, l.queue[0], l.queue = *l.queue[0], nil, l.queue[1:]
+		a.sources.queuedSize -= len(l.current.Buffers)
 	} else if e := p.source.ReadEvent(); e != nil {
 		l.current = queuedEvent{Event: *e}
 	} else {
@@ -61,6 +62,7 @@ func (a *Agent) peekEvent(p *process, index int) *queuedEvent {
 	}
 	next := &queuedEvent{Event: *e}
 	next.Buffers, l.queue = bytes.Clone(e.Buffers), append(l.queue, next)
+	a.sources.queuedSize += len(next.Buffers)
 	return next
 }
 

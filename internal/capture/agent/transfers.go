@@ -27,6 +27,7 @@ type filePosition struct {
 
 // transferState follows the reads of large files by one script.
 type transferState struct {
+	blocks      []*fileBlock // in the blockCache
 	seriesSizes map[filePosition]int64
 	// The processes of the latest sequential reads, and when the agent saw the last sequential or omitted one.
 	readers          []*process
@@ -72,7 +73,7 @@ func (a *Agent) endIdleTransfer(s *script) {
 	if (t.isActive() || t.hasOmittedRead) && (time.Since(t.readTime) > transferLinger || len(s.processes) == 0) {
 		s.reader.ResetOmittedInode()
 		t.readers, t.hasOmittedRead = nil, false
-		a.blocks.removeBlocks(func(block *fileBlock) bool { return block.owner == t })
+		a.blocks.removeBlocks(t)
 	}
 }
 
