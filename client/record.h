@@ -206,6 +206,7 @@ long connect_to_agent(void);
 long ask_agent(const int *descriptors, size_t count, void *request, size_t size, int64_t limit);
 long request_scan(int descriptor);
 long open_path_handle(int descriptor);
+void wait_for_sent_files(void);
 bool send_to_agent(int descriptor, char request, bool was_sent);
 
 // record_sites.c

@@ -323,6 +323,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   }
   if (result != NOT_RECORDABLE || plan.is_trapped)
     return plan.is_trapped ? plan.number : result;
+  wait_for_sent_files();
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
   if (plan.is_linkable && IS_PERMITTED(HELPERS) && !has_foreign_root && is_launcher_current())
     execute_launcher(thread, path, arguments);

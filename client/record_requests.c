@@ -87,3 +87,19 @@ bool send_to_agent(int descriptor, char request, bool was_sent) {
   ADD(ring->sent_file_count, is_sent);
   return is_sent;
 }
+
+// A file that was sent keeps its mount busy, and an unrecorded umount does not retry. After a
+// timeout no process of the script sends or waits again until the agent runs.
+void wait_for_sent_files(void) {
+  int ends[2], server = get_kept_connection();
+  uint32_t limit = LOAD(ring->max_sent_file_count);
+  if (server < 0 || !IS_PERMITTED(AGENT) || !IS_PERMITTED(HELPERS) || !ring->scan_timeout ||
+      LOAD(ring->saved_reference_count) == LOAD(ring->reference_count) ||
+      LOAD(ring->sent_file_count) >= limit || INVOKE(SYS_pipe2, ends, O_CLOEXEC))
+    return;
+  send_request(server, &ends[1], 1, &(char){REQUEST_CLOSE_FILES}, 1);
+  INVOKE(SYS_close, ends[1]);
+  if (!wait_for_close(ends[0], TIMESPEC(ring->scan_timeout)))
+    STORE(ring->sent_file_count, limit);
+  INVOKE(SYS_close, ends[0]);
+}

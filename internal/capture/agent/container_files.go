@@ -48,12 +48,32 @@ func (c *fileCache) addSentFile(sent *os.File, uid uint32) error {
 	if err != nil {
 		return err
 	}
+	closed := make(chan struct{})
+	c.openSentFiles.Store(closed, uid)
 	go func() { // the file keeps its mount busy until it is copied, and no lookup may ever ask for this version
+		defer close(closed)
+		defer c.openSentFiles.Delete(closed)
 		if hashed, err := entry.getBlob(); err == nil {
 			c.sentHashes.addHash(version, uid, hashed.hash)
 		}
 	}()
 	return nil
+}
+
+// waitUntilCopied waits for the files that addSentFile has taken from the user uid.
+func (c *fileCache) waitUntilCopied(uid uint32) {
+	const timeout = time.Second // a file system may hang, and the connection has further requests
+	deadline := time.After(timeout)
+	for closed, sender := range c.openSentFiles.Range {
+		if sender != uid {
+			continue
+		}
+		select {
+		case <-closed.(chan struct{}):
+		case <-deadline:
+			return
+		}
+	}
 }
 
 // reopenSentFile fails unless the sender could read the regular file through sent.

@@ -58,13 +58,14 @@ func findMappedFile(e *event.Event) (path []byte, version fileVersion, exists bo
 // closes a file once neither the cache nor an unsaved segment has it. A file on a mount that may be
 // unmounted is copied to memory instead. The cache is safe for concurrent use.
 type fileCache struct {
-	mutex      sync.Mutex
-	entries    map[fileVersion]*fileCacheEntry
-	copies     sync.Map // of weak.Pointer[os.File], by event.Hash
-	copiedSize atomic.Int64
-	checkTime  time.Time // of the latest removeDeleted
-	isChecking atomic.Bool
-	sentHashes sentHashLog
+	mutex         sync.Mutex
+	entries       map[fileVersion]*fileCacheEntry
+	copies        sync.Map // of weak.Pointer[os.File], by event.Hash
+	copiedSize    atomic.Int64
+	checkTime     time.Time // of the latest removeDeleted
+	isChecking    atomic.Bool
+	sentHashes    sentHashLog
+	openSentFiles sync.Map // by a channel that is closed with the file, the UID of its sender
 	// ringCopyMutex keeps a copy in a ring file from being freed while it is read.
 	ringCopyMutex sync.RWMutex
 }

@@ -211,6 +211,20 @@ func TestListedSizeIncludesBlocks(t *testing.T) {
 	knownissue.ExpectFailure(t, "listed-size-omits-file-blocks", "ls shows only", err)
 }
 
+func mapOnlyRing(t *testing.T, cluster *testcluster.Cluster) ring.Mapping {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(cluster.LoadConfig().Agent.RingDirectory, "*.ring"))
+	if len(paths) != 1 {
+		t.Fatalf("the rings are %v, expected one", paths)
+	}
+	mapping, err := ring.Map(paths[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = mapping.Unmap() })
+	return mapping
+}
+
 func TestTransferThatExceedsSpoolAndRingReplays(t *testing.T) {
 	const stepCount, spoolQuota = 96, 64 << 20
 	cluster := testcluster.Start(t, fmt.Sprintf("[agent]\nring_quota = \"16MiB\"\nspool_quota = %d", spoolQuota))
@@ -226,12 +240,7 @@ while os.write(1, b".") and os.read(0, 1): os.write(null, os.read(image, 1 << 20
 	cluster.RequireSuccess("seal", "job")
 	cluster.KillNode("store1")
 	cluster.KillNode("store2")
-	paths, _ := filepath.Glob(filepath.Join(cluster.LoadConfig().Agent.RingDirectory, "*.ring"))
-	mapping, err := ring.Map(paths[0])
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = mapping.Unmap() }()
+	mapping := mapOnlyRing(t, cluster)
 	for range stepCount {
 		_, _ = stdin.Write([]byte{0})
 		_, _ = stdout.Read(make([]byte, 1))

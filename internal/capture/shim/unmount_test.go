@@ -2,9 +2,13 @@ package shim_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/knownissue"
@@ -104,5 +108,30 @@ func TestScriptMayBindScannedProgramOverAnother(t *testing.T) {
 		"unshare", "--mount", "sh", "-ec", "mount --bind /usr/bin/date /usr/sbin/chroot; /usr/sbin/chroot +%N")
 	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
 		t.Errorf("replayed %q, recorded %q", replayed, recorded)
+	}
+}
+
+// The agent resumes once the shim waits for it, or umount has failed. No scan is needed, since the program has run before.
+func TestUnrecordedUnmountWaitsForSlowAgent(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("the mount needs root")
+	}
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	finish := startUntilOutput(t, cluster, "job", `cd "$0"; mkdir volume; exec unshare --mount sh -ec '
+mount -t tmpfs none volume; cp -p /usr/bin/true volume; volume/true; echo $$ >pid; echo; read line || :; volume/true; exec umount volume'`, directory)
+	pid, _ := os.ReadFile(directory + "/pid")
+	header := mapOnlyRing(t, cluster).GetHeader()
+	testcluster.WaitUntil(t, "the program is saved, so that the shim sends it again", func() bool {
+		return atomic.LoadUint32(&header.SavedReferenceCount) == atomic.LoadUint32(&header.ReferenceCount)
+	})
+	resume, result := cluster.PauseNode("agent"), make(chan error, 1)
+	go func() { result <- finish() }()
+	testcluster.WaitUntil(t, "the script waits or has ended", func() bool {
+		call, _ := os.ReadFile("/proc/" + strings.TrimSpace(string(pid)) + "/syscall")
+		return len(result) != 0 || strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_PPOLL, " "))
+	})
+	resume()
+	if err := <-result; err != nil {
+		t.Errorf("umount ended with %v, expected success", err)
 	}
 }

@@ -24,6 +24,8 @@ const (
 	RequestKeepMapped
 	// RequestKeepSource precedes the reads with a ring.FileRange in the file, once per second. It has no reply, and may use O_PATH.
 	RequestKeepSource
+	// RequestCloseFiles has a pipe instead of a file. The server closes it once it has closed the files that the connection has brought.
+	RequestCloseFiles
 )
 
 const (
