@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -49,23 +50,28 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 			return c.client.PutRecord(ctx, runs[index].Name, getUnnamedRecordName(summary.Recording), nil)
 		})
 	}
-	if err := c.extendCombinationPin(ctx, &target{runs: runs, manifest: manifest, alias: name}); err != nil {
+	named, err := c.getVerifiedRun(ctx, name)
+	if err == nil && named.IsPinned && hasRecord(named, aliasPrefix) { // the name must go on to open
+		err = c.pinTarget(ctx, &target{runs: runs, manifest: manifest, alias: name})
+	}
+	if err != nil {
 		return Summary{}, err
 	}
 	encoded, err := json.Marshal(summary)
 	if err != nil {
 		return Summary{}, err
 	}
-	return summary, c.client.PutRecord(ctx, name, fmt.Sprintf("%s%020d", aliasPrefix, time.Now().UnixNano()), encoded)
+	return summary, c.client.PutRecord(ctx, name, getNextAliasName(named), encoded)
 }
 
-// extendCombinationPin pins the runs that the name of a pinned combination is about to stand for.
-func (c *Catalog) extendCombinationPin(ctx context.Context, combination *target) error {
-	named, err := c.getVerifiedRun(ctx, combination.alias)
-	if err != nil || !named.IsPinned || !hasRecord(named, aliasPrefix) {
-		return err
+// getNextAliasName returns a name that sorts after those in named, whose writers may have had a later clock.
+func getNextAliasName(named *quorum.Run) string {
+	number := time.Now().UnixNano()
+	for _, record := range listRecords(named, aliasPrefix) {
+		existing, _ := strconv.ParseInt(strings.TrimPrefix(record.Name, aliasPrefix), 10, 64) // 0 if it is malformed
+		number = max(number, existing+1)
 	}
-	return c.pinTarget(ctx, combination)
+	return fmt.Sprintf("%s%020d", aliasPrefix, number)
 }
 
 func getCoveragePrefix(alias string) string { return coverageRecord + getStreamTag(alias) + "/" }
