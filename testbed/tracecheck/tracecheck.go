@@ -4,7 +4,7 @@
 // Every edge that is not rejected, and every path of edges whose inner processes are not in
 // the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
 // it names, which alone counts if the source was entered only because the target had exited; see overtaking.go.
-// Scripts must be replayed to their end.
+// An access that never returns, such as exit_group, must be gated at its entry. Scripts must be replayed to their end.
 //
 // A process enters its accesses in the order of their numbers, but with threads they can exit in any order. A path
 // passes through a process only from an exit to a later entry. A second trace, of the threaded processes, gives
@@ -97,6 +97,11 @@ func (p *process) getPosition(access uint32, isExit bool) uint32 {
 		return p.orderLines.findLine(access, isExit)
 	}
 	return uint32(getEventIndex(access, isExit))
+}
+
+// needsExit is false if the target of incoming is gated at its entry, and has an exit in neither trace.
+func (p *process) needsExit(incoming edge) bool {
+	return !incoming.holdsEntry || min(p.lineNumbers.findLine(incoming.toAccess, true), p.orderLines.findLine(incoming.toAccess, true)) != missingLine
 }
 
 type checker struct {
@@ -260,7 +265,7 @@ func (c *checker) addEdge(line []byte) error {
 func (c *checker) checkEdge(checked gatedEdge) {
 	from, to := c.processes[checked.fromProcess], c.processes[checked.toProcess]
 	if len(from.lineNumbers) == 0 || len(to.lineNumbers) == 0 {
-		if len(to.orderLines) > 0 && to.getPosition(checked.toAccess, true) == missingLine { // no path would continue from it
+		if len(to.orderLines) > 0 && to.getPosition(checked.toAccess, to.needsExit(checked.edge)) == missingLine { // no path would continue from it
 			c.addViolation("the second trace lacks the exit of %s:%d", to.name, checked.toAccess)
 		}
 		to.edges = append(to.edges, checked.edge)
@@ -269,7 +274,7 @@ func (c *checker) checkEdge(checked gatedEdge) {
 	c.DirectCount++
 	to.directEdges = append(to.directEdges, checked.edge)
 	fromLine := from.lineNumbers.findLine(checked.fromAccess, false)
-	c.requireOrder(fromLine, to, checked.toAccess, true)
+	c.requireOrder(fromLine, to, checked.toAccess, to.needsExit(checked.edge))
 	if checked.gateAccess != 0 {
 		c.requireOrder(fromLine, to, checked.gateAccess, checked.isExitGate)
 	}
@@ -334,7 +339,7 @@ func (c *checker) evaluateEdges(current *process) (hasProgress bool) {
 		}
 		if len(current.lineNumbers) > 0 && line > 0 {
 			c.IndirectCount++
-			c.requireOrder(line, current, current.edges[count].toAccess, true)
+			c.requireOrder(line, current, current.edges[count].toAccess, current.needsExit(current.edges[count]))
 		}
 		if count > 0 {
 			line = max(line, current.latestLines[count-1])

@@ -131,3 +131,29 @@ func TestOvertakingExcusesNoOtherCycleOrLateGate(t *testing.T) {
 		}
 	}
 }
+
+func TestAccessThatNeverReturnsIsGatedAtItsEntry(t *testing.T) {
+	const direct = `{"from":"a:1","to":"b:2","gate":"b:2","gate_phase":"entry"}`
+	const honored, violated = "b:1 b:1. a:1 a:1. b:2", "b:1 b:1. b:2 a:1 a:1."
+	relayed := `{"from":"a:1","to":"relay:1"}` + "\n" + strings.Replace(direct, "a:1", "relay:2", 1)
+	for name, test := range map[string]struct {
+		trace, edges, order string
+		isValid             bool
+	}{
+		"honored edge":             {honored, direct, "", true},
+		"violated edge":            {violated, direct, "", false},
+		"honored path":             {honored, relayed, "", true},
+		"violated path":            {violated, relayed, "", false},
+		"no gate":                  {honored, `{"from":"a:1","to":"b:2"}`, "", false},
+		"gate at the exit":         {honored, strings.Replace(direct, "entry", "exit", 1), "", false},
+		"missing entry":            {"b:1 b:1. a:1 a:1.", direct, "", false},
+		"exit in the second trace": {honored, direct, "b:1 b:1. b:2 b:2.", false},
+		"threaded stand-in":        {"a:1 a:1.", direct, "b:1 b:2 b:1.", true},
+		"short second trace":       {"a:1 a:1.", direct, "b:1 b:1.", false},
+	} {
+		verdict, err := CheckTrace(formatTrace(test.trace), strings.NewReader(test.edges), formatTrace(test.order))
+		if err != nil || (verdict.ViolationCount == 0) != test.isValid {
+			t.Errorf("%s: got %+v and %v, expected validity %t", name, verdict, err, test.isValid)
+		}
+	}
+}
