@@ -145,6 +145,12 @@ func findObjectUse(e *event.Event) (use Use, isCounted bool) {
 	}
 }
 
+// appendObjectChange adds a read and a redirection, which conflict with all that a write does. A write would also stand for
+// the change of a directory, and some PIDs, ports and keys have the 16-bit hash of each directory's name.
+func appendObjectChange(uses []Use, object Use) []Use {
+	return append(uses, object&^flagsRedirection, object|flagsRedirection)
+}
+
 func appendTableUses(uses []Use, tables event.TableUse) []Use {
 	if tables == (event.TableUse{}) {
 		return uses
@@ -176,7 +182,7 @@ func appendPathUses(uses []Use, name string, flags Use) []Use {
 func appendUses(uses []Use, e *event.Event) []Use {
 	uses = appendSignalUses(uses, e)
 	if use, isCounted := findObjectUse(e); isCounted {
-		return append(uses, use)
+		return appendObjectChange(uses, use)
 	}
 	for _, listed := range e.ListPaths() {
 		if len(listed.Name) > 0 {

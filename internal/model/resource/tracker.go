@@ -83,9 +83,14 @@ func (t *Tracker) applyCall(e *event.Event, addUse func(Use)) {
 	number := int(e.Arguments[0])
 	effect := e.GetFileEffect()
 	isChange := effect == event.FileChangeStatus || effect == event.FileLock || e.Call == unix.SYS_PIDFD_SEND_SIGNAL
-	if isChange && t.getFile(number) != 0 {
-		addUse(t.getFile(number)&^flagListing | flagWrite)
-	} else if isChange && t.hasUnknownFiles && number >= 0 && number < maxTrackedDescriptor {
+	switch file := t.getFile(number); {
+	case e.Call == unix.SYS_PIDFD_SEND_SIGNAL && file != 0:
+		for _, use := range appendObjectChange(nil, file) {
+			addUse(use)
+		}
+	case isChange && file != 0:
+		addUse(file&^flagListing | flagWrite)
+	case isChange && t.hasUnknownFiles && number >= 0 && number < maxTrackedDescriptor:
 		addUse(Any)
 	}
 	protocol, isNetlink := t.netlinkProtocols[number]
