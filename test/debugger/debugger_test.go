@@ -46,6 +46,7 @@ func TestIncidents(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
 		"Tutorial":                                  testTutorial,
 		"Page":                                      testPage,
+		"PageDetails":                               testPageDetails,
 		"PageDropsStaleContent":                     testPageDropsStaleContent,
 		"PageMarksWhatIsNotReplayed":                testPageMarksWhatIsNotReplayed,
 		"PageKeepsOneReplayForEachTab":              testPageKeepsOneReplayForEachTab,

@@ -28,6 +28,16 @@ func (s *Server) newMatchResponse(processIndex int, accessNumber uint64, instant
 	return matchResponse{processIndex, accessNumber, s.timeline.FormatAccess(processIndex, accessNumber), s.getOffset(instant), text}
 }
 
+type requestMatch struct {
+	matchResponse
+	replyAccess uint64
+}
+
+// includesAccess reports whether an access of the same process is the request or the start of its reply.
+func (m *requestMatch) includesAccess(number uint64) bool {
+	return number == m.Access || number == m.replyAccess
+}
+
 func compileSearch(text string) (*inspect.Pattern, error) {
 	const maxTextLength = 1024
 	pattern, err := inspect.CompilePattern("(?i)" + regexp.QuoteMeta(text))
@@ -49,34 +59,35 @@ func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error)
 	if parameters.err != nil {
 		return nil, parameters.err
 	}
-	requestMatches, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]matchResponse, error) {
+	requestMatches, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]requestMatch, error) {
 		return s.searchRequests(ctx, processIndex, pattern)
 	})
 	if err != nil {
 		return nil, err
 	}
-	matches := append([]matchResponse{}, slices.Concat(requestMatches...)...)
-	isListed := map[string]bool{}
-	for _, match := range matches {
-		isListed[match.Location] = true
+	matches, requestsByProcess := []matchResponse{}, map[int][]requestMatch{}
+	for _, request := range slices.Concat(requestMatches...) {
+		matches = append(matches, request.matchResponse)
+		requestsByProcess[request.Process] = append(requestsByProcess[request.Process], request)
 	}
 	payloadMatches, err := s.timeline.SearchPayloads(ctx, inspect.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxMatchCountPerProcess})
 	for _, match := range payloadMatches {
-		if converted := s.newMatchResponse(match.ProcessIndex, match.Access, match.Time, match.FormatText()); !isListed[converted.Location] {
-			matches = append(matches, converted)
+		if !slices.ContainsFunc(requestsByProcess[match.ProcessIndex], func(m requestMatch) bool { return m.includesAccess(match.Access) }) {
+			matches = append(matches, s.newMatchResponse(match.ProcessIndex, match.Access, match.Time, match.FormatText()))
 		}
 	}
 	slices.SortStableFunc(matches, func(first, second matchResponse) int { return cmp.Compare(first.Time, second.Time) })
 	return matches[:min(len(matches), maxMatchCount)], err
 }
 
-func (s *Server) searchRequests(ctx context.Context, processIndex int, pattern *inspect.Pattern) (matches []matchResponse, err error) {
+func (s *Server) searchRequests(ctx context.Context, processIndex int, pattern *inspect.Pattern) (matches []requestMatch, err error) {
 	err = s.timeline.VisitRequests(ctx, processIndex, func(request *inspect.DecodedRequest) {
 		if len(matches) == maxMatchCountPerProcess {
 			return
 		}
 		if summary := s.timeline.SummarizeRequest(request); pattern.Match([]byte(summary)) {
-			matches = append(matches, s.newMatchResponse(processIndex, request.GetAccess(), request.GetSendTime(), summary))
+			matches = append(matches, requestMatch{s.newMatchResponse(processIndex, request.GetAccess(), request.GetSendTime(), summary),
+				request.Reply.First.Access})
 		}
 	})
 	return matches, err

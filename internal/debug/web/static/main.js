@@ -18,7 +18,7 @@ const canvas = getElement("diagram");
 let viewport, diagram;
 // explained is the access that the explanation is about, unless it is about the failure.
 let explained, searchedText = "";
-let pendingCount = 0, isWindowLoading = false, isWindowStale = false, isPlaying = false;
+let pendingCount = 0, isWindowLoading = false, isWindowStale = false, isPlaying = false, isViewRestored = false;
 // lastMove ends when every move that was asked for has been made.
 let lastMove = Promise.resolve(), pendingMoveCount = 0;
 
@@ -60,6 +60,7 @@ function refreshDiagram() {
         diagram.window = { ...await fetchJSON("window", parameters), start: parameters.start, end: parameters.end };
         diagram.drawFrame();
       }
+      if (!isViewRestored) return;
       // Text that no match shows may be a secret.
       const search = diagram.matches?.some((match) => match.text.toLowerCase().includes(searchedText.toLowerCase())) ? searchedText : "";
       writeView({ times: [viewport.start, viewport.end], lane: viewport.scrollTop / viewport.getLaneHeight(), search, selected: diagram.selected, explained });
@@ -310,7 +311,7 @@ async function restoreView(view) {
   if (view.search) await searchRun(getElement("search").value = view.search);
   if (view.selected) {
     const mark = await fetchJSON("neighbor", view.selected);
-    await selectAccess({ ...view.selected, time: mark?.time ?? 0 });
+    await selectAccess({ ...view.selected, time: view.selectedTime ?? mark?.time ?? 0 });
   }
   if (!view.times) return;
   viewport.showTimes(...view.times);
@@ -328,15 +329,17 @@ runTask("Explaining the failure", async () => {
   viewport.arrangeLanes(null);
   viewport.showTimes(0, run.duration, 0.03);
   measureCanvas();
-  diagram.drawFrame();
+  refreshDiagram();
   connectPointer();
   connectControls();
+  new ResizeObserver(() => {
+    measureCanvas();
+    refreshDiagram();
+  }).observe(canvas);
   try {
     await restoreView(view);
   } finally {
-    new ResizeObserver(() => {
-      measureCanvas();
-      refreshDiagram();
-    }).observe(canvas);
+    isViewRestored = true;
+    refreshDiagram();
   }
 });

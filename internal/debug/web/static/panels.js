@@ -32,9 +32,8 @@ function showPanel(id, ...children) {
 
 function createLink(link, from = link.from) {
   const grade = link.origin === "inferred" ? `inferred, ${link.confidence}` : link.origin;
-  const element = createElement("div", `link ${link.origin}`, `after ${from} (${grade})`);
-  element.title = link.evidence ?? link.rule;
-  return element;
+  const evidence = link.evidence ?? link.rule;
+  return createElement("div", `link ${link.origin}`, `after ${from} (${grade})`, evidence && createElement("span", "muted", `: ${evidence}`));
 }
 
 function createStepCard(step, index, steps, onSelect) {
