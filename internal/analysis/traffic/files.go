@@ -16,12 +16,15 @@ import (
 )
 
 // pathErrors are those that a change of a file or directory can cause.
-var pathErrors = []unix.Errno{unix.ENOENT, unix.EEXIST, unix.EACCES, unix.EPERM, unix.ENOTDIR, unix.EISDIR, unix.ENOTEMPTY, unix.ELOOP, unix.ETXTBSY, unix.ENOEXEC, unix.ENODATA}
+var pathErrors = []unix.Errno{unix.ENOENT, unix.EEXIST, unix.EACCES, unix.EPERM, unix.ENOTDIR, unix.EISDIR, unix.ENOTEMPTY, unix.ELOOP, unix.ETXTBSY, unix.ENOEXEC, unix.ENODATA,
+	unix.EROFS, unix.ENOSPC, unix.EDQUOT, unix.EBUSY}
 
 // FileUse is what a request to a file system shows besides the paths of its operations.
 type FileUse struct {
 	// Call is the system call of the request.
 	Call event.Call
+	// Errno is the error of an access that failed. Its operations are then reads of what the error shows.
+	Errno unix.Errno
 	// Device and Inode are those of the file whose content or locks the request used, or 0.
 	Device, Inode uint64
 	// StatusAge is the nanoseconds since the st_ctime that a check returned, or 0 if a write of the content set that.
@@ -135,6 +138,7 @@ func (d *Decoder) addFileAccess(exited *access.Access, table *descriptor.Table) 
 		len(operations) > 0 && filepath.Base(string(operations[len(operations)-1].Key)) == files.refusedName {
 		files.use.MayBeLock, files.refusedName = true, ""
 	}
+	files.use.Errno = exited.GetErrno()
 	use := files.use
 	d.emitFileRequest(getAccessSpan(exited))
 	if use.MayCreate && use.LinkPath != "" { // a stat, and an open that fails, know only the unresolved path

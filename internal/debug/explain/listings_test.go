@@ -22,6 +22,16 @@ func listHistoryRows(t *testing.T, log event.Log, options HistoryOptions) (rows 
 	return rows
 }
 
+func TestHistoryShowsFailedFileCalls(t *testing.T) {
+	log := eventtest.NewLog()
+	a := addScript(log, "a")
+	for _, errno := range []unix.Errno{unix.EEXIST, unix.EACCES, unix.EROFS} {
+		a.OpenFile(3, "/work/lock", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL).SetErrno(errno)
+	}
+	inspecttest.RequireLines(t, listHistoryRows(t, log, HistoryOptions{Key: "/work/lock"}),
+		"failed openat /work/lock -> EEXIST", "failed openat /work/lock -> EACCES", "failed openat /work/lock -> EROFS")
+}
+
 func TestHistoryListsWritesOfUnknownFootprint(t *testing.T) {
 	log := eventtest.NewLog()
 	a := inspecttest.AddClient(log, "a")

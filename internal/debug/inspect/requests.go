@@ -93,7 +93,7 @@ func (a *Analyzer) IncludeAllRequests() *Analyzer {
 
 // isOmitted reports whether a request on a file serves only the inference of edges.
 func (a *Analyzer) isOmitted(use *traffic.FileUse) bool {
-	return use.IsOrderOnly && (!a.includesAllRequests || use.Call.GetEffects().Paths[0] != event.FileChangeStatus)
+	return use.IsOrderOnly && (!a.includesAllRequests || use.Errno == 0 && use.Call.GetEffects().Paths[0] != event.FileChangeStatus)
 }
 
 // VisitAllRequests is VisitRequests with the requests to recorded scripts too, if the analyzer includes them.

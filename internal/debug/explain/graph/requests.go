@@ -216,7 +216,7 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		IsFile: connection.Channel.IsFile, IsEncrypted: connection.IsTLS || connection.IsSSH, IsNotification: decoded.IsNotification,
 		Sent: cloneMessage(decoded.Send.Bytes), Received: cloneMessage(decoded.Reply.Bytes), Text: r.DescribeRequest(decoded),
 		linkPath: decoded.File.LinkPath,
-		Inode:    [2]uint64{decoded.File.Device, decoded.File.Inode}, Call: decoded.File.Call,
+		Inode:    [2]uint64{decoded.File.Device, decoded.File.Inode}, Call: decoded.File.Call, Errno: decoded.File.Errno,
 		ReplyEnd: decoded.ReplyEnd, Action: decoded.Action, errorClass: decoded.ErrorClass,
 		IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
 	kept.Summary = kept.Text.String()
