@@ -1,4 +1,4 @@
-# Open: `why` misses the timeout of a poll that seeks
+# `why` missed the timeout of a poll that seeks
 
 **Found by** an independent test of the fixes to `why`.
 
@@ -8,4 +8,6 @@
 
 **Attempts.** Counting every seek that returned 0 reported two passes over a file as a timeout, and was narrowed.
 
-**Test.** `TestPollOfTheTailOfAFileIsATimeout`, expected to fail.
+**Fix.** A read that follows both a pause and a seek to either end is another attempt, and the first read counts too. `SEEK_CUR` does not count, since a shell uses it after each line.
+
+**Test.** `TestPollOfTheTailOfAFileIsATimeout`.

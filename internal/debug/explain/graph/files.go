@@ -34,8 +34,8 @@ type fileTransfer struct {
 	isTruncation, isAppended bool
 	// isSequential marks a read or write at the descriptor's offset.
 	isSequential bool
-	// followsRewind means that the process had just set the offset to 0.
-	followsRewind bool
+	// followsRewind means that the process had just set the offset to 0, and followsSeekToEnd that it had sought from the end since its last read.
+	followsRewind, followsSeekToEnd bool
 	// waitCount counts the earlier sleeps and polls of the process.
 	waitCount int
 	// opening is the access that opened the descriptor.
@@ -59,7 +59,7 @@ func (r *Reader) loadFileContents(ctx context.Context, requests []*Request, limi
 		}
 	}
 	_, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(transfers)), func(ctx context.Context, processIndex int) (struct{}, error) {
-		isRewound, waitCount := map[descriptor.ID]bool{}, 0
+		isRewound, hasSoughtEnd, waitCount := map[descriptor.ID]bool{}, map[descriptor.ID]bool{}, 0
 		return struct{}{}, r.VisitRecords(ctx, processIndex, func(record *inspect.Record) (_ bool, err error) {
 			if isPause(record) {
 				waitCount++
@@ -67,12 +67,17 @@ func (r *Reader) loadFileContents(ctx context.Context, requests []*Request, limi
 			if transfer := transfers[processIndex][record.AccessNumber]; transfer != nil && record.Access != nil {
 				transfer.waitCount = waitCount
 				if err = transfer.readRecord(ctx, record); record.Description != nil {
-					transfer.followsRewind = isRewound[record.Description.ID]
+					transfer.followsRewind, transfer.followsSeekToEnd = isRewound[record.Description.ID], hasSoughtEnd[record.Description.ID]
+					delete(hasSoughtEnd, record.Description.ID)
 					delete(isRewound, record.Description.ID)
 				}
-			} else if record.Access == nil && record.Description != nil && record.GetCall() == unix.SYS_LSEEK &&
-				record.Event.Arguments[2] == io.SeekStart {
-				isRewound[record.Description.ID] = record.Event.Result == 0
+			} else if record.Access == nil && record.Description != nil && record.GetCall() == unix.SYS_LSEEK {
+				switch record.Event.Arguments[2] {
+				case io.SeekStart:
+					isRewound[record.Description.ID] = record.Event.Result == 0
+				case io.SeekEnd:
+					hasSoughtEnd[record.Description.ID] = true
+				}
 			}
 			return true, err
 		})
@@ -107,9 +112,15 @@ func markFollowedFiles(requests []*Request, getTransfer func(*Request) *fileTran
 		opening causal.AccessID
 	}
 	endCounts, rewindCounts := map[reader]int{}, map[reader]int{}
+	// An attempt is the first read, or one that follows both a pause and a seek to either end.
+	attemptCounts, lastWaitCounts := map[reader]int{}, map[reader]int{}
 	for _, current := range requests {
 		if transfer, id := getTransfer(current),
 			(reader{current.ID.Process, current.Opening}); transfer.isSequential && !current.HasMutation() {
+			if attemptCounts[id] == 0 || (transfer.followsRewind || transfer.followsSeekToEnd) && transfer.waitCount > lastWaitCounts[id] {
+				attemptCounts[id]++
+			}
+			lastWaitCounts[id] = transfer.waitCount
 			if transfer.followsRewind {
 				rewindCounts[id]++
 			} else if len(transfer.payload) == 0 {
@@ -119,7 +130,7 @@ func markFollowedFiles(requests []*Request, getTransfer func(*Request) *fileTran
 	}
 	for _, current := range requests {
 		id := reader{current.ID.Process, current.Opening}
-		current.FollowsFile = max(endCounts[id], rewindCounts[id]) >= MinPollCount
+		current.FollowsFile = max(endCounts[id], rewindCounts[id], attemptCounts[id]) >= MinPollCount
 	}
 }
 
