@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -79,13 +80,21 @@ func getCoveragePrefix(alias string) string { return coverageRecord + getStreamT
 // keepOnlyMember follows the seal of a combination of one run, whose summary is that of the run and so keeps no start.
 func (c *Catalog) keepOnlyMember(ctx context.Context, alias string, before *quorum.Run) error {
 	current, err := c.getVerifiedRun(ctx, before.Name) // the seal may have found more streams
-	if err == nil {
-		err = c.client.PutRecord(ctx, before.Name, getCoveragePrefix(alias)+rand.Text(), current.EncodeCoverage())
-	}
 	if err != nil {
 		return err
 	}
-	return c.client.ConfirmKept(ctx, before)
+	// A seal that loses a race with a removal saves no name, so nothing would ever release the remainder of the run from its record.
+	if slices.ContainsFunc(before.Streams, func(stream quorum.Object) bool { return !hasStream(current, stream.Name) }) {
+		return fmt.Errorf("keep run %q: %w", before.Name, quorum.ErrExpiring)
+	}
+	name := getCoveragePrefix(alias) + rand.Text()
+	if err := c.client.PutRecord(ctx, before.Name, name, current.EncodeCoverage()); err != nil {
+		return err
+	}
+	if err = c.client.ConfirmKept(ctx, before); errors.Is(err, quorum.ErrExpiring) {
+		_ = c.client.RemoveRecords(ctx, before.Name, []string{name}) // a reader is denied
+	}
+	return err
 }
 
 // confirmCombinationKept follows a seal of runs. The summary of a failed combination keeps them, unless an expiry has already decided.

@@ -5,5 +5,5 @@
 - **Cause:** `rm` saved a tombstone only for a script without an end. An agent that is killed between the save and the release of its ring sends those events in a new stream.
 - **Fix:** the latest 256 scripts of a run get a tombstone too.
 - **Test:** `TestRepeatedEndOfARemovedScriptIsRemoved`.
-- **The scenario's own failure** had another cause. It waited for the script's end with an `ls` that always failed for lack of a certificate. So `rm` could precede the end, and the racing `seal --runs` then combined the remainder, which is documented to keep it. The scenario now removes a run again if such a combination with a gap outlives the removal.
+- **The scenario's own failure** had another cause. It waited for the script's end with an `ls` that always failed for lack of a certificate. So `rm` could precede the end, and the racing `seal --runs` then combined the remainder, which is documented to keep it. The scenario now removes a run again if its agent found the stream removed and a confirmed combination outlives the removal. A combination that failed had the same effect: see [failed-seal-keeps-removed-run](failed-seal-keeps-removed-run.md).
 - **Cost:** up to 257 more tombstones for each `rm`.

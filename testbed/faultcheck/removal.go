@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -72,9 +73,13 @@ func (l *removalLoad) raceWriters(ctx context.Context, suffix string, delay time
 
 // hasPublishedPack reports whether store has logged the upload of the recording's pack, which that of its index follows.
 func hasPublishedPack(store *node, recording string) bool {
-	log, _ := os.ReadFile(filepath.Join(store.Home, "node.log"))
+	return store.hasLogLine("pack published", recording[:12])
+}
+
+func (n *node) hasLogLine(message, value string) bool {
+	log, _ := os.ReadFile(filepath.Join(n.Home, "node.log"))
 	return slices.ContainsFunc(bytes.Split(log, []byte("\n")), func(line []byte) bool {
-		return bytes.Contains(line, []byte("pack published")) && bytes.Contains(line, []byte(recording[:12]))
+		return bytes.Contains(line, []byte(message)) && bytes.Contains(line, []byte(value))
 	})
 }
 
@@ -151,11 +156,12 @@ func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Durat
 		return err
 	}
 	// If the agent saved the script's end after the removal and that remainder was then combined, it is kept, as documented.
-	if seals.Wait(); len(combined) == 0 {
+	// The agent's log shows that the first removal took effect. A gap does not: a running script has one, and a remainder may have none.
+	if seals.Wait(); len(combined) == 0 || !l.agent.hasLogLine("was removed", strconv.Quote(run)) {
 		return nil
 	}
 	listing, err := l.Admin.NewCommand("ps", combined[0].ID).Run(ctx)
-	if err == nil && listing.ExitStatus == 0 && combined[0].GapCount > 0 {
+	if err == nil && listing.ExitStatus == 0 {
 		_, err = l.Admin.NewCommand("rm", run).Run(ctx) // checkRemovedRuns detects a failure
 	}
 	return err
