@@ -78,7 +78,7 @@ func writeBackups(ctx context.Context, client *quorum.Client, outputDirectory, s
 	var backups sync.WaitGroup
 	for index, group := range groups {
 		backups.Go(func() {
-			options := store.BackupOptions{Group: group, FleetGroups: client.GetGroups(), StoreName: storeName, Dialer: client.DialStore}
+			options := store.BackupOptions{Group: group, FleetGroups: client.GetGroups(), StoreName: storeName, Dialer: client.DialStore, Verifier: client.GetSigner()}
 			options.Directory = filepath.Join(outputDirectory, filepath.Join("/", group.Name)) // a store may have reported the name
 			manifest, err := store.WriteBackup(ctx, options)
 			if err != nil {
@@ -97,7 +97,10 @@ func writeBackups(ctx context.Context, client *quorum.Client, outputDirectory, s
 
 // reportOmittedQuarantines names the quarantines of groups, which no backup has. One with a pinned run is an error.
 func reportOmittedQuarantines(ctx context.Context, client *quorum.Client, groups []quorum.Group) error {
-	runs, _ := client.ListQuarantined(ctx) // a backup does not need every store
+	runs, err := client.ListQuarantined(ctx)
+	if err != nil { // a backup does not need every store
+		printNotice(fmt.Sprintf("a store does not answer; if it has a quarantine, the backup omits that: %v", err))
+	}
 	runs = slices.DeleteFunc(runs, func(run quorum.QuarantinedRun) bool {
 		_, isFound := storerpc.FindGroupOfStore(groups, run.StoreName)
 		return !isFound

@@ -102,7 +102,7 @@ func TestBackupFailsUnlessTheStoresConfirmTheListOfGroups(t *testing.T) {
 	if result.ExitStatus != 4 || !strings.Contains(result.Stderr, "may lack a group") || !strings.Contains(result.Stderr, "not verified") {
 		t.Errorf("the backup gave %+v, expected the exit status 4 and both reasons", result)
 	}
-	if !strings.Contains(result.Stdout, "store1") {
-		t.Errorf("the backup printed %q, expected a copy of store1", result.Stdout)
+	if !strings.Contains(result.Stdout, "store1") || !strings.Contains(result.Stderr, "if it has a quarantine") {
+		t.Errorf("the backup gave %+v, expected a copy of store1 and a notice of the others' quarantines", result)
 	}
 }

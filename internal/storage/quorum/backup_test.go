@@ -251,7 +251,7 @@ func TestWarningOfADamagedOrUnverifiedBackupOutlastsARestart(t *testing.T) {
 	f.saveRun("run")
 	damaged, _, err := f.writeBackup(nil)
 	requireSuccess(t, err)
-	paths, _ := filepath.Glob(filepath.Join(damaged, "objects-*", "*"))
+	paths, _ := filepath.Glob(filepath.Join(damaged, "objects-*", "*[0-9a-f][0-9a-f][0-9a-f]"))
 	content, err := os.ReadFile(paths[0])
 	requireSuccess(t, err)
 	content[len(content)-1]++

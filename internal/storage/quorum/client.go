@@ -124,6 +124,9 @@ func (c *Client) DialStore(endpoint Endpoint) storerpc.Connection {
 	return member.connection.dialer(endpoint)
 }
 
+// GetSigner returns what signs the client's tombstones, and verifies those of others.
+func (c *Client) GetSigner() storerpc.Signer { return c.signer }
+
 // WithStore returns a client that reads and lists only from the named store in
 // that store's group. Other groups and all writes are unaffected. Its listings
 // are never verified.

@@ -82,8 +82,12 @@ func (c *Client) RestoreQuarantined(ctx context.Context, storeName string, runs 
 	if err != nil {
 		return err
 	}
+	var damageErr error
 	for _, run := range runs {
-		if err := c.repeatUntilDone(ctx, storeName, storerpc.Request{Method: storerpc.MethodRestoreQuarantined, Run: run}); err != nil {
+		err := c.repeatUntilDone(ctx, storeName, storerpc.Request{Method: storerpc.MethodRestoreQuarantined, Run: run})
+		if errors.Is(err, storerpc.CodeDamaged) {
+			damageErr = errors.Join(damageErr, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -93,7 +97,7 @@ func (c *Client) RestoreQuarantined(ctx context.Context, storeName string, runs 
 			repairErr = c.Repair(ctx, restored[index])
 		}
 	})
-	return cmp.Or(err, repairErr)
+	return cmp.Or(err, repairErr, damageErr)
 }
 
 // DiscardQuarantined deletes what a store has quarantined of the given runs.

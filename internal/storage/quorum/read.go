@@ -165,6 +165,12 @@ func (c *Client) readEntries(ctx context.Context, method storerpc.Method, key ob
 // fetchBatch returns the first valid answer of any store. It asks the next store when one fails or is
 // slow, starting in the group that key selects, and ending with the groups that only the answers name.
 func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) ([]fetchedEntry, error) {
+	if c.onlyStore != nil && request.Key.Kind == object.KindBlob { // another group may have it too, and would answer for that store
+		own := slices.DeleteFunc(slices.Clone(c.getGroups()), func(g *group) bool { return !slices.Contains(g.members[:], c.onlyStore) })
+		if batch, err := c.askStores(ctx, own, request, absence{}, nil); !errors.Is(err, ErrNotFound) && !errors.Is(err, storerpc.CodeUnknown) {
+			return batch, err
+		}
+	}
 	for groups := c.listGroupsFrom(c.selectGroup(request.Key)); ; {
 		answers := absence{}
 		batch, err := c.askStores(ctx, groups, request, answers, nil)

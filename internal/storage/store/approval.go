@@ -5,8 +5,11 @@ package store
 //   - an administrator sends the tombstone;
 //   - the tombstone has the signature of an administrator, or those of two stores;
 //   - both peers have made the removal. This spreads merged tombstones and those of version 0.1.0, which have no signatures.
+//
+// A peer's signed tombstone needs the third reason if it overrides a pin or a mark. It may come from a backup of another time than the pin.
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -27,14 +30,14 @@ const (
 
 // findUnapproved returns the removals in a tombstone's data that are new here, and that its attachments do not justify. One of an object
 // that this store lacks counts too: accepting it would make this store the second witness against the one that has the object.
-func (e *engine) findUnapproved(data []byte) (unapproved []byte) {
+func (e *engine) findUnapproved(data []byte, isFromPeer bool) (unapproved []byte) {
 	tombstone, _ := object.DecodeTombstone(data) // a malformed list removes nothing
 	removals, _ := object.DecodeRemovals(tombstone.Removals)
 	isExempt := map[object.Fingerprint]bool{}
 	for _, key := range tombstone.Keys {
 		isExempt[key.GetFingerprint()] = !key.Kind.NeedsApproval()
 	}
-	if storerpc.IsApproved(e.options.Signer, tombstone) {
+	if storerpc.IsApproved(e.options.Signer, tombstone) && (!isFromPeer || !e.removesKeptStream(removals)) {
 		return nil
 	}
 	for _, removal := range removals {
@@ -48,6 +51,40 @@ func (e *engine) findUnapproved(data []byte) (unapproved []byte) {
 	return unapproved
 }
 
+// removesKeptStream reports whether removals take the only generation of a stream, and leave a pin or a mark that covers it.
+// While the run has an expiry's intent, no pin is confirmed.
+func (e *engine) removesKeptStream(removals []object.Removal) bool {
+	named, coverageByRun := object.NewRemovals(removals), map[string][][]byte{}
+	return slices.ContainsFunc(removals, func(removal object.Removal) bool {
+		file, end := e.findByFingerprint(removal.Fingerprint)
+		if file == nil || file.key.Kind != object.KindStream {
+			return false
+		}
+		copyKey := file.key
+		copyKey.Generation++
+		if _, isRead := coverageByRun[file.key.Run]; !isRead {
+			coverageByRun[file.key.Run] = e.readCoverage(file.key.Run, named)
+		}
+		isCovered := func(data []byte) bool { return len(data) == 0 || bytes.Contains(data, []byte(file.key.Name)) }
+		_, copyEnd := e.findByFingerprint(copyKey.GetFingerprint())
+		return copyEnd.Size < end.Size && slices.ContainsFunc(coverageByRun[file.key.Run], isCovered)
+	})
+}
+
+// readCoverage returns the data of the pins and marks of run that are not in removed, which lists the names of streams.
+func (e *engine) readCoverage(run string, removed object.Removals) (coverage [][]byte) {
+	if len(e.listKind(run, object.KindExpiry)) > 0 {
+		return nil
+	}
+	for _, listed := range slices.Concat(e.listKind(run, object.KindPin), e.listKind(run, object.KindRecord)) {
+		if storerpc.IsPinOrMark(listed.file.key) && !removed.Covers(listed.file.fingerprint, 0) {
+			data, _ := e.readData(listed.file, listed.end) // none covers all streams
+			coverage = append(coverage, data)
+		}
+	}
+	return coverage
+}
+
 // checkApproval refuses a store's tombstone, or its intent to save one, that lacks approval. Refusing the
 // intent stops a store of version 0.1.0, which expires runs by itself, before it deletes its own copy.
 func (e *engine) checkApproval(caller pki.Principal, operation appendOperation) error {
@@ -57,7 +94,7 @@ func (e *engine) checkApproval(caller pki.Principal, operation appendOperation) 
 		return nil
 	}
 	entry, _, _, _ := object.DecodeEntry(operation.entries) // empty in a request for a confirmation
-	count, code := len(e.findUnapproved(entry.Data))/object.RemovalSize, storerpc.CodeFenced
+	count, code := len(e.findUnapproved(entry.Data, false))/object.RemovalSize, storerpc.CodeFenced
 	if count == 0 {
 		return nil
 	} else if isIntent {
@@ -71,7 +108,7 @@ func (e *engine) checkApproval(caller pki.Principal, operation appendOperation) 
 func (p *peer) acceptTombstone(item *backlogItem, operation appendOperation) (bool, error) {
 	e := p.engine
 	entry, _, _, _ := object.DecodeEntry(operation.entries) // parseAppend has checked it
-	unapproved := e.findUnapproved(entry.Data)
+	unapproved := e.findUnapproved(entry.Data, true)
 	if len(unapproved) == 0 {
 		return true, nil
 	}

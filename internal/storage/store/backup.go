@@ -70,6 +70,9 @@ type backupWriter struct {
 	replica *repository
 	// sources has the store that is copied, and possibly one of its peers.
 	sources []*backupSource
+	// peers are those of the copied store that have caught up.
+	peers    []*backupSource
+	verifier storerpc.Signer
 }
 
 // BackupOptions configures WriteBackup.
@@ -82,6 +85,8 @@ type BackupOptions struct {
 	// StoreName selects the store to copy. The default is the first of Group that has caught up.
 	StoreName string
 	Dialer    storerpc.Dialer
+	// Verifier checks the signatures of the tombstones that the copied store lacks.
+	Verifier storerpc.Signer
 }
 
 // WriteBackup copies a running store to a data directory with which any store of its group can start. It writes the manifest last.
@@ -109,12 +114,12 @@ func WriteBackup(ctx context.Context, options BackupOptions) (BackupManifest, er
 		return manifest, err
 	}
 	defer directory.Unlock()
-	if err := markBackup(options.Directory); err != nil {
+	if err := markBackup(options.Directory, backupMarkerName); err != nil {
 		return manifest, err
 	}
 	replica, err := openReplica(directory, slog.New(slog.DiscardHandler))
 	if err == nil {
-		err = (&backupWriter{replica, sources}).copyStore(ctx)
+		err = (&backupWriter{replica, sources[:min(len(sources), 2)], sources[1:], options.Verifier}).copyStore(ctx)
 	}
 	replica.tasks.closeAndWait()
 	if err != nil {
@@ -124,7 +129,7 @@ func WriteBackup(ctx context.Context, options BackupOptions) (BackupManifest, er
 	return manifest, writeBackupManifest(options.Directory, manifest)
 }
 
-// selectBackupSources returns up to two stores that have caught up, starting with the one named storeName unless that is "".
+// selectBackupSources returns the stores that have caught up, starting with the one named storeName unless that is "".
 func selectBackupSources(ctx context.Context, candidates []*backupSource, storeName string) (sources []*backupSource, err error) {
 	for _, source := range candidates {
 		status, statusErr := source.fetchStatus(ctx)
@@ -143,7 +148,7 @@ func selectBackupSources(ctx context.Context, candidates []*backupSource, storeN
 	if len(sources) == 0 {
 		return nil, err
 	}
-	return sources[:min(len(sources), 2)], nil
+	return sources, nil
 }
 
 func (w *backupWriter) copyStore(ctx context.Context) error {
@@ -189,7 +194,7 @@ func (w *backupWriter) followChanges(ctx context.Context, source *backupSource) 
 		for _, info := range changed {
 			if info.Kind != object.KindTombstone {
 				others = append(others, info)
-			} else if source == w.sources[0] { // the copied store decides which removals are valid
+			} else {
 				tombstones = append(tombstones, info)
 			}
 		}
@@ -260,7 +265,7 @@ func (w *backupWriter) copyObject(ctx context.Context, source *backupSource, tar
 		target.Size = response.Size
 	}
 	_, from := w.replica.findFile(target.Key)
-	return w.replica.copyEntries(target, from, func(from object.Position) ([]byte, error) {
+	read := func(from object.Position) ([]byte, error) {
 		limit := min(target.Size-from.Size, copyReadSize) // later entries may refer to objects that are not listed
 		response, err := source.readEntries(ctx, target.Key, from, limit)
 		for _, other := range w.sources {
@@ -275,7 +280,41 @@ func (w *backupWriter) copyObject(ctx context.Context, source *backupSource, tar
 			return nil, err
 		}
 		return response.Payload, nil
-	})
+	}
+	if target.Kind != object.KindTombstone {
+		return w.replica.copyEntries(target, from, read)
+	}
+	entries, err := read(from)
+	if err != nil {
+		return err
+	}
+	return w.copyTombstone(ctx, source, target, entries)
+}
+
+// copyTombstone takes the removals that the group will keep: those with valid signatures, which spread from any one store,
+// and the others of the copied store, unless both peers still have the object.
+func (w *backupWriter) copyTombstone(ctx context.Context, source *backupSource, target object.Info, entries []byte) error {
+	entry, _, _, _ := object.DecodeEntry(entries) // copyEntries checks it
+	tombstone, _ := object.DecodeTombstone(entry.Data)
+	if source != w.sources[0] && !storerpc.IsApproved(w.verifier, tombstone) {
+		return nil
+	}
+	if len(tombstone.Signatures)+len(tombstone.Keys) == 0 && len(w.peers) == 2 {
+		var confirmed []byte
+		for _, peer := range w.peers {
+			request := &storerpc.Request{Method: storerpc.MethodFindRemoved, Limit: storerpc.IncludeAbsent, Payload: [][]byte{tombstone.Removals}}
+			response, err := peer.callStore(ctx, request)
+			if err != nil {
+				return err
+			}
+			if confirmed = append(confirmed, response.Payload...); len(response.Payload) == len(tombstone.Removals) {
+				break
+			} else if peer == w.peers[1] {
+				return w.replica.saveTombstone(confirmed)
+			}
+		}
+	}
+	return w.replica.copyEntries(target, object.Position{}, func(object.Position) ([]byte, error) { return entries, nil })
 }
 
 func (s *backupSource) readEntries(ctx context.Context, key object.Key, from object.Position, limit uint64) (*storerpc.Response, error) {

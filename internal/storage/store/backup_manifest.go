@@ -1,6 +1,6 @@
 package store
 
-// Four files in the root of a data directory say whether it is a whole copy. None is needed to open it.
+// A few files of a data directory say whether it is a whole copy, and of which group. None is needed to open it.
 
 import (
 	"encoding/json"
@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,12 +24,14 @@ import (
 const (
 	// manifestName is the last file of a backup. The first store that starts in the directory deletes it.
 	manifestName = "backup.json"
-	// backupMarkerName is the first file of a backup, and is deleted with the manifest.
+	// backupMarkerName is the first file of a backup, and is deleted with the manifest. Each directory of objects has one too, since a copy may end anywhere.
 	backupMarkerName = "backup.started"
 	// runningMarkerName exists while a store runs. It holds its own inode number and creation time, which a copy does not keep.
 	runningMarkerName = "running"
 	// copyWarningName holds the error of checkCopy until an operator deletes it.
 	copyWarningName = "copy.warning"
+	// storeMarkerPrefix and the name of a store name an empty file, which says that the store has started in the directory.
+	storeMarkerPrefix = "started-by-"
 )
 
 // BackupManifest describes a finished backup.
@@ -61,11 +64,28 @@ func computeChecksum(path string, size int64) (uint32, error) {
 	return digest.Sum32(), err
 }
 
-func markBackup(directory string) error {
-	return atomicfile.WriteFile(filepath.Join(directory, backupMarkerName), nil, 0o600)
+func listBackupMarkers() []string {
+	paths := []string{backupMarkerName}
+	for _, directory := range listDataDirectories() {
+		if strings.HasPrefix(directory, "objects") {
+			paths = append(paths, filepath.Join(directory, backupMarkerName))
+		}
+	}
+	return paths
+}
+
+// markBackup creates the files at the relative paths.
+func markBackup(directory string, paths ...string) (err error) {
+	for _, path := range paths {
+		err = errors.Join(err, atomicfile.WriteFile(filepath.Join(directory, path), nil, 0o600))
+	}
+	return err
 }
 
 func writeBackupManifest(directory string, manifest BackupManifest) error {
+	if err := markBackup(directory, listBackupMarkers()...); err != nil {
+		return err
+	}
 	manifest.FileSizes, manifest.FileChecksums = map[string]int64{}, map[string]uint32{}
 	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -93,7 +113,15 @@ func checkBackupGroup(options Options) error {
 	own, isFound := storerpc.FindGroupOfStore(options.Groups, options.Name)
 	isSource := func(group storerpc.Group) bool { return group.Name == manifest.GroupName }
 	// The store's file need not name the groups that were added later.
-	isSameFleet := slices.ContainsFunc(slices.Concat(options.Groups, options.FormerGroups), isSource) || slices.Contains(manifest.FleetGroupNames, own.Name)
+	others := slices.DeleteFunc(slices.Concat(options.Groups, options.FormerGroups), own.IsSameGroup)
+	for _, group := range others { // a snapshot has no manifest
+		for _, other := range group.Stores {
+			if _, err := os.Stat(filepath.Join(options.Directory, storeMarkerPrefix+other.Name)); err == nil && !own.HasStore(other.Name) {
+				manifest.GroupName = group.Name
+			}
+		}
+	}
+	isSameFleet := slices.ContainsFunc(others, isSource) || slices.Contains(manifest.FleetGroupNames, own.Name)
 	if !isFound || isSource(own) || !isSameFleet {
 		return nil
 	}
@@ -107,8 +135,10 @@ func checkCopy(directory string) error {
 	if err == nil {
 		return checkManifest(directory, content)
 	}
-	if _, err := os.Stat(filepath.Join(directory, backupMarkerName)); err == nil {
-		return errors.New("the backup has no manifest, so it was not finished or not copied in full")
+	for _, path := range listBackupMarkers() {
+		if _, err := os.Stat(filepath.Join(directory, path)); err == nil {
+			return errors.New("the backup has no manifest, so it was not finished or not copied in full")
+		}
 	}
 	if nested := findNestedBackup(directory); nested != "" {
 		return fmt.Errorf("its subdirectory %q is a backup, whose content a store reads only in the data directory itself", nested)
@@ -179,8 +209,9 @@ func getFileIdentity(path string) string {
 }
 
 // markRunning follows checkCopy. It ignores errors, since a store must start on a full disk.
-func markRunning(directory string) {
-	for _, name := range []string{backupMarkerName, manifestName, runningMarkerName} {
+func markRunning(directory, storeName string) {
+	_ = os.WriteFile(filepath.Join(directory, storeMarkerPrefix+storeName), nil, 0o600)
+	for _, name := range append(listBackupMarkers(), manifestName, runningMarkerName) {
 		_ = os.Remove(filepath.Join(directory, name))
 	}
 	path := filepath.Join(directory, runningMarkerName)

@@ -16,6 +16,7 @@ import (
 
 const (
 	diskProbePath     = "probe"
+	creationProbePath = "probe.new"
 	diskProbeInterval = 5 * time.Second
 	diskProbeTimeout  = 20 * time.Second
 )
@@ -34,6 +35,7 @@ func (s *Store) runDiskProbe(ctx context.Context) {
 		var err error
 		if s.diskProbe.startTime.Store(new(time.Now())); s.engine.Load().checkFreeBytes() == nil {
 			err = cmp.Or(directory.WriteAt(diskProbePath, []byte("\n"), 0), directory.Sync(diskProbePath), directory.Truncate(diskProbePath, 0))
+			err = cmp.Or(err, directory.WriteAt(creationProbePath, nil, 0), directory.Remove(creationProbePath)) // it needs an inode
 		}
 		if err == nil {
 			s.engine.Load().failIfEmptied()

@@ -88,7 +88,7 @@ func (r *repository) quarantineForeignFiles() error {
 	}
 	r.logger.Warn("files of a backup were added to the data directory; moving them to its quarantine", "objects", len(ofRuns))
 	return r.quarantine.addObjects(func(replica *repository) error {
-		_, err := moveObjects(r, replica, ofRuns)
+		_, err := moveObjects(r, replica, ofRuns, func() {})
 		return err
 	})
 }

@@ -167,8 +167,8 @@ func (q *quarantine) deleteMatching(run string, isMatch func(replica *repository
 }
 
 // moveObjects copies objects of runs to destination, with the blobs that their links name, and then deletes them from source.
-// It returns those blobs, which stay in source.
-func moveObjects(source, destination *repository, files []listedFile) ([]object.Hash, error) {
+// It returns those blobs, which stay in source. It calls onDamage for each object of which it can copy only a part.
+func moveObjects(source, destination *repository, files []listedFile, onDamage func()) ([]object.Hash, error) {
 	var pins, streams, others, blobs []listedFile
 	linkedHashes := map[object.Hash]bool{}
 	for _, listed := range files {
@@ -200,7 +200,7 @@ func moveObjects(source, destination *repository, files []listedFile) ([]object.
 	// A store deletes the links of a run without streams, and the blobs that no link names. Streams without their pins could expire after an error.
 	for _, phase := range [][]listedFile{pins, streams, others, blobs} {
 		err := parallel.RunWithLimit(source.ctx, len(phase), copyConcurrency, func(_ context.Context, index int) error {
-			return copyObject(source, destination, phase[index])
+			return copyObject(source, destination, phase[index], onDamage)
 		})
 		if err = cmp.Or(err, context.Cause(source.ctx)); err != nil {
 			return nil, err
@@ -215,7 +215,7 @@ func isDamage(readErr error) bool {
 }
 
 // copyObject copies what is intact of an object. If its key was used again after a forgotten removal, the copy gets a later generation.
-func copyObject(source, destination *repository, listed listedFile) error {
+func copyObject(source, destination *repository, listed listedFile, onDamage func()) error {
 	for target := listed.getInfo(); !destination.hasContent(target); target.Generation++ {
 		var readErr error
 		err := destination.copyEntries(target, object.Position{}, func(from object.Position) (entries []byte, _ error) {
@@ -224,6 +224,8 @@ func copyObject(source, destination *repository, listed listedFile) error {
 		})
 		if isDamage(readErr) {
 			source.logger.Warn("an object is damaged, so only its intact part is kept", "object", target.String(), "error", readErr)
+			onDamage()
+			destination.removeObject(target.GetFingerprint(), func(file *objectFile) bool { return target.Kind == object.KindBlob && !file.written.IsFinal })
 			return nil
 		}
 		if !errors.Is(err, storerpc.CodeConflict) {

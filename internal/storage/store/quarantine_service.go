@@ -5,6 +5,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/storage/object"
@@ -52,12 +53,17 @@ func (e *engine) isRedundant(replica *repository, listed listedFile) bool {
 func (e *engine) restoreQuarantined(run string) error {
 	return e.quarantine.changeObjects(func(replica *repository) error {
 		e.quarantine.storedBytes.Store(0) // so that an object which moves does not count twice toward the quota
-		return replica.visitBatches(run, func(batch []listedFile) error {
-			if _, err := moveObjects(replica, e.repository, batch); err != nil {
+		var isDamaged atomic.Bool
+		err := replica.visitBatches(run, func(batch []listedFile) error {
+			if _, err := moveObjects(replica, e.repository, batch, func() { isDamaged.Store(true) }); err != nil {
 				return err
 			}
 			return replica.flushReplica()
 		})
+		if err == nil && isDamaged.Load() {
+			return storerpc.CodeDamaged.Errorf("only the intact part of run %q is restored", run)
+		}
+		return err
 	})
 }
 

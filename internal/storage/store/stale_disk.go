@@ -58,7 +58,7 @@ func (e *engine) quarantineUnreplicated(replica *repository, batch []listedFile)
 			return nil
 		}
 	}
-	hashes, err := moveObjects(e.repository, replica, batch)
+	hashes, err := moveObjects(e.repository, replica, batch, func() {})
 	if err != nil {
 		return err
 	}

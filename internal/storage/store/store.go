@@ -192,7 +192,7 @@ func Open(options Options) (*Store, error) {
 		if s.copyWarning = loadCopyWarning(options.Directory); s.copyWarning != "" {
 			s.logger.Warn("the data directory is a copy that may lack runs", "reason", s.copyWarning)
 		}
-		markRunning(options.Directory)
+		markRunning(options.Directory, options.Name)
 	}
 	for index, endpoint := range options.Peers {
 		s.connections[index] = options.Dialer(endpoint)

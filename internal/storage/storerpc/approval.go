@@ -1,6 +1,7 @@
 package storerpc
 
 import (
+	"strings"
 	"time"
 
 	"reprise/internal/fleet/pki"
@@ -21,6 +22,14 @@ const IncludeAbsent = 1
 
 // IntentCopySuffix ends the name of the copy of an expiry's intent.
 const IntentCopySuffix = "-copy"
+
+// MarkPrefix starts the name of a record that keeps streams as a pin does.
+const MarkPrefix = "mark/failed"
+
+// IsPinOrMark reports whether the data of the object names streams that must not expire.
+func IsPinOrMark(key object.Key) bool {
+	return key.Kind == object.KindPin || key.Kind == object.KindRecord && strings.HasPrefix(key.Name, MarkPrefix)
+}
 
 // StreamAge is the time since a store last wrote to a stream, by that store's clock.
 type StreamAge struct {
