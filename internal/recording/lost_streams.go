@@ -4,6 +4,7 @@ package recording
 // disks they are absent without a tombstone, and a backup may bring them back. What belongs to such a stream is no garbage.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 func (c *Catalog) hasSeveralGroups() bool { return len(c.client.GetGroups()) > 1 }
@@ -54,9 +56,7 @@ func isStreamLink(listed quorum.Object) bool {
 	return listed.Kind == object.KindLink && listed.GetLabel() != "" && !isOfRecording
 }
 
-func isPinOrMark(listed quorum.Object) bool {
-	return listed.Kind == object.KindPin || listed.Kind == object.KindRecord && strings.HasPrefix(listed.Name, markRecord)
-}
+func isPinOrMark(listed quorum.Object) bool { return storerpc.IsPinOrMark(listed.Key) }
 
 // getCheckpointTag returns the getStreamTag of a memory checkpoint's stream, or "" for another object.
 func getCheckpointTag(listed quorum.Object) string {
@@ -168,11 +168,10 @@ func (c *Catalog) excludeLostCheckpoints(ctx context.Context, run *quorum.Run, s
 	}), nil
 }
 
-// selectRevivedStreams returns the streams that the backup of one group has brought back, and of which another group has a tombstone.
-// Without their part in that group they would be a lost run for good. A run that is complete expires like any other.
-func (c *Catalog) selectRevivedStreams(ctx context.Context, run *quorum.Run) ([]quorum.Object, error) {
-	status := DescribeRun(run)
-	if !c.hasSeveralGroups() || status.IsClean() || status.IsPinned || status.IsMarked || run.HasExpiryIntent() {
+// SelectRevivedStarts returns the objects of the starts that the backup of one group has brought back in part, and of which another group
+// has a tombstone. They would be lost starts for good. It omits those that are complete, are known to have failed, or that a user has kept.
+func (c *Catalog) SelectRevivedStarts(ctx context.Context, run *quorum.Run) ([]quorum.Object, error) {
+	if !c.hasSeveralGroups() || len(ListHoldRecords(run)) > 0 {
 		return nil, nil
 	}
 	streams := make([]object.Info, len(run.Streams))
@@ -187,7 +186,16 @@ func (c *Catalog) selectRevivedStreams(ctx context.Context, run *quorum.Run) ([]
 	for _, stream := range removed {
 		isRemoved[stream.Name] = true
 	}
-	return slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool { return !isRemoved[stream.Name] }), nil
+	coverage, coverageErr := c.GetCoverage(ctx, run, func(*Summary) bool { return true })
+	starts, err := c.ScanStarts(ctx, run)
+	if err = cmp.Or(coverageErr, err); err != nil {
+		return nil, err
+	}
+	isKept := func(start Start) bool {
+		return start.HasFailed || !start.HasLostHost && !start.HasLostData ||
+			slices.ContainsFunc(start.StreamNames, func(name string) bool { return !isRemoved[name] || coverage.Includes(name) })
+	}
+	return c.SelectStarts(ctx, run, starts, slices.DeleteFunc(slices.Clone(starts), isKept), coverage)
 }
 
 // MayBeUploading reports whether a run without streams has a link whose stream may still follow, since that has no tombstone.

@@ -151,9 +151,6 @@ func (c *Catalog) SelectGarbage(ctx context.Context, run *quorum.Run, getState f
 	if len(run.Streams) == 0 {
 		return c.selectOrphans(ctx, run, isAliasNeeded)
 	}
-	if revived, err := c.selectRevivedStreams(ctx, run); err != nil || len(revived) > 0 {
-		return revived, err
-	}
 	removedIDs, keptSummaryIDs, err := c.listRemovedRecordings(ctx, run, getState)
 	if err != nil {
 		return nil, err

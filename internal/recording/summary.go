@@ -15,6 +15,7 @@ import (
 	"reprise/internal/model/resource"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 // The records that this package saves in a run. Each name determines its data.
@@ -32,7 +33,7 @@ const (
 	// deltaPrefix and an ID name the manifestDelta that replaces the manifest of a superseded recording.
 	deltaPrefix = "delta1/"
 	// markRecord, "/" and a random name say that someone marked the run as failed. The data is its quorum.Coverage. Version 0.1.0 saved only the prefix.
-	markRecord = "mark/failed"
+	markRecord = storerpc.MarkPrefix
 	// coverageRecord, the tag of a name and a random name say that a combination has only this run. The data is its quorum.Coverage.
 	coverageRecord = "coverage1/"
 	// repackPrefix and an ID ask the stores to publish the pack of a recording.
@@ -43,7 +44,7 @@ const (
 
 const (
 	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps, NearbyStarts and UseSpan.
-	// Version 4 has HasLegacyStreams. Version 5 has inherited peers, and resource.Any after a gap.
+	// Version 4 has HasLegacyStreams. Version 5 has inherited peers, and resource.Unknown after a gap.
 	summaryVersion = 5
 	// minCompleteVersion is the first summaryVersion with all fields.
 	minCompleteVersion = 4
@@ -197,7 +198,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	summary.StartTime = summary.EndTime
 	hosts, labels := map[string]bool{}, map[string]bool{}
 	if summary.Resources = slices.Clone(m.Resources); m.hasDroppedEvents() {
-		summary.Resources = append(summary.Resources, resource.Any)
+		summary.Resources = append(summary.Resources, resource.Unknown)
 	}
 	for _, script := range m.Scripts {
 		summary.Resources = append(summary.Resources, resource.ListInheritedUses(&script)...)

@@ -193,7 +193,7 @@ func TestRestartWithoutSavedStateKeepsEndsAndNeighbors(t *testing.T) {
 		}
 		h.StartNodes()
 	})
-	if actual.ReapedEndCount != expected.ReapedEndCount || actual.ReplayedOutput != expected.ReplayedOutput || !actual.Uses[resource.Any] {
+	if actual.ReapedEndCount != expected.ReapedEndCount || actual.ReplayedOutput != expected.ReplayedOutput || !actual.Uses[resource.Unknown] {
 		t.Errorf("the run gives\n%+v, expected the use of any file, and the ends and output of\n%+v", actual, expected)
 	}
 }

@@ -37,8 +37,10 @@ const (
 	// flagsRedirection is a write through an inherited descriptor. Two of those do not conflict, since many scripts log to one file.
 	flagsRedirection = flagWrite | flagListing
 
-	// Any stands for uses that are unknown, or more than MaxCount.
+	// Any stands for more than MaxCount uses.
 	Any Use = 0
+	// Unknown stands for the uses that a gap or a restart hides.
+	Unknown Use = 1
 	// MaxCount bounds the uses that are listed for a stream or a recording.
 	MaxCount = 8192
 )
@@ -258,11 +260,13 @@ func (u Use) isDotName() bool { return u.GetName() == hashName(".") || u.GetName
 // ResolveRelativePaths returns a copy of the uses of one run, with those that its relative paths may stand for. The directory
 // of a write without a parent, and that of a listing of ".", is one that the run has opened, entered or started in.
 func ResolveRelativePaths(uses []Use) []Use {
-	hasRelativeWrite := slices.ContainsFunc(uses, func(use Use) bool { return use&flagWrite != 0 && use.getParent() == 0 && !use.isPort() })
+	hasRelativeWrite := slices.ContainsFunc(uses, func(use Use) bool {
+		return use&flagWrite != 0 && use.getParent() == 0 && !use.isPort() && !use.IsGuess()
+	})
 	hasRelativeListing := slices.ContainsFunc(uses, func(use Use) bool { return use.isListing() && use.isDotName() })
 	resolved := slices.Clone(uses)
 	for _, directory := range uses {
-		if directory&flagWrite != 0 || directory.isDotName() {
+		if directory&flagWrite != 0 || directory.isDotName() || directory.IsGuess() {
 			continue
 		}
 		if name := directory.GetName(); hasRelativeWrite {
@@ -294,15 +298,20 @@ func Decode(sockaddr []byte) (use Use, isUse bool) {
 
 // Set holds the uses of one run.
 type Set struct {
-	byName map[uint32][]Use
+	byName  map[uint32][]Use
+	guesses map[Use]bool
 	// The hashes are those of a Use's parent.
 	isListed, hasWrittenChild, isWritten, hasChild map[uint16]bool
 }
 
 // NewSet returns the set of uses.
 func NewSet(uses []Use) Set {
-	set := Set{map[uint32][]Use{}, map[uint16]bool{}, map[uint16]bool{}, map[uint16]bool{}, map[uint16]bool{}}
+	set := Set{map[uint32][]Use{}, map[Use]bool{}, map[uint16]bool{}, map[uint16]bool{}, map[uint16]bool{}, map[uint16]bool{}}
 	for _, use := range uses {
+		if use.IsGuess() {
+			set.guesses[use] = true
+			continue
+		}
 		set.byName[use.GetName()] = append(set.byName[use.GetName()], use)
 		set.isWritten[use.getWrittenName()], set.hasChild[use.getNamedParent()] = true, true
 		if use.isListing() {
@@ -316,6 +325,9 @@ func NewSet(uses []Use) Set {
 
 // Conflicts reports whether use and one in the set may be of the same resource, which at least one of them changes.
 func (s Set) Conflicts(use Use) bool {
+	if use.IsGuess() {
+		return false
+	}
 	return len(s.byName) > 0 && use == Any || s.byName[Any.GetName()] != nil ||
 		use&flagWrite != 0 && s.isListed[use.getParent()] || use.isListing() && s.hasWrittenChild[uint16(use.GetName())] ||
 		slices.ContainsFunc(s.byName[use.GetName()], func(other Use) bool {

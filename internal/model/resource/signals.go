@@ -1,6 +1,7 @@
 package resource
 
-// The sender of a signal and its target share the target's PID, with two exceptions. Each has a resource that all such senders and targets share.
+// The sender of a signal and its target usually share the target's PID. They do not across PID namespaces, for an inherited
+// process group, or if the sender is not recorded. All senders and all targets therefore also share one resource.
 
 import (
 	"path"
@@ -13,33 +14,32 @@ import (
 )
 
 var (
-	// namespaceSignal stands for a target in a PID namespace, which knows itself by another PID than the sender does.
-	namespaceSignal = newKernelUse("signal into a namespace", 0)
-	// unrecordedSignal stands for a sender whose calls are not recorded.
-	unrecordedSignal = newKernelUse("unrecorded signal", 0)
+	receivedSignal = newKernelUse("any signal", 0)
+	// sentSignal does not conflict with itself in an earlier release, which takes it for a file.
+	sentSignal = receivedSignal | flagsRedirection
 	// signalingPrograms are the commands of a privileged program that may send a signal.
 	signalingPrograms = []string{"kill", "pkill", "killall", "fuser", "systemctl", "service"}
 )
 
-// appendSignalUses gives senders flagsRedirection, so that two of them do not conflict.
+// IsGuess reports whether the use names no certain resource. Only Set.MayConflict matches it.
+func (u Use) IsGuess() bool { return u == Unknown || u == receivedSignal || u == sentSignal }
+
+// MayConflict reports whether only a guess, in the set or as use, connects the two.
+func (s Set) MayConflict(use Use) bool {
+	return s.guesses[Unknown] || use == Unknown && len(s.byName)+len(s.guesses) > 0 ||
+		use == sentSignal && s.guesses[receivedSignal] || use == receivedSignal && s.guesses[sentSignal]
+}
+
 func appendSignalUses(uses []Use, e *event.Event) []Use {
+	var isSent bool
 	switch e.Call {
 	case unix.SYS_KILL, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_PIDFD_SEND_SIGNAL:
-		if e.Arguments[0] != 0 && e.Arguments[1] != 0 {
-			return append(uses, namespaceSignal|flagsRedirection)
-		}
-	case unix.SYS_UNSHARE, unix.SYS_CLONE:
-		if e.Arguments[0]&unix.CLONE_NEWPID != 0 {
-			return append(uses, namespaceSignal)
-		}
-	case unix.SYS_SETNS:
-		if e.Arguments[1] == 0 || e.Arguments[1]&unix.CLONE_NEWPID != 0 {
-			return append(uses, namespaceSignal)
-		}
+		isSent = e.Arguments[1] != 0
 	default:
-		if isPrivilegedExec(e) && namesSignalingProgram(e) {
-			return append(uses, unrecordedSignal|flagsRedirection)
-		}
+		isSent = isPrivilegedExec(e) && namesSignalingProgram(e)
+	}
+	if isSent {
+		return append(uses, sentSignal)
 	}
 	return uses
 }

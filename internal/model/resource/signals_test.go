@@ -24,19 +24,20 @@ func TestSenderOfASignalConflictsWithEachKindOfTarget(t *testing.T) {
 	pid := newProcess().PID
 	for name, test := range map[string]struct {
 		sender, target []Use
-		expected       bool
+		// isCertain says that they share a PID, and isPossible that they may be sender and target.
+		isCertain, isPossible bool
 	}{
-		"sigwait":         {sendSignal(pid), waitForSignal(unix.SIGTERM), true},
-		"signalfd":        {sendSignal(pid), collectUses(newProcess().EnterAccess(unix.SYS_SIGNALFD4, nil)), true},
-		"PID namespace":   {sendSignal(pid + 1), collectUses(newProcess().AddInput(unix.SYS_UNSHARE, 0, nil, unix.CLONE_NEWPID)), true},
-		"sudo pkill":      {runSudo("/usr/bin/pkill poller"), waitForSignal(unix.SIGTERM), true},
-		"sudo ls":         {runSudo("ls"), waitForSignal(unix.SIGTERM), false},
-		"SIGCHLD":         {sendSignal(pid), waitForSignal(unix.SIGCHLD), false},
-		"another process": {sendSignal(pid + 1), waitForSignal(unix.SIGTERM), false},
-		"two senders":     {sendSignal(pid + 1), sendSignal(pid + 2), false},
+		"sigwait":       {sendSignal(pid), waitForSignal(unix.SIGTERM), true, true},
+		"signalfd":      {sendSignal(pid), collectUses(newProcess().EnterAccess(unix.SYS_SIGNALFD4, nil)), true, true},
+		"PID namespace": {sendSignal(pid + 1), waitForSignal(unix.SIGTERM), false, true},
+		"sudo pkill":    {runSudo("/usr/bin/pkill poller"), waitForSignal(unix.SIGTERM), false, true},
+		"sudo ls":       {runSudo("ls"), waitForSignal(unix.SIGTERM), false, false},
+		"SIGCHLD":       {sendSignal(pid), waitForSignal(unix.SIGCHLD), false, false},
+		"two senders":   {sendSignal(pid + 1), sendSignal(pid + 2), false, false},
 	} {
-		if actual := hasConflict(test.sender, test.target); actual != test.expected {
-			t.Errorf("%s: the conflict is %t, expected %t", name, actual, test.expected)
+		isCertain, isPossible := hasConflict(test.sender, test.target), slices.ContainsFunc(test.sender, NewSet(test.target).MayConflict)
+		if isCertain != test.isCertain || isPossible != test.isPossible {
+			t.Errorf("%s: isCertain is %t and isPossible %t, expected %t and %t", name, isCertain, isPossible, test.isCertain, test.isPossible)
 		}
 	}
 }

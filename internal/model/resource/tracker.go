@@ -51,7 +51,7 @@ func (t *Tracker) HasNetlinkSocket() bool { return len(t.netlinkProtocols) > 0 }
 func (t *Tracker) ApplyEvent(e *event.Event, addUse func(Use)) {
 	if t.pid != 0 && mayBeKilled(e) { // listing every process would exceed MaxCount
 		addUse(newProcessUse(t.pid, 0))
-		addUse(unrecordedSignal)
+		addUse(receivedSignal)
 	}
 	switch e.Kind {
 	case event.KindExit:
@@ -91,7 +91,7 @@ func (t *Tracker) applyCall(e *event.Event, addUse func(Use)) {
 	case isChange && file != 0:
 		addUse(file&^flagListing | flagWrite)
 	case isChange && t.hasUnknownFiles && number >= 0 && number < maxTrackedDescriptor:
-		addUse(Any)
+		addUse(Unknown)
 	}
 	protocol, isNetlink := t.netlinkProtocols[number]
 	if isNetlink && e.Call.GetSpec().Flags&event.FlagSend != 0 {

@@ -17,6 +17,8 @@ type Entry struct {
 	*recording.RunStatus
 	// ClockOffset is by how much the stores' clocks were ahead of the host's when the run ended, or 0 if that is unknown.
 	ClockOffset time.Duration
+	// SkewedFailures are, by the stores' clocks, the lifetimes of the failed starts for which ClockOffset does not hold. Encode omits them.
+	SkewedFailures []recording.Interval
 }
 
 // ListLifetimes returns the result of ListClockReadings for the time in which the entry was active.

@@ -21,8 +21,10 @@ const (
 	dnsPort = 53
 	// localKeyPrefix and a port are the key of a service on the default loopback address.
 	localKeyPrefix = "127.0.0.1:"
-	// weakKey is shared by the entries that match only through a parent directory, a socket's file name, a host or unknown uses. They rank last.
+	// weakKey is shared by the entries that match only through a parent directory, a socket's file name or a host. They rank after the others.
 	weakKey = "weak"
+	// guessKey is shared by those that only resource.Set.MayConflict matches. They rank last, and so displace no other.
+	guessKey = "guess"
 )
 
 // systemSockets are the prefixes of sockets that libc and logging use, whatever a script does.
@@ -32,8 +34,6 @@ var systemSockets = []string{"/dev/log", "/var/run/nscd/", "/run/nscd/", "/run/s
 type Footprint struct {
 	peerKeys  map[string]bool
 	resources resource.Set
-	// hasUses says that resources is not empty, and hasUnknownUses that it stands for resource.Any too.
-	hasUses, hasUnknownUses bool
 }
 
 // NewFootprint returns the footprint of summary.
@@ -43,13 +43,12 @@ func NewFootprint(summary *recording.Summary) Footprint {
 		peerKeys[getPeerKey(peer)], peerKeys[getSocketNameKey(peer)] = true, true
 	}
 	delete(peerKeys, "")
-	uses, hasUnknownUses := listUses(summary)
-	return Footprint{peerKeys, resource.NewSet(uses), len(uses) > 0, hasUnknownUses}
+	return Footprint{peerKeys, resource.NewSet(listUses(summary))}
 }
 
 // NewUnknownFootprint returns a footprint that shares a key with every summary that has any.
 func NewUnknownFootprint() Footprint {
-	return Footprint{hasUnknownUses: true}
+	return Footprint{resources: resource.NewSet([]resource.Use{resource.Unknown})}
 }
 
 // getPeerKey returns what two runs must have in common to share a peer, or "" if it does not count. A device
@@ -96,17 +95,14 @@ func getSocketNameKey(peer string) string {
 }
 
 // listUses returns the resources of a run, with the bound addresses that its peers stand for.
-func listUses(summary *recording.Summary) (uses []resource.Use, hasUnknownUses bool) {
-	if uses = summary.Resources; len(uses) > 0 && uses[0] == resource.Any { // it sorts first
-		uses, hasUnknownUses = uses[1:], true
-	}
-	uses = resource.ResolveRelativePaths(uses)
+func listUses(summary *recording.Summary) []resource.Use {
+	uses := resource.ResolveRelativePaths(summary.Resources)
 	for _, peer := range summary.Peers {
 		if use, isCounted := resource.NewPeerUse(peer); isCounted {
 			uses = append(uses, use)
 		}
 	}
-	return uses, hasUnknownUses
+	return uses
 }
 
 // ListSharedKeys returns a key for each peer and resource through which the scripts of summary may have raced with those of f.
@@ -116,7 +112,7 @@ func (f Footprint) ListSharedKeys(summary *recording.Summary) (keys []string) {
 			keys = append(keys, key)
 		}
 	}
-	uses, hasUnknownUses := listUses(summary)
+	uses := listUses(summary)
 	for _, use := range uses {
 		if f.resources.Conflicts(use) {
 			keys = append(keys, fmt.Sprint(use.GetName()))
@@ -125,12 +121,12 @@ func (f Footprint) ListSharedKeys(summary *recording.Summary) (keys []string) {
 	if len(keys) > 0 {
 		return keys
 	}
-	if f.hasUnknownUses && (hasUnknownUses || len(uses) > 0) || hasUnknownUses && f.hasUses {
-		return []string{weakKey}
-	}
 	hasSameSocketName := func(peer string) bool { return f.peerKeys[getSocketNameKey(peer)] }
 	if slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) || slices.ContainsFunc(summary.Peers, hasSameSocketName) {
 		return []string{weakKey}
+	}
+	if slices.ContainsFunc(uses, f.resources.MayConflict) {
+		return []string{guessKey}
 	}
 	return keys
 }

@@ -65,7 +65,7 @@ func (r *Ranking) ListBest() (entries []Entry) {
 			userCounts[key]++
 		}
 	}
-	userCounts[weakKey] = math.MaxInt
+	userCounts[weakKey], userCounts[guessKey] = math.MaxInt-1, math.MaxInt
 	for index := range matches {
 		next := &matches[index]
 		next.userCount = math.MaxInt

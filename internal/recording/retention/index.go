@@ -125,6 +125,8 @@ type entry struct {
 	KeptCombinations []recording.Hash `json:",omitzero"`
 	IDs              []string         `json:",omitzero"` // the first digits of those of its recordings
 	IsAlias          bool             `json:",omitzero"`
+	// RevivalTime is when the run was first seen with revived starts (revived_starts.go), or zero.
+	RevivalTime time.Time `json:",omitzero"`
 	// DueTime is when it next needs a look, or zero.
 	DueTime time.Time `json:",omitzero"`
 
@@ -135,10 +137,13 @@ type entry struct {
 	ClockOffset time.Duration `json:",omitzero"` // 0 within related.MaxClockError
 	// HasPartialTimes says that a store has not answered. OldestTime may then be too early, and the next look asks again.
 	HasPartialTimes bool `json:",omitzero"`
+	// SkewedFailures is that of related.Entry, as of the failures that getFailureKey described as FailureKey.
+	SkewedFailures []recording.Interval `json:",omitzero"`
+	FailureKey     string               `json:",omitzero"`
 }
 
 func (e *entry) getSubject() related.Entry {
-	return related.Entry{RunStatus: &e.Status, ClockOffset: e.ClockOffset}
+	return related.Entry{RunStatus: &e.Status, ClockOffset: e.ClockOffset, SkewedFailures: e.SkewedFailures}
 }
 
 func (e *entry) isFailure() bool { return e.HasSummary && hasFailures(&e.Status) }
@@ -152,7 +157,7 @@ func (e *entry) getFacts() string {
 	if !e.IsCurrent && e.HasStreams { // it changes in each pass
 		input = recording.Hash{}
 	}
-	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.Status.MarkTimes, e.Status.MayHaveFailed(), e.listTopics())
+	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.Status.MarkTimes, e.SkewedFailures, e.Status.MayHaveFailed(), e.listTopics())
 }
 
 // listTopics returns what the watchers of a run watch. e may be nil.
@@ -220,7 +225,7 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	next.Status.Name, next.Status.IsMarked, next.Status.IsPinned, next.Status.Combinations = run.Name, described.IsMarked, described.IsPinned, combinations
 	next.Status.Holds = described.Holds
 	if err == nil {
-		err = m.updateTimes(ctx, next, run, startTime)
+		err = cmp.Or(m.updateTimes(ctx, next, run, startTime), m.updateSkewedFailures(ctx, next, run), m.updateRevivalTime(ctx, next, run))
 	}
 	if len(next.Status.MarkedEnds) != recording.CountMarks(run) { // a new summary has none
 		next.Status.MarkTimes = recording.MarkTimes{}
@@ -288,6 +293,45 @@ func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.R
 	next.HasTimes, next.HasPartialTimes, next.OldestTime = true, !ages.IsComplete, now.Add(-slices.Max(values))
 	if status.Input == next.Input {
 		next.ClockOffset = computeClockOffset(ages, status.EndTime, now)
+	}
+	return nil
+}
+
+// getFailureKey returns a text that changes with each new failure of a run, or "" if it has none.
+func getFailureKey(status *recording.RunStatus) string {
+	switch last := len(status.Failures) - 1; {
+	case !status.HasFailed && !status.HasLostHost:
+		return ""
+	case last >= 0:
+		return fmt.Sprint(last, status.Failures[0].End.UnixNano(), status.Failures[last].End.UnixNano())
+	default:
+		return status.Input.String()
+	}
+}
+
+// updateSkewedFailures finds the failed starts during or after which their host's clock was set.
+func (m *Maintainer) updateSkewedFailures(ctx context.Context, next *entry, run *quorum.Run) error {
+	key := getFailureKey(&next.Status)
+	if key == "" || key == next.FailureKey {
+		return nil
+	}
+	ages, err := m.client.GetStreamAges(ctx, run)
+	if err != nil {
+		return err
+	}
+	starts, err := m.catalog.ListFailedStarts(ctx, run, ages, m.getTime())
+	if err != nil {
+		return err
+	}
+	next.SkewedFailures, next.FailureKey = nil, key
+	for _, start := range starts {
+		wasWrong := start.Saved.Start.Sub(start.HostStartTime).Abs() > related.MaxClockError
+		corrected := recording.Interval{Start: start.HostStartTime.Add(next.ClockOffset), End: start.HostEndTime.Add(next.ClockOffset)}
+		isCovered := max(corrected.Start.Sub(start.Saved.Start), start.Saved.End.Sub(corrected.End)) <= related.MaxClockError
+		// A later start may change ClockOffset.
+		if wasWrong && (!isCovered || next.Status.HasRepeatedScript) || start.HostEndTime.Before(start.HostStartTime) {
+			next.SkewedFailures = append(next.SkewedFailures, start.Saved)
+		}
 	}
 	return nil
 }

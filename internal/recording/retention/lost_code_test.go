@@ -148,7 +148,40 @@ func TestRestoreOfOneGroupMakesNoExpiredRunLost(t *testing.T) {
 	f.requireRuns()
 	f.replaceSecondGroup(backups)
 	f.expireRuns()
+	if len(f.listRunNames(f.newCatalog(), recording.Filter{})) == 0 {
+		t.Fatal("no partial run waits for the restore of the other group")
+	}
+	f.expireRevivedStarts()
 	f.requireRuns()
+}
+
+func (f *fixture) expireRevivedStarts() {
+	f.t.Helper()
+	for _, maintainer := range f.maintainers {
+		maintainer.getTime = func() time.Time { return time.Now().Add(testRetention) }
+	}
+	f.runMaintenance()
+}
+
+func TestRemovedFailureStaysAfterTheRestoreOfOneGroup(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 1, 0, false)
+	}
+	f.runMaintenance()
+	backups := f.backUpSecondGroup()
+	f.replaceSecondGroup(backups)
+	for index := range lossRunCount {
+		requireNoError(t, f.client.Remove(f.ctx, fmt.Sprint("run", index)))
+	}
+	f.replaceSecondGroup(backups)
+	restored := f.listRunNames(f.newCatalog(), recording.Filter{})
+	if len(restored) == 0 {
+		t.Fatal("no run is restored")
+	}
+	f.expireRuns()
+	f.expireRevivedStarts()
+	f.requireRuns(restored...)
 }
 
 func TestVerificationStartsOverIfARepetitionExpires(t *testing.T) {

@@ -217,6 +217,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 			return nil, false, firstErr
 		}
 	}
+	firstErr = cmp.Or(firstErr, m.client.CopyPastTombstones(ctx, run, m.storeName))
 	isExpired, isPending, expiryErr := m.expireRun(ctx, current, look)
 	if firstErr = cmp.Or(firstErr, expiryErr); isExpired {
 		return nil, false, firstErr
@@ -309,6 +310,9 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	var isPending bool
 	if err == nil && len(garbage) == 0 {
 		remainders, isPending, err = m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name))
+	}
+	if err == nil && len(garbage)+len(remainders) == 0 {
+		remainders, err = m.planRevivedExpiry(ctx, look.next, run)
 	}
 	switch {
 	case err != nil || look.rank != 0 && len(garbage)+len(remainders) > 0:

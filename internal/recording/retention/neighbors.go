@@ -63,6 +63,10 @@ func (p policy) listFailures(run related.Entry) (failures []*failure) {
 		}
 		addFailure(lifetime, related.OriginEnd)
 	}
+	for _, interval := range run.SkewedFailures {
+		query := related.Query{Footprint: footprint, Intervals: []recording.Interval{interval}, Margin: p.getOverlapMargin()}
+		failures = append(failures, &failure{query, run.RunStatus})
+	}
 	return failures
 }
 

@@ -212,6 +212,8 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 	}
 	scheduled := *next
 	switch oldestTime := cmp.Or(next.OldestTime, next.Status.StartTime); {
+	case !next.RevivalTime.IsZero():
+		scheduled.DueTime = getEarlier(next.RevivalTime.Add(p.retention), p.startTime.Add(p.getScanPeriod()))
 	case p.retention == 0 || !next.HasStreams || !next.Status.HasRepeatedScript && !next.Status.IsClean():
 	case !oldestTime.Before(p.startTime.Add(-p.retention)):
 		scheduled.DueTime = oldestTime.Add(p.retention)

@@ -190,6 +190,7 @@ func (m *Maintainer) CheckRemoval(ctx context.Context, name string, removals []o
 			remainders, _, err := m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name))
 			return remainders, cmp.Or(err, current.getError())
 		},
+		func() ([]quorum.Object, error) { return m.planRevivedExpiry(ctx, current.findEntry(run.Name), run) },
 		func() ([]quorum.Object, error) {
 			remains, _, err := m.client.SelectRemains(ctx, run)
 			return remains, err

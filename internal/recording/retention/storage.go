@@ -6,13 +6,14 @@ package retention
 //	q NAME                    the run needs a look in each pass, since it has changed or is not finished with
 //	d TIME NAME               it needs one at that time
 //	t CLASS END NAME          its related.Entry, in a related.TreeIndex
-//	f CLASS END NAME          the same, if it has failed or is running
+//	f CLASS END NAME          the same, if it has failed or is running; also, with 0 INDEX, each of its SkewedFailures
 //	p KIND TERM 0 NAME        it has that peer, host, label, recording ID or owner of a hold, or is the name of a combination
 //	w TOPIC NAME              it needs a look once that run or combination changes
 //	n TOPIC                   which has happened in this pass
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"strings"
 
@@ -66,6 +67,10 @@ func (e *entry) listKeys() map[string]string {
 		for _, key := range treeKeys {
 			keys[key] = run.Encode()
 		}
+	}
+	for index, interval := range e.SkewedFailures {
+		skewed := related.Entry{RunStatus: &recording.RunStatus{Name: name, Summary: recording.Summary{StartTime: interval.Start, EndTime: interval.End}}}
+		keys[fmt.Sprint(skewed.ListTreeKeys(failurePrefix)[0], "\x00", index)] = skewed.Encode()
 	}
 	for _, hold := range run.Holds {
 		keys[holdPrefix+hold.GetOwnerName()+"\x00"+name] = termValue

@@ -1,0 +1,45 @@
+package retention
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/recordingtest"
+)
+
+func TestFailureKeepsItsNeighborIfItsClockIsSetBackWhileItRuns(t *testing.T) {
+	f := startFixture(t)
+	script := eventtest.NewLog().AddScript("job", "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", "10.0.0.9:6379").ExitProcess(1)
+	script.Script.StartTime = recordingtest.EndTime.Add(time.Hour)
+	f.SaveStream("failed", (&recordingtest.StreamBuilder{Name: "registration", Time: script.Script.StartTime}).AddScript(script))
+	f.saveScript("neighbor", "job", 0, -10*time.Minute, "10.0.0.9:6379")
+	f.advanceClocks(10 * time.Minute)
+	f.SaveStream("failed", recordingtest.NewStream("events", script))
+	f.advanceClocks(10 * time.Minute)
+	f.saveScript("later", "job", 0, 10*time.Minute, "10.0.0.9:6379")
+	f.expireRuns()
+	f.requireRuns("failed", "neighbor")
+}
+
+func TestFailedStartKeepsItsNeighborIfItsClockIsCorrectedLater(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("cron", "job", 1, -2*time.Hour, "10.0.0.9:6379")
+	f.saveScript("neighbor", "job", 0, 0, "10.0.0.9:6379")
+	f.advanceClocks(10 * time.Minute)
+	f.saveScript("cron", "job", 0, 10*time.Minute, "10.0.0.9:6379")
+	f.expireRuns()
+	f.requireRuns("cron", "neighbor")
+}
+
+func TestSealReplacesACombinationFromALaterClock(t *testing.T) {
+	f := startFixture(t)
+	f.saveRuns(3, 0)
+	f.combineRuns("incident", "run0[01]")
+	named, err := f.client.GetRun(f.ctx, "incident")
+	requireNoError(t, err)
+	requireNoError(t, f.client.PutRecord(f.ctx, "incident", fmt.Sprintf("alias1/%020d", time.Now().Add(time.Hour).UnixNano()), named.Records[0].Data))
+	f.combineRuns("incident", "run*")
+	requireEqual(t, "script count", len(f.listScripts(f.newCatalog(), "incident")), 3)
+}
