@@ -110,6 +110,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Checking why on failures that it was not built around](why-check.md)
 - [Causes from evidence, and one table that ranks them](why-evidence.md)
 - [False statements of why that the evidence table left](why-false-statements.md)
+- [The work that followed 0.3.0 and was set aside](unreleased-work.md)
 
 ## Bugs
 
