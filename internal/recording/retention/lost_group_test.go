@@ -117,14 +117,20 @@ func TestRestoreAfterAnEmptyRebuildFindsAllOfEachRun(t *testing.T) {
 func TestRemainsOfALostRunLeaveTheQueueAndCanBeRemoved(t *testing.T) {
 	f := startGroups(t, 2)
 	f.saveRunsInTwoGroups(false)
+	var log bytes.Buffer
+	logger, startTime := slog.New(slog.NewTextHandler(&log, nil)), time.Now()
+	stopClocks := func() { // on a slow machine lossDelay would end during the passes
+		for _, maintainer := range f.maintainers {
+			maintainer.logger, maintainer.getTime = logger, func() time.Time { return startTime }
+		}
+	}
+	stopClocks()
 	f.runMaintenance()
 	f.replaceSecondGroup(nil)
-	var log bytes.Buffer
-	logger := slog.New(slog.NewTextHandler(&log, nil))
-	for _, maintainer := range f.maintainers { // on a slow machine lossDelay ends during the next passes
-		maintainer.logger = logger
-	}
+	stopClocks()
 	f.runMaintenance()
+	requireEqual(t, "whether a store has logged a loss before lossDelay", strings.Contains(log.String(), "no group has the events"), false)
+	log.Reset()
 	for _, maintainer := range f.maintainers {
 		maintainer.getTime = func() time.Time { return time.Now().Add(2 * lossDelay) }
 	}
