@@ -13,7 +13,7 @@ run_suite() {
 # The race detector needs cgo. The tests that start processes use bin/reprise as released.
 # Most packages start several clusters at once, so six packages keep 32 cores busy.
 CGO_ENABLED=1 run_suite -race -p=6 "$@" ./...
-run_suite -parallel=4 "$@" ./test/reproducers -reproducers
+run_suite -parallel=8 "$@" ./test/reproducers -reproducers
 run_suite "$@" ./test/workloads -workloads
 
 if [ "$exit_status" -ne 0 ]; then

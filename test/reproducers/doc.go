@@ -2,4 +2,5 @@
 //
 // testdata/GROUP/NAME/run.sh takes the binary from REPRISE. It exits with 1 if the bug shows, with 0 if the result
 // is right, and with 2 if its setup failed. CONTROL=1 omits the trigger. expected.txt is a part of its output when the bug shows.
+// testdata/lib has the setup that the scripts share.
 package reproducers

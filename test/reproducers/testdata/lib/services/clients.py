@@ -1,0 +1,5 @@
+"""Set-up code for recorded clients."""
+
+
+def format_redis_setup(port, host="127.0.0.1", timeout=None):
+    return f"import redis; database = redis.Redis({host!r}, {port}, socket_timeout={timeout}); database.ping()"
