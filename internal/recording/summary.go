@@ -202,6 +202,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	}
 	for _, script := range m.Scripts {
 		summary.Resources = append(summary.Resources, resource.ListInheritedUses(&script)...)
+		summary.Resources = append(summary.Resources, resource.ListInheritedLocks(&script, m.Resources)...)
 		if !script.StartTime.IsZero() && script.StartTime.Before(summary.StartTime) {
 			summary.StartTime = script.StartTime.UTC()
 		}

@@ -238,6 +238,22 @@ func ListInheritedUses(script *event.Script) (uses []Use) {
 	return uses
 }
 
+// newDescriptorLockUse says that a process has locked a descriptor which it may have inherited. It conflicts with nothing.
+func newDescriptorLockUse(number int) Use {
+	return newKernelUse("locked descriptor "+strconv.Itoa(number), 0)
+}
+
+// ListInheritedLocks returns a write of each inherited file of a script whose descriptor is locked in the sorted uses of its run.
+func ListInheritedLocks(script *event.Script, uses []Use) (locks []Use) {
+	for _, inherited := range script.Descriptors {
+		_, isLocked := slices.BinarySearch(uses, newDescriptorLockUse(inherited.Descriptor))
+		if use, isCounted := newFileUse(inherited.Path, flagWrite); isCounted && isLocked {
+			locks = append(locks, use)
+		}
+	}
+	return locks
+}
+
 // listPortNames returns the sorted names of all ports, which have no parent either.
 var listPortNames = sync.OnceValue(func() (names []uint32) {
 	for port := range math.MaxUint16 + 1 {

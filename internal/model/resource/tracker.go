@@ -92,6 +92,8 @@ func (t *Tracker) applyCall(e *event.Event, addUse func(Use)) {
 		addUse(file&^flagListing | flagWrite)
 	case isChange && t.hasUnknownFiles && number >= 0 && number < maxTrackedDescriptor:
 		addUse(Unknown)
+	case effect == event.FileLock:
+		addUse(newDescriptorLockUse(number))
 	}
 	protocol, isNetlink := t.netlinkProtocols[number]
 	if isNetlink && e.Call.GetSpec().Flags&event.FlagSend != 0 {

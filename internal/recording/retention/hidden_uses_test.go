@@ -64,3 +64,17 @@ func TestNoRankedRunExpiresWhileHoldsCannotBeSaved(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, "number of hold records", len(recording.ListHoldRecords(run)), 1)
 }
+
+func TestLockOfAnInheritedFileRelatesRuns(t *testing.T) {
+	f := startFixture(t)
+	saveRun := func(name, path string, exitCode int) {
+		script := eventtest.NewLog().AddScript("job", "10.0.0.1")
+		script.Script.Descriptors = []event.Inherited{{Descriptor: 1, Mode: unix.S_IFREG, Path: "/var/log/jobs"}, {Descriptor: 9, Mode: unix.S_IFREG, Path: path}}
+		f.SaveStream(name, recordingtest.NewStream("first", script.LockFile(9, unix.LOCK_EX).ExitProcess(exitCode)))
+	}
+	saveRun("failed", "/run/job.lock", 1)
+	saveRun("holder", "/run/job.lock", 0)
+	saveRun("unrelated", "/run/other.lock", 0)
+	f.expireRuns()
+	f.requireRuns("failed", "holder")
+}
