@@ -1,6 +1,7 @@
 package live
 
 import (
+	"compress/gzip"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -102,4 +103,63 @@ func TestStatementThatCannotBeUndoneIsNotTriedAgain(t *testing.T) {
 	addTimedExchange(process, client.ReadReply(), 2, 3)
 	client.RequireStatement("DELETE FROM vlans")
 	requireVerdict(t, log, server.Address, false)
+}
+
+func TestDeletionThatCannotBeUndoneIsNotTriedAgain(t *testing.T) {
+	t.Parallel()
+	server, log := sqltest.StartServer(t, sqltest.MySQL), eventtest.NewLog()
+	client, process := server.Connect(t), addClient(log, "client")
+	addTimedExchange(process, client.Handshake, 0, 1)
+	client.RequireStatement("CREATE TABLE vlans (id int PRIMARY KEY) ENGINE MyISAM")
+	addTimedExchange(process, client.RequireStatement("DELETE FROM vlans WHERE id = 10"), 2, 3)
+	client.RequireStatement("INSERT INTO vlans VALUES (10)")
+	requireVerdict(t, log, server.Address, false)
+}
+
+func TestRejectedHTTP2UploadIsNotForwarded(t *testing.T) {
+	scratch := startHTTP2Server(t, func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet {
+			t.Errorf("the scratch service got a %s", request.Method)
+		}
+	})
+	requireVerdict(t, newExchangeLog("", http2.ClientPreface+encodeOpenStream(1, "part", ":method", "PUT", ":path", "/a")+
+		encodeStream(3, "", ":method", "GET", ":path", "/b"), encodeStream(1, "", ":status", "413")+encodeStream(3, "", ":status", "200")), scratch, true)
+}
+
+func TestPartlyReadCompressedResponseIsCompared(t *testing.T) {
+	compressPrefix := func(text string) string {
+		var compressed strings.Builder
+		writer := gzip.NewWriter(&compressed)
+		_, _ = io.WriteString(writer, text)
+		_ = writer.Flush()
+		return compressed.String()
+	}
+	scratch := startHTTP2Server(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Encoding", "gzip")
+		_, _ = io.WriteString(writer, compressPrefix("first line"))
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	})
+	for recorded, isReproduced := range map[string]bool{"first": true, "other": false} {
+		requireVerdict(t, newExchangeLog("", http2.ClientPreface+encodeStream(1, "", ":method", "GET", ":path", "/log", "accept-encoding", "gzip"),
+			encodeOpenStream(1, compressPrefix(recorded), ":status", "200", "content-encoding", "gzip")), scratch, isReproduced)
+	}
+}
+
+func TestStatusOfEmptyGRPCStreamIsCompared(t *testing.T) {
+	const frameHeaderSize, flagsOffset = 9, 4
+	frames := []byte(encodeStream(1, "", ":status", "200", "grpc-status", "0"))
+	frames[flagsOffset] |= byte(http2.FlagHeadersEndStream)
+	for status, isReproduced := range map[string]bool{"0": true, "7": false} {
+		scratch := startHTTP2Server(t, func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Grpc-Status", status) })
+		requireVerdict(t, newExchangeLog("", encodeCall("/File/List", "a"), string(frames[:len(frames)-frameHeaderSize])), scratch, isReproduced)
+	}
+}
+
+func TestGRPCServerStreamIsRefused(t *testing.T) {
+	scratch := startHTTP2Server(t, func(http.ResponseWriter, *http.Request) { t.Error("the scratch service got a call") })
+	log := newExchangeLog("", encodeCall("/File/List", "a"), encodeStream(1, strings.Repeat(string(grpc.FormatMessage([]byte("name"))), 2), ":status", "200"))
+	if _, err := Prepare(t.Context(), newOptions(t, log, scratch, 0)); err == nil || !strings.Contains(err.Error(), "several messages") {
+		t.Errorf("the error is %v, expected a refusal", err)
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/grpc"
 	"reprise/internal/analysis/protocol/http2"
 	"reprise/internal/analysis/protocol/rest"
@@ -74,8 +75,12 @@ func exchangeHTTP2(ctx context.Context, transport *http.Transport, sent []byte, 
 		return nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, int64(maxBodySize)))
 	exchange := rest.Exchange{Response: response}
+	if maxBodySize < protocol.MaxBufferedSize {
+		exchange.ResponseBody, err = rest.ReadBodyPrefix(response.Header, response.Body, maxBodySize)
+		return exchange.FormatResponse(), err
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, int64(maxBodySize)))
 	exchange.SetResponseBody(body)
 	if grpc.IsCall(request.Header) && len(body) == 0 {
 		exchange.Response = new(grpc.NewErrorResponse(cmp.Or(response.Header.Get("Grpc-Status"), response.Trailer.Get("Grpc-Status")),

@@ -196,7 +196,7 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 		return newRefusal("the recording lacks the bytes that sendfile sent to %q", target.component.Name)
 	}
 	if l.hasFragment {
-		return newRefusal("a gRPC call to %q streams several messages for one reply, and only single messages can be forwarded", target.component.Name)
+		return newRefusal("a gRPC call to %q streams several messages for one request or reply, and only single messages can be forwarded", target.component.Name)
 	}
 	selected, err := decode.FindProtocol(recorded.Statistics.Protocol)
 	if err != nil {

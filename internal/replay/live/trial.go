@@ -209,7 +209,9 @@ func (t *trial) runTrial(lockStatement string) error {
 	if undoErr := t.runStatements(steps.Undo); undoErr != nil {
 		return undoErr
 	}
-	if isMismatch && !wouldWait && (t.statement.isFailed || !t.statement.isObserver) && t.statements.IsUndoIncomplete != nil {
+	// A write that found no row is an observer too. Only in a transaction can the warning be about an earlier statement.
+	mayHaveWritten := t.statement.isFailed || !t.statement.isObserver || t.isBlocking || t.statement.transaction.ID == 0
+	if isMismatch && !wouldWait && mayHaveWritten && t.statements.IsUndoIncomplete != nil {
 		mismatch.isIrreversible = t.statements.IsUndoIncomplete(t.connection.replies[0].content)
 	}
 	if undoErr := t.undoSnapshot(); undoErr != nil {

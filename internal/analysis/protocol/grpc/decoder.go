@@ -226,13 +226,13 @@ func (c *call) emitRequest(requestIndex int, response message, outcome protocol.
 			RequestBody: sent.content, ResponseBody: response.content}
 		if response.content != nil {
 			exchange.Response = &http.Response{StatusCode: http.StatusOK}
-		} else if outcome == protocol.OutcomeFailed {
+		} else if outcome == protocol.OutcomeFailed || c.status == "0" && request.IsOpaque {
 			exchange.Response = new(NewErrorResponse(c.status, response.errorText))
 		}
 		return exchange.FormatRequest(), exchange.FormatResponse()
 	}
 	c.service.InterpretCall(Exchange{c.header.Get(":path"), sent.getPayload(), response.getPayload(), response.errorText}, &request)
-	request.IsFragment = request.IsOpaque && c.sentCount > 1 && response.content == nil
+	request.IsFragment = request.IsOpaque && (c.sentCount > 1 && response.content == nil || request.IsNotification)
 	isCompressed := sent.content != nil && sent.getPayload() == nil || response.content != nil && response.getPayload() == nil
 	if request.IsOpaque || isCompressed {
 		c.conversation.UndecodedSize += int64(len(sent.content) + len(response.content))

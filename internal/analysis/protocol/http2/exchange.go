@@ -113,7 +113,7 @@ func (s *exchangeStream) interpretExchange() *protocol.Request {
 	if s.hasReplied {
 		request.Send = protocol.Message{First: s.send.First, Last: s.send.Last}
 	}
-	request.IsAborted = !s.hasRequestEnded && s.exchange.Response == nil
+	request.IsAborted = !s.hasRequestEnded && (s.exchange.Response == nil || s.exchange.Response.StatusCode >= http.StatusMultipleChoices)
 	_, isStreaming := rest.SelectAPI(s.api, s.exchange.Request)
 	isUnread := s.hasRequestEnded && s.exchange.Response != nil && !s.hasResponseEnded && !isStreaming
 	if isUnread {
@@ -122,9 +122,7 @@ func (s *exchangeStream) interpretExchange() *protocol.Request {
 	request.FormatStandalone = func() (sent, reply []byte) {
 		if isUnread {
 			partial := s.exchange
-			if partial.Response.Header.Get("Content-Encoding") == "" { // a part of an encoded body cannot be decoded
-				partial.ResponseBody = s.responseBody
-			}
+			partial.ResponseBody, _ = rest.ReadBodyPrefix(partial.Response.Header, bytes.NewReader(s.responseBody), protocol.MaxBufferedSize) // it ends early
 			return partial.FormatRequest(), partial.FormatResponse()
 		}
 		if !s.hasResponseEnded { // it cannot be compared

@@ -154,24 +154,43 @@ func DecodeBody(header http.Header, body []byte) []byte {
 	return body
 }
 
-func decompressBody(coding string, body []byte) []byte {
-	var reader io.ReadCloser
-	var err error
+// ReadBodyPrefix returns up to maxSize decoded bytes of a body, also together with an error. It returns none for an unknown coding.
+func ReadBodyPrefix(header http.Header, encoded io.Reader, maxSize int) ([]byte, error) {
+	if maxSize == 0 {
+		return nil, nil
+	}
+	reader, err := newDecompressor(strings.ToLower(header.Get("Content-Encoding")), encoded)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(io.LimitReader(reader, int64(maxSize)))
+}
+
+func newDecompressor(coding string, encoded io.Reader) (io.ReadCloser, error) {
 	switch coding {
 	case "", "identity":
-		return body
+		return io.NopCloser(encoded), nil
 	case "gzip", "x-gzip":
-		reader, err = gzip.NewReader(bytes.NewReader(body))
+		return gzip.NewReader(encoded)
 	case "deflate":
-		reader, err = zlib.NewReader(bytes.NewReader(body))
+		return zlib.NewReader(encoded)
 	case "zstd":
-		var decoder *zstd.Decoder
-		if decoder, err = zstd.NewReader(bytes.NewReader(body), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(protocol.MaxBufferedSize)); err == nil {
-			reader = decoder.IOReadCloser()
+		decoder, err := zstd.NewReader(encoded, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(protocol.MaxBufferedSize))
+		if err != nil {
+			return nil, err
 		}
+		return decoder.IOReadCloser(), nil
 	default:
-		return nil
+		return nil, fmt.Errorf("the content coding %q is not supported", coding)
 	}
+}
+
+func decompressBody(coding string, body []byte) []byte {
+	if coding == "" || coding == "identity" {
+		return body
+	}
+	reader, err := newDecompressor(coding, bytes.NewReader(body))
 	if err != nil {
 		return nil
 	}
