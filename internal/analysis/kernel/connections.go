@@ -126,6 +126,36 @@ func (s side) addReleases(releases map[descriptor.ID][]accessTime) side {
 	return s
 }
 
+// pipeKey identifies an unnamed pipe. Its inode is 0 for any other description.
+type pipeKey struct {
+	kernelID string
+	inode    uint64
+}
+
+func (p *Pass) getPipeKey(user *endpoint) pipeKey {
+	return pipeKey{p.Processes[user.process].Script.GetKernelID(), user.description.GetPipeInode()}
+}
+
+// groupInheritedPipes returns the users of each unnamed pipe that a script has inherited, with those in the script that created it.
+func (p *Pass) groupInheritedPipes(sides map[descriptor.ID]side) map[pipeKey]side {
+	pipes := map[pipeKey]side{}
+	for _, isPair := range []bool{false, true} {
+		for _, users := range sides {
+			if description := users[0].description; description.IsPair == isPair && description.GetPipeInode() != 0 {
+				if key := p.getPipeKey(users[0]); !isPair || pipes[key] != nil {
+					pipes[key] = append(pipes[key], users...)
+				}
+			}
+		}
+	}
+	for _, users := range pipes {
+		slices.SortStableFunc(users, func(first, second *endpoint) int {
+			return cmp.Or(cmp.Compare(first.process, second.process), cmp.Compare(first.description.ID.Ordinal, second.description.ID.Ordinal))
+		})
+	}
+	return pipes
+}
+
 // pairLocalSides returns the pipes, socket pairs, FIFOs and eventfds.
 func (p *Pass) pairLocalSides(sides map[descriptor.ID]side) []connection {
 	type inode struct {
@@ -133,10 +163,11 @@ func (p *Pass) pairLocalSides(sides map[descriptor.ID]side) []connection {
 		device, number uint64
 	}
 	var connections []connection
-	byInode := map[inode]side{}
+	byInode, inherited := map[inode]side{}, p.groupInheritedPipes(sides)
 	for id, first := range sides {
 		description := first[0].description
 		switch second := sides[descriptor.ID{Access: id.Access, Process: id.Process, Ordinal: 1}]; {
+		case len(inherited) > 0 && inherited[p.getPipeKey(first[0])] != nil:
 		case description.IsPair && id.Ordinal == 0 && description.Kind == descriptor.KindPipe:
 			connections = append(connections, connection{client: second, server: first, name: "pipe", isPipe: true})
 		case description.IsPair && id.Ordinal == 0:
@@ -148,13 +179,13 @@ func (p *Pass) pairLocalSides(sides map[descriptor.ID]side) []connection {
 			byInode[key] = append(byInode[key], first...)
 		}
 	}
-	var pipes []side
+	pipes := slices.Collect(maps.Values(inherited))
 	for _, users := range byInode {
 		pipes = append(pipes, p.splitAtDiscards(users)...)
 	}
 	for _, users := range pipes {
 		// An inherited pipe has no access mode, so its writers are those that wrote.
-		pipe := connection{name: users[0].description.Path, isPipe: true}
+		pipe := connection{name: cmp.Or(users[0].description.Path, "pipe"), isPipe: true}
 		for _, user := range users {
 			isWriter := user.description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY || user.description.Stream >= descriptor.Stdout
 			isReader := !isWriter && user.description.ID.Access != 0

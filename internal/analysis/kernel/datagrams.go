@@ -118,6 +118,7 @@ func (s *Scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 	if s.transfers.messages, err = made.AppendMessages(ctx, s.transfers.messages[:0]); err != nil {
 		return err
 	}
+	s.transfers.lastDatagramTime = made.GetEntryTime()
 	s.addMessages(made, s.transfers.messages, added, ready)
 	return nil
 }
@@ -171,7 +172,7 @@ func (s *Scanner) addMessages(made *access.Access, messages []access.Message, ad
 func (s *Scanner) newDatagram(description *descriptor.Description, peer descriptor.Address, isSend bool) (record datagram, hasDestination bool) {
 	source, destination, host := peer, description.Local, traffic.GetHostScope(s.script)
 	if isSend {
-		source, destination, host = description.Local, peer, s.hosts.findHost(s.script, traffic.NewEndpoint(s.script, peer, true))
+		source, destination, host = description.Local, peer, s.hosts.findHostAt(s.script, traffic.NewEndpoint(s.script, peer, true), s.transfers.lastDatagramTime)
 	}
 	record = datagram{source: hashPort(source), isSend: isSend}
 	switch id := description.ID; {

@@ -1,6 +1,10 @@
 package kernel
 
 import (
+	"cmp"
+	"slices"
+	"sort"
+
 	"reprise/internal/analysis/infer"
 )
 
@@ -10,11 +14,13 @@ type nestedScripts struct {
 	byLauncher map[uint32][]uint32
 	// replaced has the launcher of each first process that has the same PID.
 	replaced map[uint32]uint32
+	// wrapperPIDs has the unrecorded ancestors of each other first process, up to its launcher.
+	wrapperPIDs map[uint32][]uint32
 }
 
 // matchNestedScripts adds the edges from the exec of each launcher to the start of its scripts.
 func (m *processPass) matchNestedScripts() {
-	m.nested = nestedScripts{byLauncher: map[uint32][]uint32{}, replaced: map[uint32]uint32{}}
+	m.nested = nestedScripts{byLauncher: map[uint32][]uint32{}, replaced: map[uint32]uint32{}, wrapperPIDs: map[uint32][]uint32{}}
 	for index := range m.Processes {
 		process := &m.Processes[index]
 		if process.Parent >= 0 || m.scans[index].lastEntry.access == 0 {
@@ -24,17 +30,74 @@ func (m *processPass) matchNestedScripts() {
 		launcher, isFound := m.findLauncher(start, process.PID)
 		if isFound {
 			m.nested.replaced[start.process] = launcher
-		} else {
-			launcher, isFound = m.findLauncher(start, process.Script.ParentPID)
 		}
-		for ancestors := process.Script.AncestorPIDs; !isFound && len(ancestors) > 0; ancestors = ancestors[1:] {
-			launcher, isFound = m.findLauncher(start, ancestors[0])
+		ancestors := append([]uint32{process.Script.ParentPID}, process.Script.AncestorPIDs...)
+		for depth := 0; !isFound && depth < len(ancestors); depth++ {
+			if launcher, isFound = m.findLauncher(start, ancestors[depth]); isFound {
+				m.nested.wrapperPIDs[start.process] = ancestors[:depth+1]
+			}
 		}
 		if isFound {
 			m.nested.byLauncher[launcher] = append(m.nested.byLauncher[launcher], start.process)
 			m.addMatch(infer.RuleForkStart, m.scans[launcher].lastEntry, start, 1)
 		}
 	}
+	for _, scripts := range m.nested.byLauncher {
+		m.matchScriptSequence(scripts)
+	}
+	m.addForwardedKills()
+}
+
+// matchScriptSequence takes the scripts of one launcher, and guesses that it awaited the last that had ended before it started another.
+func (m *processPass) matchScriptSequence(scripts []uint32) {
+	var exits []accessTime
+	for _, script := range scripts {
+		if m.scans[script].lifecycle.hasEnded {
+			exits = append(exits, m.scans[script].lastEntry)
+		}
+	}
+	slices.SortStableFunc(exits, func(first, second accessTime) int { return cmp.Compare(first.time, second.time) })
+	for _, script := range scripts {
+		start := accessTime{m.scans[script].span.firstTime, script, 1}
+		if count := sort.Search(len(exits), func(index int) bool { return exits[index].time >= start.time }); count > 0 {
+			m.addAccessEdge(0, exits[count-1], start, infer.Edge{Label: m.label, Rule: infer.RuleExitWait, Confidence: infer.Guess, IsToCheck: true})
+		}
+	}
+}
+
+// addForwardedKills adds the kills of the wrappers of each nested script to its own, since sudo and timeout pass signals on.
+func (m *processPass) addForwardedKills() {
+	scripts := map[scopedPID][]uint32{}
+	for script, pids := range m.nested.wrapperPIDs {
+		for _, pid := range pids {
+			wrapper := scopedPID{m.namespaces[script], int32(pid)}
+			scripts[wrapper] = append(scripts[wrapper], script)
+		}
+	}
+	for index := 0; index < len(m.scans) && len(scripts) > 0; index++ {
+		for _, kill := range m.scans[index].lifecycle.kills {
+			for _, script := range scripts[scopedPID{m.namespaces[index], kill.pid}] {
+				if scan := m.scans[script]; scan.span.firstTime <= kill.time && (!scan.lifecycle.hasEnded || kill.time <= scan.span.lastTime) {
+					m.kills[script] = append(m.kills[script], kill)
+				}
+			}
+		}
+	}
+}
+
+// matchForwardedSignal links a signal that a wrapper has sent to the last such kill of a wrapper.
+func (m *processPass) matchForwardedSignal(signal processMessage) {
+	wrapperPIDs := m.nested.wrapperPIDs[signal.process]
+	if !slices.Contains(wrapperPIDs, uint32(signal.pid)) {
+		return
+	}
+	var last accessTime
+	for _, kill := range m.kills[signal.process] {
+		if kill.signal == signal.signal && last.time <= kill.time && kill.time <= signal.time && slices.Contains(wrapperPIDs, uint32(kill.pid)) {
+			last = kill.accessTime
+		}
+	}
+	m.addAccessEdge(0, last, signal.accessTime, infer.Edge{Label: m.label, Rule: infer.RuleKillSignal, Confidence: infer.Likely})
 }
 
 // findLauncher returns the process with pid if it ran an unrecorded program at the time of start.

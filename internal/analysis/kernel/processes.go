@@ -91,7 +91,11 @@ func (processMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access
 func (processMatcher) ScanInput(s *Scanner, input *event.Event) {
 	switch {
 	case input.GetErrno() == unix.ENOENT:
-		if pid := parseMissingPID(input.Buffers.Find(event.RolePath)); pid > 0 && !slices.Contains(s.lifecycle.missingPIDs[max(len(s.lifecycle.missingPIDs)-maxSignalSourceCount, 0):], pid) {
+		missingPath := input.Buffers.Find(event.RolePath)
+		if len(missingPath) > 0 && missingPath[0] != '/' {
+			missingPath = []byte(s.reader.GetTable().ResolvePaths(input)[0])
+		}
+		if pid := parseMissingPID(missingPath); pid > 0 && !slices.Contains(s.lifecycle.missingPIDs[max(len(s.lifecycle.missingPIDs)-maxSignalSourceCount, 0):], pid) {
 			s.lifecycle.missingPIDs = append(s.lifecycle.missingPIDs, pid)
 		}
 	case input.Call == event.CallUnrecordedExec:
@@ -151,7 +155,10 @@ func (l *lifecycle) addInputChecks(entry accessTime) {
 }
 
 // processEntryNames are the entries of /proc/PID that exist until the process ends.
-var processEntryNames = []string{"", ".", "stat", "statm", "status", "cmdline", "comm", "cwd", "environ", "exe", "fd", "maps", "root", "task"}
+var processEntryNames = []string{
+	"", ".", "stat", "statm", "status", "cmdline", "comm", "cwd", "environ", "exe", "fd", "maps", "root", "task",
+	"auxv", "cgroup", "fdinfo", "io", "limits", "mem", "mountinfo", "mounts", "net", "ns", "ns/mnt", "ns/net", "ns/pid", "oom_score", "oom_score_adj", "smaps",
+}
 
 // parseMissingPID takes the path of a call that failed with ENOENT, and returns the PID whose end that shows, or 0.
 func parseMissingPID(path []byte) int32 {
@@ -384,6 +391,7 @@ func (m *processPass) matchSignals(receiver int) {
 	const firstQueuedSignal = 32                  // SIGRTMIN of the kernel
 	unmatched := map[[2]uint32][]processMessage{} // kills by sender and signal
 	for _, signal := range m.scans[receiver].lifecycle.signals {
+		m.matchForwardedSignal(signal)
 		sender, isFound := m.findProcess(signal)
 		if !isFound {
 			continue

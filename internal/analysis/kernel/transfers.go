@@ -119,6 +119,7 @@ type transferScanner struct {
 	pendingReadable []*endpoint
 	// refusedAddressKey is that of the last bind that failed with EADDRINUSE.
 	refusedAddressKey uint64
+	lastDatagramTime  time.Time
 }
 
 func isEventCounter(description *descriptor.Description) bool {

@@ -161,6 +161,8 @@ type Decoder struct {
 	// lastDescription and lastConnection cache the look-up of a stream socket.
 	lastDescription *descriptor.Description
 	lastConnection  *Connection
+	pendingSends    []pendingSend
+	deferredError   error
 
 	// family is nil for a script without children. It is loaded at the first event.
 	family        *family
@@ -180,6 +182,7 @@ type Decoder struct {
 	tunnelCount    int32
 	files          fileState
 	kernel         kernelState
+	directoryTimes directoryTimes
 }
 
 // NewDecoder returns a Decoder at the start of a process.
@@ -187,7 +190,7 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 	decoder := &Decoder{
 		processIndex: processIndex, script: script, resolver: resolver, handler: handler,
 		sockets: map[descriptor.ID]*socket{}, request: Request{ID: RequestID{Process: processIndex}},
-		family: resolver.families[processIndex], sharedCursors: map[descriptor.ID]*sharedCursor{},
+		family: resolver.families[processIndex], sharedCursors: map[descriptor.ID]*sharedCursor{}, directoryTimes: directoryTimes{},
 	}
 	decoder.sshReader = resolver.sshSource.NewReader(processIndex, decoder.addSSHMessage)
 	return decoder
@@ -226,18 +229,33 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 	case made != nil && current.Kind == event.KindExit:
 		if current.Result <= 0 {
 			d.markTimeouts(made, table)
+			if len(d.pendingSends) > 0 && (isEndOfStream(made) || isReset(made)) {
+				d.flushDeferredChunks(ctx, made.Description)
+			}
 		} else if made.IsEpollWait() {
 			d.noteReplyDeadline(made)
 		}
-		return d.addAccess(ctx, made, table)
+		err := d.addAccess(ctx, made, table)
+		d.finishPendingSend(ctx, made)
+		return err
+	case current.Kind == event.KindEntry:
+		d.addPendingSend(made)
 	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):
+		for _, send := range slices.Backward(d.pendingSends) {
+			if send.deferred != nil { // plaintext takes its tags from the ciphertext
+				d.flushDeferredChunks(ctx, send.description)
+			}
+		}
 		d.addPlaintext(current, table)
 	case current.Kind == event.KindInput:
 		d.sessions.addInput(current)
 		d.files.inputTime = d.lastTime
-		d.files.addInput(current, table)
+		d.files.addInput(current, table, d.directoryTimes)
 		d.kernel.addInput(current, table)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
+		for len(d.pendingSends) > 0 {
+			d.flushDeferredChunks(ctx, d.pendingSends[0].description)
+		}
 		for _, connection := range d.listConnections() {
 			connection.decoder.MarkGap()
 		}
@@ -248,6 +266,7 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 // Release ends the connections and locks of a description. Call it from Table.OnRelease,
 // with the reader's last Entry.
 func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.Event) {
+	d.flushDeferredChunks(context.Background(), description)
 	d.releaseLocks(description, lastEntry)
 	d.closeShared(description.ID)
 	description = d.sshReader.resolveRelease(description)
@@ -287,7 +306,7 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 	d.finishNetlinkChange(0)
 	table.CloseAll()
 	d.closeConnections(d.listConnections())
-	return d.scriptError
+	return cmp.Or(d.scriptError, d.deferredError)
 }
 
 func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *descriptor.Table) error {
@@ -331,19 +350,25 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	d.reportServerClose(made)
 	tag := newTag(made)
 	for _, message := range d.messages {
-		if len(message.Payload) == 0 {
+		added := chunk{message.Payload, tag, isSend}
+		if len(message.Payload) == 0 || d.deferChunk(made.Description, added) {
 			continue
 		}
-		connection, err := d.getConnection(ctx, made.Description, message, isSend, table)
-		if connection != nil && err == nil {
-			connection.noteTransfer(tag.Time, isSend)
-			err = d.dispatchChunk(ctx, connection, made.Description, chunk{message.Payload, tag, isSend})
-		}
-		if err != nil {
+		if err := d.addSocketChunk(ctx, made.Description, message.Address, added, table); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// addSocketChunk needs table only for the address of a datagram.
+func (d *Decoder) addSocketChunk(ctx context.Context, description *descriptor.Description, address []byte, added chunk, table *descriptor.Table) error {
+	connection, err := d.getConnection(ctx, description, access.Message{Payload: added.content, Address: address}, added.isSent, table)
+	if connection == nil || err != nil {
+		return err
+	}
+	connection.noteTransfer(added.tag.Time, added.isSent)
+	return d.dispatchChunk(ctx, connection, description, added)
 }
 
 func hasUnrecordedPayload(made *access.Access) bool {

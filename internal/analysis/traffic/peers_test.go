@@ -77,3 +77,32 @@ func TestTunnelThroughAnEncryptedProxyIsDecoded(t *testing.T) {
 	addHookedExchange(client, encodeCommand("DEL", "mtu"), ":1\r\n")
 	requireEqual(t, describeRequests(t, log, nil, describePeerRequest), "db:6379@"+storeAddress+" DEL mtu -> 1")
 }
+
+func TestReplyBeforeTheExitOfItsSendKeepsItsRequest(t *testing.T) {
+	log := eventtest.NewLog()
+	client := addClient(log, "client")
+	for _, key := range []string{"a", "b"} {
+		send := client.EnterAccess(unix.SYS_SENDTO, eventtest.NewBuffers(event.RolePayload, "show "+key+"\n"), storeSocket, 1, 7).GetLastAccess()
+		client.SetThread(1).ReceivePayload(storeSocket, "value "+key+"\n")
+		client.SetThread(0).AppendEvent(event.Event{Kind: event.KindExit, Call: unix.SYS_SENDTO, Access: send, Result: 7})
+	}
+	describeExchange := func(request *Request) string { return string(request.Send.Bytes) + string(request.Reply.Bytes) }
+	requireEqual(t, describeRequests(t, log, nil, describeExchange), "show a\nvalue a\n", "show b\nvalue b\n")
+}
+
+func TestDeviceBehindANestedLoginHasItsOwnKeys(t *testing.T) {
+	log := eventtest.NewLog()
+	client := addClient(log, "client").ReceivePayload(storeSocket, "ops@core> ")
+	const query = "show configuration system"
+	for _, exchange := range [][2]string{{query, "core"}, {"ssh edge", "edge"}, {query, "edge"}, {"exit", "core"}, {query, "core"}} {
+		client.SendPayload(storeSocket, exchange[0]+"\n").ReceivePayload(storeSocket, exchange[0]+"\r\nops@"+exchange[1]+"> ")
+	}
+	var keys []string
+	describeRequests(t, log, nil, func(request *Request) string {
+		if string(request.Send.Bytes) == query+"\n" {
+			keys = append(keys, strings.TrimSpace(string(request.Operations[0].Key)))
+		}
+		return ""
+	})
+	requireEqual(t, keys, "system", "edge: system", "system")
+}

@@ -43,6 +43,8 @@ type checkCall struct {
 	device, inode uint64
 	// changeTime is the result of getStatusChangeTime.
 	changeTime int64
+	// hasRecurred says that the path had the opposite state between two such calls.
+	hasRecurred bool
 }
 
 // getStatusChangeTime returns the st_ctime of a regular file whose status was changed after its content, or 0.
@@ -53,7 +55,7 @@ func getStatusChangeTime(status event.FileStatus) int64 {
 	return status.ChangeTime
 }
 
-func (f *fileState) addInput(input *event.Event, table *descriptor.Table) {
+func (f *fileState) addInput(input *event.Event, table *descriptor.Table, times directoryTimes) {
 	effects := input.GetEffects()
 	if effects.Paths[0] == event.FileNone && effects.File == event.FileNone {
 		return
@@ -72,11 +74,11 @@ func (f *fileState) addInput(input *event.Event, table *descriptor.Table) {
 		}
 		f.watchedPaths[watchID{description.ID, int32(input.Result)}] = table.ResolvePaths(input)[0]
 	case effects.Paths[0] != event.FileText && len(input.Buffers.Find(event.RolePath)) > 0:
-		f.addPathCheck(input, effects.Paths[0], table)
+		f.addPathCheck(input, effects.Paths[0], table, times)
 	}
 }
 
-func (f *fileState) addPathCheck(input *event.Event, effect event.FileEffect, table *descriptor.Table) {
+func (f *fileState) addPathCheck(input *event.Event, effect event.FileEffect, table *descriptor.Table, times directoryTimes) {
 	errno := input.GetErrno()
 	showsExistence := errno == 0 || errno == unix.ENOENT
 	showsStatus := slices.Contains(pathErrors, errno) || errno == unix.EINVAL && effect == event.FileReadLink
@@ -90,6 +92,8 @@ func (f *fileState) addPathCheck(input *event.Event, effect event.FileEffect, ta
 	}
 	if status.IsRegular() {
 		last.device, last.inode, last.changeTime = status.Device, status.Inode, getStatusChangeTime(status)
+	} else if status.Mode&unix.S_IFMT == unix.S_IFDIR && times.updateTime(path, status.ModificationTime) {
+		f.keepStatusCheck(statusCheck{path: path, state: protocol.StateExists, isListing: true, isOrderOnly: true}, last)
 	}
 	isSecondary := !showsExistence || effect != event.FileCheck && effect != event.FileReadLink
 	f.keepStatusCheck(statusCheck{
@@ -145,6 +149,11 @@ func (f *fileState) keepStatusCheck(check statusCheck, last checkCall) {
 		f.statusChecks, f.checkedStates = map[statusCheck]checkCall{}, map[string]protocol.State{}
 	}
 	last.ordinal, last.previousTime, f.checkCount = f.checkCount, f.inputTime, f.checkCount+1
+	if previous, isRepeated := f.statusChecks[check]; isRepeated && check.state != protocol.StateUnknown {
+		opposite := check
+		opposite.state = protocol.NewExistence(check.state != protocol.StateExists).State
+		last.hasRecurred = previous.hasRecurred || f.statusChecks[opposite].ordinal > previous.ordinal
+	}
 	f.statusChecks[check] = last
 }
 
@@ -168,10 +177,12 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 	lastChangeIndex := findLastChange(checks)
 	for index, check := range checks {
 		last, class := files.statusChecks[check], checkClass{check.isListing, check.isSecondary}
-		if excessCounts[class]--; excessCounts[class] >= 0 {
-			if d.handler.OnExcessCheck != nil {
-				d.handler.OnExcessCheck(check.path, last.device, last.inode, entry)
-			}
+		excessCounts[class]--
+		// As a request alone, a state that has recurred would be explained by its first occurrence.
+		if (excessCounts[class] >= 0 || last.hasRecurred) && d.handler.OnExcessCheck != nil {
+			d.handler.OnExcessCheck(check.path, last.device, last.inode, entry)
+		}
+		if excessCounts[class] >= 0 {
 			continue
 		}
 		isByName := check.state != protocol.StateUnknown
@@ -221,4 +232,17 @@ func (f *fileState) updateState(check statusCheck) bool {
 	}
 	f.checkedStates[check.path] = check.state
 	return isKnown && previous != check.state
+}
+
+// directoryTimes has the last st_mtime of each directory that the process has checked.
+type directoryTimes map[string]int64
+
+// updateTime reports whether modificationTime differs from the last one of the directory, which shows a change of its entries.
+func (t directoryTimes) updateTime(path string, modificationTime int64) bool {
+	previous, isKnown := t[path]
+	if !isKnown && len(t) >= maxCheckedPathCount {
+		clear(t)
+	}
+	t[path] = modificationTime
+	return isKnown && previous != modificationTime
 }

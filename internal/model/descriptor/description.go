@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"net/netip"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -190,5 +191,17 @@ func getKindOfMode(mode uint32) Kind {
 		return KindSocket
 	default:
 		return KindOther
+	}
+}
+
+// GetPipeInode returns the inode of an unnamed pipe, whether the script created or inherited it, and otherwise 0.
+func (d *Description) GetPipeInode() uint64 {
+	switch {
+	case d.Kind != KindPipe:
+		return 0
+	case strings.HasPrefix(d.Path, "pipe:[") && !d.IsPair:
+		return d.Inode
+	default:
+		return d.pairInode
 	}
 }

@@ -40,6 +40,8 @@ type contactScanner struct {
 	clientSockets map[descriptor.ID]*clientSocket
 	// hasFailed is true for the peers whose last request failed.
 	hasFailed map[contactPeer]bool
+	// subscribedPeers have had a subscription, which a close may end.
+	subscribedPeers []contactPeer
 	// awaitedPeers have ended a wait since the last Entry, perhaps because of a request that was sent during that wait.
 	awaitedPeers []contactPeer
 }
@@ -96,6 +98,9 @@ func (s *scanner) addRequestContact(request *traffic.Request) {
 		isBarrier = true
 		delete(s.hasFailed, peer)
 	}
+	if request.Action.HasAny(protocol.ActionSubscribe) && !slices.Contains(s.subscribedPeers, peer) {
+		s.subscribedPeers = append(s.subscribedPeers, peer)
+	}
 	s.addContact(peer, request.Send.Last, isBarrier, true)
 	if isBarrier && request.Reply.IsPresent() && request.Reply.Last.Time-request.Send.Last.Time >= infer.MinBusyDuration {
 		s.awaitedPeers = append(s.awaitedPeers, peer)
@@ -117,7 +122,7 @@ func mayUseUnnamedState(request *traffic.Request) bool {
 	case hasNamedState && !action.HasAny(locking|protocol.ActionStatus|protocol.ActionLogin), request.Role == protocol.RoleQueued:
 		return false
 	case request.Connection.GetTraits().HasAny(protocol.TraitSQL | protocol.TraitResourcePaths | protocol.TraitDevice):
-		return action != protocol.ActionBegin
+		return action != protocol.ActionBegin || request.Connection.GetTraits().HasAny(protocol.TraitDevice) // which lists its other editors
 	case !hasNamedState || action.HasAny(protocol.ActionStatus):
 		return !action.HasAny(ownSession)
 	default: // a key that serves as a lock is an ordinary key
@@ -169,7 +174,7 @@ func (s *scanner) addCloseContact(description *descriptor.Description) {
 		if !socket.hasTransferred {
 			s.addContact(socket.peer, socket.connect, true, false)
 		}
-		s.addContact(socket.peer, s.newEntryTag(s.reader.GetLastEntry()), false, false)
+		s.addContact(socket.peer, s.newEntryTag(s.reader.GetLastEntry()), slices.Contains(s.subscribedPeers, socket.peer), false)
 		delete(s.clientSockets, description.ID)
 	}
 }

@@ -111,6 +111,7 @@ type shellDecoder struct {
 	lineStart, searchedSize int
 	hasEcho, followsReturn  bool
 	loginLineCount          int
+	logins                  nestedLogins
 }
 
 func (d *shellDecoder) Decode() error {
@@ -148,7 +149,7 @@ func (d *shellDecoder) Finish() {
 
 func (d *shellDecoder) Disconnect(request *protocol.Request) {
 	if d.interpreter.dialect != nil {
-		request.Operations = d.interpreter.dialect.releaseLock()
+		request.Operations = d.logins.qualifyKeys(d.interpreter.dialect.releaseLock())
 	}
 }
 
@@ -250,6 +251,7 @@ func (d *shellDecoder) emitReply(size int, next prompt) {
 		d.emitNotification(size)
 	}
 	if d.prompt = next; next.kind == promptCommand {
+		d.logins.applyPrompt(d.name, &next)
 		d.name = next.name
 		d.interpreter.applyPrompt(&next)
 	}
@@ -310,6 +312,8 @@ func (d *shellDecoder) emitLine(line typedLine, replySize int, next prompt) {
 		result.isUnknown = true
 	default:
 		result = d.interpreter.executeCommand(&typed)
+		result.operations = d.logins.qualifyKeys(result.operations)
+		d.logins.addCommand(typed.line)
 	}
 	if next.kind == promptNone {
 		d.prompt.kind = promptCommand

@@ -69,6 +69,8 @@ func classifyMethod(method string, operations []protocol.Operation) protocol.Act
 		return protocol.ActionSubscribe
 	case methodStatus, methodMemberList:
 		return protocol.ActionStatus
+	case methodLeaseTimeToLive: // it can list the keys of the lease
+		return protocol.DeriveAction(operations) | protocol.ActionStatus
 	case methodAuthenticate:
 		return protocol.ActionLogin
 	}

@@ -1,0 +1,97 @@
+package causal_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
+)
+
+func TestRecurringStateFollowsItsLastCause(t *testing.T) {
+	s, holder, poller := newScriptPair()
+	checkPath(poller.PollDescriptor(0, unix.POLLIN, 0), "/run/lock", unix.ENOENT)
+	holder.SetTime(time.Second).OpenFile(3, "/run/lock", unix.O_CREAT|unix.O_WRONLY|unix.O_TRUNC).CloseDescriptor(3)
+	checkPath(poller, "/run/lock", 0)
+	s.nameAccess("remove", changePath(holder.SetTime(3*time.Second), unix.SYS_UNLINK, "/run/lock"))
+	s.nameAccess("check", checkPath(poller, "/run/lock", unix.ENOENT).PollDescriptor(0, unix.POLLIN, 0))
+	s.requireEdgesInclude(t, "remove -> check write_read likely")
+}
+
+func TestDirectoryTimeFollowsTheChangeOfAnEntry(t *testing.T) {
+	s, producer, poller := newScriptPair()
+	checkTime := func(seconds int64) *eventtest.Process {
+		status := encodeFields(unix.Stat_t{Ino: 7, Mode: unix.S_IFDIR, Mtim: unix.Timespec{Sec: seconds}})
+		return poller.AddInput(unix.SYS_STAT, 0, eventtest.NewBuffers(event.RolePath, "/spool").Append(event.RoleStruct, status))
+	}
+	checkTime(1).PollDescriptor(0, unix.POLLIN, 0)
+	s.nameAccess("cause", changePath(producer, unix.SYS_MKDIR, "/spool/job"))
+	s.requireReplayOrder(t, checkTime(2))
+}
+
+func TestMissingProcessEntryFollowsTheExit(t *testing.T) {
+	for _, format := range []string{"%d", "/proc/%d/io", "/proc/%d/ns/net"} {
+		s, ended, poller := newScriptPair()
+		changePath(poller, unix.SYS_CHDIR, "/proc")
+		s.nameAccess("cause", ended.ExitProcess(0))
+		s.requireReplayOrder(t, checkPath(poller, fmt.Sprintf(format, ended.PID), unix.ENOENT))
+	}
+}
+
+func TestDatagramReachesAHostThatRebootsLater(t *testing.T) {
+	s := newScenario()
+	receiver, sender := s.AddScript("receiver", "10.0.0.1").BindDatagramSocket(3, "0.0.0.0:5000"), s.AddScript("sender", "10.0.0.2").BindDatagramSocket(3, "0.0.0.0:6000")
+	s.nameAccess("send", sender.SendDatagram(3, "10.0.0.1:5000", "ok"))
+	s.nameAccess("read", receiver.ReceivePayload(3, "ok"))
+	rebooted := s.AddScript("rebooted", "10.0.0.3").Script
+	rebooted.Host, rebooted.HostAddresses, rebooted.StartTime = receiver.Script.Host, receiver.Script.HostAddresses, receiver.Script.StartTime.Add(time.Hour)
+	s.requireEdges(t, "send -> read send_receive recorded")
+}
+
+func TestPublishFollowsTheCloseOfASubscriber(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	p.addCommand("subscribe", 0, 5, "SUBSCRIBE news", "*3\r\n"+encodeBulk("subscribe")+encodeBulk("news")+":1\r\n")
+	s.nameAccess("cause", p.CloseDescriptor(3))
+	q.addCommand("effect", 100, 105, "PUBLISH news x", ":0\r\n")
+	s.requireReplayOrder(t, q.Process)
+}
+
+// checkAnyEdge returns an error unless the scenario has an edge between two scripts.
+func (s *scenario) checkAnyEdge(t *testing.T) error {
+	processes := s.ListProcesses()
+	for _, edge := range listEdges(t, openIndex(t, s.Log, s.config)) {
+		if processes[edge.From.Process].Script != processes[edge.To.Process].Script {
+			return nil
+		}
+	}
+	return errors.New("the scripts have no edge")
+}
+
+func TestCheckFollowsAChangeOfModeThroughALink(t *testing.T) {
+	s, changer, checker := newScriptPair()
+	checkPath(checker, "/d/target", unix.EACCES).PollDescriptor(0, unix.POLLIN, 0)
+	changePath(changer, unix.SYS_CHMOD, "/d/link")
+	checkPath(checker, "/d/target", 0).PollDescriptor(0, unix.POLLIN, 0)
+	knownissue.ExpectFailure(t, "chmod-through-link-is-unordered", "no edge", s.checkAnyEdge(t))
+}
+
+func TestDatagramReachesAnAddressThatItsHostHasGained(t *testing.T) {
+	s := newScenario()
+	receiver := s.AddScript("receiver", "10.0.0.1").BindDatagramSocket(3, "10.0.0.9:5000")
+	s.AddScript("sender", "10.0.0.2").BindDatagramSocket(3, "0.0.0.0:6000").SendDatagram(3, "10.0.0.9:5000", "ok")
+	receiver.ReceivePayload(3, "ok")
+	knownissue.ExpectFailure(t, "floating-address-datagram-is-unordered", "no edge", s.checkAnyEdge(t))
+}
+
+func TestOrphanedNestedScriptFollowsItsLauncher(t *testing.T) {
+	s, caller, _ := newScriptPair()
+	s.forkLauncher(caller).EndProcess(0)
+	s.AddScript("nested", "10.0.0.1").Script.ParentPID = 1
+	knownissue.ExpectFailure(t, "orphaned-nested-script-is-unordered", "no edge", s.checkAnyEdge(t))
+}
