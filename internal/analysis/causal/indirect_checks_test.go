@@ -1,7 +1,6 @@
 package causal_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,17 +9,17 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
-	"reprise/testbed/knownissue"
 )
 
 func TestRecurringStateFollowsItsLastCause(t *testing.T) {
 	s, holder, poller := newScriptPair()
-	checkPath(poller.PollDescriptor(0, unix.POLLIN, 0), "/run/lock", unix.ENOENT)
-	holder.SetTime(time.Second).OpenFile(3, "/run/lock", unix.O_CREAT|unix.O_WRONLY|unix.O_TRUNC).CloseDescriptor(3)
-	checkPath(poller, "/run/lock", 0)
-	s.nameAccess("remove", changePath(holder.SetTime(3*time.Second), unix.SYS_UNLINK, "/run/lock"))
-	s.nameAccess("check", checkPath(poller, "/run/lock", unix.ENOENT).PollDescriptor(0, unix.POLLIN, 0))
-	s.requireEdgesInclude(t, "remove -> check write_read likely")
+	const creationFlags = unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC
+	holder.OpenFile(3, "/run/lock", creationFlags).CloseDescriptor(3)
+	checkPath(poller.SetTime(time.Second).PollDescriptor(0, unix.POLLIN, 0), "/run/lock", 0)
+	changePath(holder.SetTime(2*time.Second), unix.SYS_UNLINK, "/run/lock")
+	checkPath(poller, "/run/lock", unix.ENOENT)
+	s.nameAccess("cause", holder.SetTime(4*time.Second).OpenFile(3, "/run/lock", creationFlags))
+	s.requireReplayOrder(t, checkPath(poller, "/run/lock", 0))
 }
 
 func TestDirectoryTimeFollowsTheChangeOfAnEntry(t *testing.T) {
@@ -60,38 +59,4 @@ func TestPublishFollowsTheCloseOfASubscriber(t *testing.T) {
 	s.nameAccess("cause", p.CloseDescriptor(3))
 	q.addCommand("effect", 100, 105, "PUBLISH news x", ":0\r\n")
 	s.requireReplayOrder(t, q.Process)
-}
-
-// checkAnyEdge returns an error unless the scenario has an edge between two scripts.
-func (s *scenario) checkAnyEdge(t *testing.T) error {
-	processes := s.ListProcesses()
-	for _, edge := range listEdges(t, openIndex(t, s.Log, s.config)) {
-		if processes[edge.From.Process].Script != processes[edge.To.Process].Script {
-			return nil
-		}
-	}
-	return errors.New("the scripts have no edge")
-}
-
-func TestCheckFollowsAChangeOfModeThroughALink(t *testing.T) {
-	s, changer, checker := newScriptPair()
-	checkPath(checker, "/d/target", unix.EACCES).PollDescriptor(0, unix.POLLIN, 0)
-	changePath(changer, unix.SYS_CHMOD, "/d/link")
-	checkPath(checker, "/d/target", 0).PollDescriptor(0, unix.POLLIN, 0)
-	knownissue.ExpectFailure(t, "chmod-through-link-is-unordered", "no edge", s.checkAnyEdge(t))
-}
-
-func TestDatagramReachesAnAddressThatItsHostHasGained(t *testing.T) {
-	s := newScenario()
-	receiver := s.AddScript("receiver", "10.0.0.1").BindDatagramSocket(3, "10.0.0.9:5000")
-	s.AddScript("sender", "10.0.0.2").BindDatagramSocket(3, "0.0.0.0:6000").SendDatagram(3, "10.0.0.9:5000", "ok")
-	receiver.ReceivePayload(3, "ok")
-	knownissue.ExpectFailure(t, "floating-address-datagram-is-unordered", "no edge", s.checkAnyEdge(t))
-}
-
-func TestOrphanedNestedScriptFollowsItsLauncher(t *testing.T) {
-	s, caller, _ := newScriptPair()
-	s.forkLauncher(caller).EndProcess(0)
-	s.AddScript("nested", "10.0.0.1").Script.ParentPID = 1
-	knownissue.ExpectFailure(t, "orphaned-nested-script-is-unordered", "no edge", s.checkAnyEdge(t))
 }

@@ -170,3 +170,13 @@ func TestCommandsOnAConsoleAreRequests(t *testing.T) {
 	s.requireReplayOrder(t, second.WritePayload(3, "get mtu\n").ReadPayload(3, "9000\n"))
 	s.requirePeers(t, "/dev/ttyUSB0 2")
 }
+
+func TestRestartedReceiveIsNoFailure(t *testing.T) {
+	s := newScenario()
+	p, q := s.addClient("p", "10.0.0.1", storeAddress), s.addClient("q", "10.0.0.1", storeAddress)
+	p.SendPayload(3, encodeCommands("SET a 1")).ReceivePayload(3, okReply)
+	q.SendPayload(3, encodeCommands("SET b 1")).ReceivePayload(3, "").SetErrno(event.ErrnoRestart).ReceivePayload(3, okReply)
+	if edges := listEdges(t, openIndex(t, s.Log, s.config)); len(edges) > 0 {
+		t.Errorf("the edges are %+v, expected none", edges)
+	}
+}

@@ -19,12 +19,18 @@ type rightsMessage struct {
 	time         int64
 	isSend       bool
 	descriptions []*descriptor.Description
+	// connectionID is that of the socket that carried the message, if that is one of the connections to a listener.
+	connectionID descriptor.ID
 }
 
-// rightsCarrier is equal for the two ends of a socket pair, and for all connections to one path.
+// rightsCarrier is one direction of a socket pair, of a datagram socket, or of the connections from one client to one path.
 type rightsCarrier struct {
 	pairID descriptor.ID
 	path   string
+	// clientPID is set if the client has no clientPath.
+	clientPath string
+	clientPID  uint32
+	isToServer bool
 }
 
 // passedSockets has, for each received socket that is connected to a server, a copy of its original with the received ID.
@@ -76,15 +82,32 @@ func (s *SSHSource) readRightsMessages(ctx context.Context, processIndex int, me
 		if message.time, message.isSend = current.Time, made.IsSend(); message.isSend {
 			message.time = made.Entry.Time
 		}
-		carrier := rightsCarrier{path: made.Description.Remote.Path}
-		if made.Description.IsPair {
-			carrier.pairID = descriptor.ID{Access: made.Description.ID.Access, Process: made.Description.ID.Process}
-		} else if made.Description.IsAccepted || carrier.path == "" {
-			carrier.path = made.Description.Local.Path
+		if socket := made.Description; !socket.IsPair && socket.SocketType != unix.SOCK_DGRAM {
+			message.connectionID = socket.ID
 		}
+		carrier := s.newRightsCarrier(made.Description, message.isSend)
 		messages[carrier] = append(messages[carrier], message)
 		return nil
 	})
+}
+
+func (s *SSHSource) newRightsCarrier(socket *descriptor.Description, isSend bool) (carrier rightsCarrier) {
+	switch id := socket.ID; {
+	case socket.IsPair:
+		return rightsCarrier{pairID: descriptor.ID{Access: id.Access, Process: id.Process}, isToServer: isSend == (id.Ordinal == 1)}
+	case socket.SocketType == unix.SOCK_DGRAM && isSend:
+		return rightsCarrier{path: socket.Remote.Path}
+	case socket.SocketType == unix.SOCK_DGRAM:
+		return rightsCarrier{path: socket.Local.Path}
+	case socket.IsAccepted:
+		carrier = rightsCarrier{path: socket.Local.Path, clientPath: socket.Remote.Path, clientPID: socket.PeerPID, isToServer: !isSend}
+	default:
+		carrier = rightsCarrier{path: socket.Remote.Path, clientPath: socket.Local.Path, clientPID: s.source.ListProcesses()[id.Process].PID, isToServer: isSend}
+	}
+	if carrier.clientPath != "" {
+		carrier.clientPID = 0
+	}
+	return carrier
 }
 
 // listPassedDescriptions returns nil unless current is the Exit of a transfer of descriptors.
@@ -110,19 +133,22 @@ func PassesConnection(current *event.Event, made *access.Access, table *descript
 	return slices.ContainsFunc(listPassedDescriptions(current, made, table), isClientSocket)
 }
 
-// addMessages pairs the sends and receives of one carrier in the order of their times.
+// addMessages pairs the sends and receives of one carrier in the order of their times. It skips
+// those that are in flight on several connections at once, since either could have been received first.
 func (p passedSockets) addMessages(messages []rightsMessage) {
 	slices.SortStableFunc(messages, func(first, second rightsMessage) int { return cmp.Compare(first.time, second.time) })
 	var sends []rightsMessage
+	isAmbiguous := false
 	for _, message := range messages {
 		if message.isSend {
+			isAmbiguous = len(sends) > 0 && (isAmbiguous || sends[0].connectionID != message.connectionID)
 			sends = append(sends, message)
 			continue
 		} else if len(sends) == 0 {
 			continue
 		}
 		for index, received := range message.descriptions[:min(len(message.descriptions), len(sends[0].descriptions))] {
-			if original := sends[0].descriptions[index]; received != nil && isClientSocket(original) {
+			if original := sends[0].descriptions[index]; !isAmbiguous && received != nil && isClientSocket(original) {
 				p[received.ID] = new(*original)
 				p[received.ID].ID = received.ID
 			}

@@ -106,3 +106,26 @@ func TestDeviceBehindANestedLoginHasItsOwnKeys(t *testing.T) {
 	})
 	requireEqual(t, keys, "system", "edge: system", "system")
 }
+
+func TestPassedSocketKeepsItsServerIfClientsReceiveOutOfOrder(t *testing.T) {
+	log := eventtest.NewLog()
+	broker := log.AddScript("broker", clientHost).ListenSocket(3, "@broker")
+	rights := eventtest.NewBuffers(event.RolePayload, "x").Append(event.RoleControl, unix.UnixRights(5))
+	var clients []*eventtest.Process
+	for index, name := range []string{"a", "b"} {
+		clients = append(clients, log.AddScript(name, clientHost).ConnectSocket(4, "@"+name, "@broker"))
+		broker.AcceptConnection(3, 4, "@broker", "@"+name).ConnectSocket(5, clientHost+":5000", fmt.Sprintf("10.0.1.%d:6379", index+1))
+		broker.EnterAccess(unix.SYS_SENDMSG, rights, 4).ExitAccess(1, nil).CloseDescriptor(4).CloseDescriptor(5)
+	}
+	status, _ := binary.Append(nil, binary.LittleEndian, unix.Stat_t{Mode: unix.S_IFSOCK}) // the type has a fixed size
+	for _, client := range []*eventtest.Process{clients[1], clients[0]} {
+		client.EnterAccess(unix.SYS_RECVMSG, nil, 4).ExitAccess(1, rights.Append(event.RoleFileStatus, status))
+		client.SendPayload(5, encodeCommand("DEL", client.Name)).ReceivePayload(5, ":1\r\n")
+	}
+	requireEqual(t, describeRequests(t, log, nil, func(request *Request) string {
+		if request.IsOpaque {
+			return ""
+		}
+		return describePeerRequest(request)
+	}), "10.0.1.1:6379 DEL a -> 1", "10.0.1.2:6379 DEL b -> 1")
+}

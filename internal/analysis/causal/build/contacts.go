@@ -148,7 +148,7 @@ func (s *scanner) addSocketContacts(current *event.Event, made *access.Access) {
 	case socket == nil || !made.IsSend() && !made.IsReceive():
 	case current.Result > 0:
 		socket.hasTransferred, socket.awaitsReply = true, made.IsSend()
-	case errno == 0 && socket.awaitsReply && made.IsReceive(), errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR:
+	case errno == 0 && socket.awaitsReply && made.IsReceive(), errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR && errno != event.ErrnoRestart:
 		s.awaitedPeers = append(s.awaitedPeers, socket.peer)
 	}
 }
