@@ -21,7 +21,8 @@ type Conversation struct {
 	// FindScript returns the server-side script with a hash, if any client in the recording has sent it. It may be nil.
 	FindScript func(hash string) []byte
 	// OnColumnValue, if not nil, receives each value that an SQL statement sends or gets for a column, also if it fails.
-	OnColumnValue func(column, value string)
+	// It reports whether it needs further values of that column.
+	OnColumnValue func(column, value string) bool
 	// IsDatagram is true if each chunk is one message.
 	IsDatagram bool
 	// HasServerClosed is true once the client has read the end of the stream, and HasServerReset once it has got ECONNRESET.

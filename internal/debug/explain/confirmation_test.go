@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -33,7 +34,15 @@ func TestWordsOfAMessageConfirmNothing(t *testing.T) {
 		}
 	}
 	const linkedByMessage = `\(confirmed|message (reports|matches)`
+	denial := formatTraceback("open(path, 'w')", "PermissionError: [Errno 13] Permission denied: 'cache'")
+	chained := formatTraceback("int(count)", "ValueError: ten") + "\nDuring handling of the above exception, another exception occurred:\n\n" + denial
 	runStatementTests(t, map[string]statementTest{
+		"exception in finally":              {addDeniedOpen("no", chained), "first met: ValueError: ten", `\(confirmed`},
+		"exception that a library wrapped":  {addDeniedOpen("no", strings.Replace(chained, "/work/a.py", "/usr/lib/python3/b.py", 1)), `\(confirmed`, "first met"},
+		"exception that a function printed": {addDeniedOpen("no", strings.Replace(denial, "<module>", "load", 1)), "", `\(confirmed`},
+		"message after a traceback": {func(a, _, _ inspecttest.Client) {
+			a.OpenFile(4, "/work/cache", unix.O_WRONLY).SetErrno(unix.EACCES).WritePayload(2, denial).WritePayload(2, "SITE is not set\n").ExitProcess(1)
+		}, "", `\(confirmed|ended with the exception`},
 		"number from another reply": {addIgnoredStatus("VLAN 500 is reserved\n"), "", linkedByMessage},
 		"number in an exception":    {addIgnoredStatus(formatTraceback("names[vlan]", "KeyError: 500")), "", linkedByMessage},
 		"errno text from a reply":   {addDeniedOpen("permission denied for ops", "job: permission denied for ops\n"), "", linkedByMessage},
@@ -64,7 +73,8 @@ func TestInventedSuccessConfirmsNoOtherScript(t *testing.T) {
 		"insert of other values": {"GET /vlans", `[{"id":1,"vid":10}]`, `POST /vlans {"vid":77}`, `POST /vlans {"vid":10}`, `cause: error \(confirmed`, ""},
 		"value that was in use before": {"GET /vlans", `[{"id":1,"vid":10,"site":"ams"}]`, `POST /vlans {"vid":77,"site":"ams"}`,
 			`POST /vlans {"vid":10,"site":"ams"}`, "may be a bystander", "Probable cause"},
-		"insert of the same value": {"GET /vlans", `[]`, `POST /vlans {"vid":10}`, `POST /vlans {"vid":10}`, `cause: check then insert \(consistent`, ""},
+		"equal request without a body": {"GET /buckets/images", `{}`, "PUT /buckets/images", "PUT /buckets/images", `cause: write conflict \(consistent`, ""},
+		"insert of the same value":     {"GET /vlans", `[]`, `POST /vlans {"vid":10}`, `POST /vlans {"vid":10}`, `cause: check then insert \(consistent`, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := eventtest.NewLog()
@@ -101,6 +111,21 @@ func TestErrorOfCleanUpIsNoCause(t *testing.T) {
 	requireStatements(t, newTestExplainer(t, newLog("usage: a DEVICE\n")), "may only have cleaned up", "Probable cause")
 	requireStatementsWithTrials(t, newLog(""), 1, "exit status 0 for that program", "Probable cause")
 	requireStatementsWithTrials(t, newLog("starting\n"), 0, "Probable cause: error", "")
+}
+
+func TestEachOfTwoFailedChildrenMayFailTheScript(t *testing.T) {
+	log := eventtest.NewLog()
+	a := addScript(log, "a")
+	addDiscardedError(a.Process)
+	addDiscardedError(a.Process)
+	a.ExitProcess(1)
+	explainer := newTestExplainer(t, log)
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
+		return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
+			return counterfactual.Result{HasExited: true, ExitCode: min(2-len(trial.WaitStatuses), 1), AppliedCount: 1}
+		})
+	}
+	requireStatements(t, explainer, "Probable cause: error", "fails in the same way")
 }
 
 func TestRemovalOfAnEmptyDirectoryExplainsOnlyACreation(t *testing.T) {

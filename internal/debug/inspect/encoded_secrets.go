@@ -68,10 +68,11 @@ func (s *httpSecretScanner) addKeyValues(request *protocol.Request) {
 	}
 }
 
-func (s *httpSecretScanner) addColumnValue(column, value string) {
-	if display.IsSecretName(column) {
+func (s *httpSecretScanner) addColumnValue(column, value string) (isSecret bool) {
+	if isSecret = display.IsSecretName(column); isSecret {
 		s.addStoredValue(value)
 	}
+	return isSecret
 }
 
 func (s *httpSecretScanner) addStoredValue(value string) {

@@ -3,6 +3,7 @@ package inspect_test
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -86,6 +87,10 @@ func TestSecretIsLearnedApartFromItsName(t *testing.T) {
 			encodeMessage("P", "\x00UPDATE logins SET password = $1\x00\x00\x00")+
 				encodeMessage("B", "\x00\x00\x00\x00\x00\x01\x00\x00\x00\x08"+secret+"\x00\x00")+encodeMessage("E", "\x00\x00\x00\x00\x00")+encodeMessage("S", ""),
 			encodeMessage("E", "SERROR\x00C42P01\x00Mno such table\x00\x00")+ready),
+		"large SQL result": exchangePayloads(startup, login, encodeMessage("Q", "SELECT * FROM logins\x00"),
+			encodeMessage("T", "\x00\x01password\x00\x00\x00\x40\x00\x00\x01\x00\x00\x00\x19\xff\xff\xff\xff\xff\xff\x00\x00")+
+				strings.Repeat(encodeMessage("D", "\x00\x01\x00\x00\x00\x00"), 5000)+
+				encodeMessage("D", "\x00\x01\x00\x00\x00\x08"+secret)+encodeMessage("C", "SELECT 5001\x00")+ready),
 		"SQL result": exchangePayloads(startup, login, encodeMessage("Q", "SELECT * FROM logins\x00"),
 			encodeMessage("T", "\x00\x01password\x00\x00\x00\x40\x00\x00\x01\x00\x00\x00\x19\xff\xff\xff\xff\xff\xff\x00\x00")+
 				encodeMessage("D", "\x00\x01\x00\x00\x00\x08"+secret)+encodeMessage("C", "SELECT 1\x00")+ready),

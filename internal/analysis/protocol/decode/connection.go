@@ -21,7 +21,7 @@ type Options struct {
 	// FindScript is protocol.Conversation.FindScript.
 	FindScript func(hash string) []byte
 	// OnColumnValue is protocol.Conversation.OnColumnValue.
-	OnColumnValue func(column, value string)
+	OnColumnValue func(column, value string) bool
 }
 
 // Statistics say how much of a connection was understood.

@@ -106,6 +106,7 @@ func (d *decoder) Decode() error {
 		if err := d.scanRequest(); !d.hasCommand {
 			return err
 		}
+		d.reply.onColumnValue = d.session.OnColumnValue
 		if err := d.reply.scanPackets(received.GetBytes()); err != nil {
 			return err
 		}

@@ -58,6 +58,7 @@ type replyScanner struct {
 	state                replyState
 	capabilities         uint64
 	isBinary             bool
+	onColumnValue        func(column, value string) bool
 	// metadata is that of the current result, and at first that which the server may omit.
 	metadata
 	results []result
@@ -127,6 +128,8 @@ func (s *replyScanner) addPacket(payload []byte) error {
 		current := s.getResult()
 		if current.RowCount++; current.isResultSet && current.ReserveRow() {
 			current.Rows = append(current.Rows, s.decodeRow(payload, s.isBinary))
+		} else {
+			current.VisitExcessRow(s.columns, func() []sql.Datum { return s.decodeRow(payload, s.isBinary) }, s.onColumnValue)
 		}
 	case statePrepared:
 		s.startDefinitions(&fields)

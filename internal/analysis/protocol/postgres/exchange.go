@@ -318,6 +318,8 @@ func (x *exchange) readResult(portal *prepared, execution *sql.Execution) (tag s
 		case 'D':
 			if execution.ReserveRow() {
 				execution.Rows = append(execution.Rows, portal.decodeRow(&x.dataRow, body))
+			} else {
+				execution.VisitExcessRow(portal.columns, func() []sql.Datum { return portal.decodeRow(&x.dataRow, body) }, x.session.OnColumnValue)
 			}
 		case 'C':
 			tag = strings.TrimRight(string(body), "\x00")

@@ -3,7 +3,7 @@ package sql
 import "reprise/internal/analysis/protocol/sql/syntax"
 
 // VisitColumnValues passes visit each value that the statement stores in a column, compares with one, or returns of one.
-func (e *Execution) VisitColumnValues(visit func(column, value string)) {
+func (e *Execution) VisitColumnValues(visit func(column, value string) bool) {
 	visitOperand := func(column string, operand syntax.Operand) { visit(column, e.evaluateOperand(operand).Text) }
 	for _, table := range e.Tables {
 		for _, assignment := range table.Assignments {
@@ -21,14 +21,29 @@ func (e *Execution) VisitColumnValues(visit func(column, value string)) {
 		}
 	}
 	for _, values := range e.Rows {
-		results := e.expandResults(len(values))
-		for index, value := range values {
-			if index < len(results) {
-				visit(results[index].Column, value.Text)
-			}
-			if index < len(e.Columns) {
-				visit(e.Columns[index].Name, value.Text)
-			}
+		e.visitRow(e.Columns, values, visit)
+	}
+}
+
+// VisitExcessRow passes visit, which may be nil, the values of a row that ReserveRow refused.
+func (e *Execution) VisitExcessRow(columns []Column, decodeRow func() []Datum, visit func(column, value string) bool) {
+	if visit == nil || e.skipsExcessRows {
+		return
+	}
+	if values := decodeRow(); values != nil {
+		e.skipsExcessRows = !e.visitRow(columns, values, visit)
+	}
+}
+
+func (e *Execution) visitRow(columns []Column, values []Datum, visit func(column, value string) bool) (isNeeded bool) {
+	var results []syntax.Result
+	if e.Statement != nil {
+		results = e.expandResults(len(values))
+	}
+	for index, value := range values {
+		if index < len(columns) && visit(columns[index].Name, value.Text) || index < len(results) && visit(results[index].Column, value.Text) {
+			isNeeded = true
 		}
 	}
+	return isNeeded
 }

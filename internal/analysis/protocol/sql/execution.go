@@ -51,6 +51,8 @@ type Execution struct {
 	// HasWarnings means that the server may have adjusted the written values.
 	HasWarnings bool
 	Failure     *Failure
+	// skipsExcessRows means that the visitor of VisitExcessRow needs none of the columns.
+	skipsExcessRows bool
 }
 
 // ReserveRow reports whether the caller should decode the next row and append it to Rows.

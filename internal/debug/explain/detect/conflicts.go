@@ -23,6 +23,7 @@ const (
 
 var (
 	getPreconditionPattern = graph.CompileLazily(`(?i)\r\nif-(match|none-match|unmodified-since):`)
+	getRepetitionPattern   = graph.CompileLazily(`(?i)already|exists|duplicate|taken`)
 	// getViolatedKeyPattern matches the values in the detail of a PostgreSQL error.
 	getViolatedKeyPattern = graph.CompileLazily(`\)=\(([^\x00]*?)\) `)
 )
@@ -40,13 +41,21 @@ func (d *Detector) rateConflict(rejected, write *graph.Operation, check *graph.R
 	}
 	// Without a precondition, HTTP 409 may have any reason, unless the request sends a version or a state.
 	line, _, _ := bytes.Cut(rejected.Sent, []byte("\r\n"))
-	if hasWrittenValue(rejected.Request, write, d.listRareTokens(write.Request)) || rejected.IsInsert() ||
+	if hasWrittenValue(rejected.Request, write, d.listRareTokens(write.Request)) || rejected.IsInsert() || repeatsCreation(rejected, write, check) ||
 		countTokens(write.Request, graph.ListTokens(graph.GetBody(rejected.Sent))) > 0 {
 		return linkProbable
 	} else if len(graph.GetBody(rejected.Sent)) > 0 || bytes.Contains(line, []byte("?")) || rejected.Sent == nil {
 		return linkPossible
 	}
 	return linkExcluded
+}
+
+// repeatsCreation reports whether an HTTP request has the method and URL of write, and either its body or a sign that both create something.
+func repeatsCreation(rejected, write *graph.Operation, check *graph.Request) bool {
+	line, _, hasLine := bytes.Cut(rejected.Sent, []byte("\r\n"))
+	return hasLine && bytes.HasPrefix(write.Sent, line) && (bytes.Equal(graph.GetBody(rejected.Sent), graph.GetBody(write.Sent)) ||
+		check != nil && graph.GetMainOperation(check).Value.State == protocol.StateAbsent ||
+		getRepetitionPattern().Match(graph.GetBody(rejected.Received)))
 }
 
 // rateViolation is rateConflict for a constraint of a table.

@@ -64,6 +64,7 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 			found.AddEvidence(finding.FollowedByWork)
 		}
 		found.SetEvidence(finding.EndedScript, d.hasEndedScript(found))
+		d.addEarlierException(found)
 		d.markCleanUp(found, found.Fault.ID.Process)
 	}
 	findings := slices.Concat(faults, d.listValueFindings(ctx, faults), d.ListInputFindings(ctx))

@@ -9,7 +9,7 @@ import (
 
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
-	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
 // These functions decide what the message and the end of a script show about one of its faults.
@@ -80,24 +80,27 @@ func (d *FailureDetector) hasEndedScript(found *finding.Finding) bool {
 	return found.HasEvidence(finding.QuotedInMessage) && d.hasUncaughtError(d.FindTrace(processIndex))
 }
 
-// hasUncaughtError reports whether a process ended with a Python exception that a call or a library raised, and not its own code.
+// hasUncaughtError reports whether a process ended with a Python exception that a call or a library raised, and that its own code
+// neither raised nor caught. The traceback must be its last message, and must not follow an exception that reached its own code.
 func (d *FailureDetector) hasUncaughtError(source *graph.Trace) bool {
-	start, hasTraceback := d.Failure.TracebackAccesses[source.ID.Process]
-	if !hasTraceback || unix.WaitStatus(d.Processes[source.ID.Process].WaitStatus).ExitStatus() != 1 {
+	chain := d.listTracebacks(source)
+	if len(chain) == 0 || unix.WaitStatus(d.Processes[source.ID.Process].WaitStatus).ExitStatus() != 1 {
 		return false
 	}
-	statement := ""
-	for _, line := range slices.Backward(source.Lines) {
-		text := string(line.Payload)
-		if file, isFrame := strings.CutPrefix(text, `  File "`); isFrame {
-			return inspect.IsLibraryPath(file) || !graph.ContainsWord(statement, "raise") && !graph.ContainsWord(statement, "assert")
-		} else if line.Access < start || !graph.IsOnStderr(line) && statement != "" {
-			break
-		} else if strings.HasPrefix(text, "    ") {
-			statement = text
-		}
+	last := chain[len(chain)-1]
+	return last.startsAtModule && !last.isRaisedByScript && !last.isFollowedByMessage && findEarlierException(chain) == nil
+}
+
+// addEarlierException names the exception that the script was handling when a call raised the quoted error of found.
+func (d *FailureDetector) addEarlierException(found *finding.Finding) {
+	if !found.HasEvidence(finding.QuotedInMessage) || !d.IsInChain(found.Fault.ID.Process) {
+		return
 	}
-	return false
+	chain := d.listTracebacks(d.FindTrace(found.Fault.ID.Process))
+	if earlier := findEarlierException(chain); earlier != nil && !chain[len(chain)-1].isRaisedByScript {
+		found.AddAssumption(finding.Consistent, "The traceback has several exceptions, and the script first met: %s.",
+			display.Truncate(d.FormatOutputLine(earlier), maxExceptionLength))
+	}
 }
 
 // markCleanUp marks the fault of a child that printed nothing, and that the script started after its own last message.

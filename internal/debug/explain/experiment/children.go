@@ -2,10 +2,12 @@ package experiment
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
@@ -37,7 +39,7 @@ func (t *Tester) testExitStatuses(ctx context.Context, findings []*finding.Findi
 		}
 		outcome := t.followChange(ctx, waits[0], counterfactual.Changes{WaitStatuses: map[uint32]int64{t.Processes[child].PID: 0}})
 		isIgnored := outcome.effect == finding.EffectNone && !outcome.hasTakenNewPath && len(outcome.writes)+len(outcome.skipped) == 0 &&
-			!slices.ContainsFunc(t.GetTimeline(child).Handles, isCapturedOutput)
+			!slices.ContainsFunc(t.GetTimeline(child).Handles, isCapturedOutput) && !t.failsWithoutSiblings(ctx, child, waits[0])
 		for _, found := range findingsByChild[child] {
 			found.SetEvidence(finding.ExitStatusIgnored, isIgnored)
 			if outcome.effect >= finding.EffectAvoided {
@@ -45,6 +47,30 @@ func (t *Tester) testExitStatuses(ctx context.Context, findings []*finding.Findi
 			}
 		}
 	})
+}
+
+// failsWithoutSiblings reports whether the status of child, which its parent gets at wait, makes a difference once the other failed
+// children of that parent exit with 0. Each of them alone may fail the script.
+func (t *Tester) failsWithoutSiblings(ctx context.Context, child int, wait causal.AccessID) bool {
+	statuses := map[uint32]int64{}
+	for _, source := range t.Traces {
+		sibling := &t.Processes[source.ID.Process]
+		if sibling.WaitStatus <= 0 || sibling.PID == t.Processes[child].PID {
+			continue
+		}
+		if waits := (&propagation{Tester: t}).listExitWaits(ctx, source.ID.Process); len(waits) > 0 && waits[0].Process == wait.Process {
+			statuses[sibling.PID], wait.Number = 0, min(wait.Number, waits[0].Number)
+		}
+	}
+	if len(statuses) == 0 {
+		return false
+	}
+	effectWithChild := t.followChange(ctx, wait, counterfactual.Changes{WaitStatuses: maps.Clone(statuses)}).effect
+	if effectWithChild >= finding.EffectAvoided {
+		return false
+	}
+	statuses[t.Processes[child].PID] = 0
+	return t.followChange(ctx, wait, counterfactual.Changes{WaitStatuses: statuses}).effect != effectWithChild
 }
 
 // isCapturedOutput reports whether a process has a handle by which its script may have expected a result.
