@@ -145,7 +145,7 @@ func (s *scenario) requirePeers(t *testing.T, expected string) {
 
 func TestRequestToADiscoveredAddressIsDecoded(t *testing.T) {
 	s, client, _ := newScriptPair()
-	client.BindDatagramSocket(3, "10.0.0.1:5000").SendDatagram(3, "10.0.0.255:7000", "discover").ReceiveDatagram(3, "10.0.0.9:7000", "ok")
+	client.BindDatagramSocket(3, "10.0.0.1:0").SendDatagram(3, "10.0.0.255:7000", "discover").ReceiveDatagram(3, "10.0.0.9:7000", "ok")
 	client.SendDatagram(3, "10.0.0.9:7000", "set mtu 9000").ReceiveDatagram(3, "10.0.0.9:7000", "ok")
 	s.requirePeers(t, "10.0.0.255:7000 1, 10.0.0.9:7000 1")
 }
@@ -178,5 +178,31 @@ func TestRestartedReceiveIsNoFailure(t *testing.T) {
 	q.SendPayload(3, encodeCommands("SET b 1")).ReceivePayload(3, "").SetErrno(event.ErrnoRestart).ReceivePayload(3, okReply)
 	if edges := listEdges(t, openIndex(t, s.Log, s.config)); len(edges) > 0 {
 		t.Errorf("the edges are %+v, expected none", edges)
+	}
+}
+
+func TestPrivilegedReadOfASettingIsNoWrite(t *testing.T) {
+	const path = "/proc/sys/net/ipv4/ip_default_ttl"
+	for _, command := range []string{"cat " + path, "sh -c 'read value <" + path + "'"} {
+		s, monitor, reader := newScriptPair()
+		buffers := eventtest.NewBuffers(event.RolePath, "/usr/bin/sudo").Append(event.RoleArgument, []byte("sudo "+command))
+		monitor.EnterAccess(unix.SYS_EXECVE, buffers).AddInput(event.CallUnrecordedExec, 0, nil).EndProcess(0)
+		reader.OpenFile(3, path, unix.O_RDONLY).ReadPayload(3, "1")
+		if edges := listEdges(t, openIndex(t, s.Log, s.config)); len(edges) > 0 {
+			t.Errorf("the edges of %q are %+v, expected none", command, edges)
+		}
+	}
+}
+
+func TestPassedSocketOfAnotherDatabaseHasNoKeys(t *testing.T) {
+	s, sender, receiver := newScriptPair()
+	sender.ConnectSocket(5, "10.0.0.1:5000", storeAddress).SendPayload(5, encodeCommands("SELECT 3")).ReceivePayload(5, okReply)
+	s.passDescriptor(sender, receiver, unix.Stat_t{Mode: unix.S_IFSOCK})
+	receiver.SendPayload(5, encodeCommands("SET mtu 9000")).ReceivePayload(5, okReply)
+	s.addClient("writer", "10.0.0.1", storeAddress).addCommand("write", 0, 5, "SET mtu 1500", okReply)
+	for _, edge := range listEdges(t, openIndex(t, s.Log, s.config)) {
+		if edge.Rule.String() == "write_write" {
+			t.Errorf("the edge %+v links the keys of two databases", edge)
+		}
 	}
 }

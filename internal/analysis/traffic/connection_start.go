@@ -3,6 +3,8 @@ package traffic
 import (
 	"context"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/http1"
@@ -35,7 +37,7 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 	}
 	connection, isKnown := owner.connections[peer]
 	switch {
-	case isKnown && (connection != nil || !isSend || !owner.hasSentFirst):
+	case isKnown && (connection != nil || !isSend || !owner.hasSentFirst || owner.hasFixedPort):
 	case isDatagram && !isSend:
 		if transfer := owner.fileTransfer; transfer != nil && transfer.server == peer.IP.Addr() {
 			connection = transfer.connection
@@ -59,6 +61,17 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 		owner.fileTransfer = &fileTransfer{peer.IP.Addr(), connection}
 	}
 	return connection, nil
+}
+
+func (d *Decoder) noteDatagramBind(made *access.Access) {
+	if made.Entry.Call != unix.SYS_BIND || made.GetErrno() != 0 || !made.Description.IsDatagram() || d.sockets[made.Description.ID] != nil {
+		return
+	}
+	for _, address := range made.Entry.Buffers.All() {
+		if descriptor.ParseAddress(address).IP.Port() != 0 {
+			d.sockets[made.Description.ID] = &socket{connections: map[descriptor.Address]*Connection{}, hasFixedPort: true}
+		}
+	}
 }
 
 // startConnection recognizes TLS and SSH by the first chunk.

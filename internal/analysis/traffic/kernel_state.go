@@ -172,9 +172,10 @@ func (d *Decoder) addUnrecordedCommand(entry *event.Event, table *descriptor.Tab
 	use, arguments := kernelstate.ClassifyCommand(entry)
 	span := callSpan{entry.Call, entry.Thread, entry.Access, entry.Time, d.lastTime, false}
 	d.emitKernelRequest(kernelUse{TableUse: use, network: table.GetNetworkNamespace()}, span)
-	for _, name := range kernelstate.ListCommandPaths(entry) {
+	readPaths, writtenPaths := kernelstate.ListCommandPaths(entry)
+	for index, name := range slices.Concat(writtenPaths, readPaths) {
 		if _, isSetting := kernelstate.ClassifyPath(name); isSetting {
-			d.emitKernelRequest(kernelUse{setting: name, isSettingWritten: true}, span)
+			d.emitKernelRequest(kernelUse{setting: name, isSettingWritten: index < len(writtenPaths)}, span)
 		}
 	}
 	for _, argument := range slices.Compact(slices.Sorted(slices.Values(arguments))) {

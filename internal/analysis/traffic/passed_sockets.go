@@ -57,24 +57,27 @@ func (s *SSHSource) listPassedSockets(ctx context.Context, bootID string) (passe
 	if sockets, isKnown := s.passedSockets[bootID]; isKnown || s.isGrowing {
 		return sockets, nil
 	}
-	messages := map[rightsCarrier][]rightsMessage{}
+	messages, hasSent := map[rightsCarrier][]rightsMessage{}, map[descriptor.ID]bool{}
 	for index, process := range s.source.ListProcesses() {
 		if process.Script.BootID == bootID {
-			if err := s.readRightsMessages(ctx, index, messages); err != nil {
+			if err := s.readRightsMessages(ctx, index, messages, hasSent); err != nil {
 				return nil, err
 			}
 		}
 	}
 	sockets := passedSockets{}
 	for _, ofCarrier := range messages {
-		sockets.addMessages(ofCarrier)
+		sockets.addMessages(ofCarrier, hasSent)
 	}
 	s.passedSockets[bootID] = sockets
 	return sockets, nil
 }
 
-func (s *SSHSource) readRightsMessages(ctx context.Context, processIndex int, messages map[rightsCarrier][]rightsMessage) error {
+func (s *SSHSource) readRightsMessages(ctx context.Context, processIndex int, messages map[rightsCarrier][]rightsMessage, hasSent map[descriptor.ID]bool) error {
 	return s.readEventsWithTable(ctx, processIndex, descriptor.ID{Process: -1}, func(current *event.Event, made *access.Access, table *descriptor.Table) error {
+		if made != nil && made.IsSend() && isClientSocket(made.Description) {
+			hasSent[made.Description.ID] = true
+		}
 		message := rightsMessage{descriptions: listPassedDescriptions(current, made, table)}
 		if len(message.descriptions) == 0 {
 			return nil
@@ -135,7 +138,7 @@ func PassesConnection(current *event.Event, made *access.Access, table *descript
 
 // addMessages pairs the sends and receives of one carrier in the order of their times. It skips
 // those that are in flight on several connections at once, since either could have been received first.
-func (p passedSockets) addMessages(messages []rightsMessage) {
+func (p passedSockets) addMessages(messages []rightsMessage, hasSent map[descriptor.ID]bool) {
 	slices.SortStableFunc(messages, func(first, second rightsMessage) int { return cmp.Compare(first.time, second.time) })
 	var sends []rightsMessage
 	isAmbiguous := false
@@ -151,6 +154,8 @@ func (p passedSockets) addMessages(messages []rightsMessage) {
 			if original := sends[0].descriptions[index]; !isAmbiguous && received != nil && isClientSocket(original) {
 				p[received.ID] = new(*original)
 				p[received.ID].ID = received.ID
+				// The decoder of the receiver lacks the state that the requests of the sender have left, such as the database.
+				p[received.ID].HasLostTransfers = original.HasLostTransfers || hasSent[original.ID]
 			}
 		}
 		sends = sends[1:]

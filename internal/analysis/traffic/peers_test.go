@@ -129,3 +129,10 @@ func TestPassedSocketKeepsItsServerIfClientsReceiveOutOfOrder(t *testing.T) {
 		return describePeerRequest(request)
 	}), "10.0.1.1:6379 DEL a -> 1", "10.0.1.2:6379 DEL b -> 1")
 }
+
+func TestRepliesOfAnAnnouncedServerAreNoRequests(t *testing.T) {
+	log := eventtest.NewLog()
+	server := log.AddScript("server", clientHost).BindDatagramSocket(3, clientHost+":7000").SendDatagram(3, "10.0.1.1:7001", "hello")
+	server.ReceiveDatagram(3, "10.0.1.2:40000", "question").SendDatagram(3, "10.0.1.2:40000", "reply")
+	requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return string(request.Send.Bytes) }), "hello")
+}

@@ -45,7 +45,7 @@ func listCommands(entry *event.Event) (commands [][]string) {
 		return strings.FieldsFunc(text, func(character rune) bool { return strings.ContainsRune(separators, character) })
 	}
 	for _, command := range splitText(line.String(), ";|&()`\n") {
-		commands = append(commands, splitText(command, " \t<>'\""))
+		commands = append(commands, splitText(strings.NewReplacer("<", " < ", ">", " > ").Replace(command), " \t'\""))
 	}
 	return commands
 }
@@ -55,6 +55,7 @@ func listCommands(entry *event.Event) (commands [][]string) {
 func ClassifyCommand(entry *event.Event) (use event.TableUse, arguments []string) {
 	isInOtherNamespace := false
 	for _, words := range listCommands(entry) {
+		words = slices.DeleteFunc(words, func(word string) bool { return word == "<" || word == ">" })
 		for index, word := range words {
 			isInOtherNamespace = isInOtherNamespace || path.Base(word) == "nsenter"
 			found, isKnown := tools[path.Base(word)]
@@ -75,9 +76,10 @@ func ClassifyCommand(entry *event.Event) (use event.TableUse, arguments []string
 			break
 		}
 	}
-	for _, name := range ListCommandPaths(entry) {
+	readPaths, writtenPaths := ListCommandPaths(entry)
+	for index, name := range slices.Concat(writtenPaths, readPaths) {
 		named, _ := ClassifyPath(name)
-		if use.Read |= named; strings.HasPrefix(name, "/proc/sys/") || strings.HasPrefix(name, "/sys/") {
+		if use.Read |= named; index < len(writtenPaths) && (strings.HasPrefix(name, "/proc/sys/") || strings.HasPrefix(name, "/sys/")) {
 			use.Written |= named
 		}
 	}
@@ -87,19 +89,27 @@ func ClassifyCommand(entry *event.Event) (use event.TableUse, arguments []string
 	return use, arguments
 }
 
-// ListCommandPaths returns the files in /proc and /sys that the command line of an exec names, also as the operands of sysctl.
-func ListCommandPaths(entry *event.Event) (paths []string) {
+// readerNames are programs that do not write to the files in their operands.
+var readerNames = strings.Fields("cat head tail less more grep egrep fgrep awk cut sort tr wc od xxd hexdump strings ls stat find readlink test [ diff cmp")
+
+// ListCommandPaths returns the files in /proc and /sys that the command line of an exec reads or may write, also as the operands of sysctl.
+func ListCommandPaths(entry *event.Event) (readPaths, writtenPaths []string) {
 	for _, words := range listCommands(entry) {
-		followsSysctl := false
+		followsSysctl, followsReader, previous := false, false, ""
 		for _, word := range words {
-			name, _, _ := strings.Cut(strings.TrimPrefix(word, "of="), "=")
-			if IsKernelPath(name) {
-				paths = append(paths, path.Clean(name))
-			} else if followsSysctl && strings.IndexAny(name, "-./") > 0 {
-				paths = append(paths, "/proc/sys/"+strings.ReplaceAll(name, ".", "/"))
+			name, _, hasValue := strings.Cut(strings.TrimPrefix(word, "of="), "=")
+			isWritten := previous == ">" || previous != "<" && !followsReader
+			if followsSysctl && strings.IndexAny(name, "-./") > 0 {
+				name, isWritten = "/proc/sys/"+strings.ReplaceAll(name, ".", "/"), hasValue
+			}
+			if IsKernelPath(name) && isWritten {
+				writtenPaths = append(writtenPaths, path.Clean(name))
+			} else if IsKernelPath(name) {
+				readPaths = append(readPaths, path.Clean(name))
 			}
 			followsSysctl = followsSysctl || path.Base(word) == "sysctl"
+			followsReader, previous = followsReader || slices.Contains(readerNames, path.Base(word)), word
 		}
 	}
-	return paths
+	return readPaths, writtenPaths
 }
