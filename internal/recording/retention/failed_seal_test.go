@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -56,7 +57,9 @@ func TestCombinationThatRacesARemovalKeepsNoRemainder(t *testing.T) {
 				}}
 			}})
 			_, err := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: t.TempDir()}).CombineRuns(f.ctx, "all", recording.Filter{RunPattern: "run"})
-			requireError(t, err, quorum.ErrExpiring.Error())
+			if !errors.Is(err, quorum.ErrNotFound) { // the stores may have deleted the manifest by then
+				requireError(t, err, quorum.ErrExpiring.Error())
+			}
 			requireNoError(t, removalErr)
 			run, err := f.client.GetRun(f.ctx, "run")
 			requireNoError(t, err)
