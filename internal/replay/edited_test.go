@@ -60,7 +60,6 @@ func TestEditedSourceMayAddOutput(t *testing.T) {
 		{"module", python, `print("added")`, [][2]string{{"main.py", "import module"}, {"module.py", pythonScript}}},
 		{"other waits", python, `print("added"); threads.reverse()`, [][2]string{{"main.py", threadedScript}}},
 		{"bash", "bash", `echo added; echo "added $x" >&2`, [][2]string{{"main.sh", "x=$(date +%N)\n#EDIT\necho $x | cat\necho $RANDOM >&2\n"}}},
-		{"dash", "dash", `echo added; echo "added $x" >&2`, [][2]string{{"main.sh", "x=$(date +%N)\n#EDIT\necho $x | cat\necho $$ >&2\n"}}},
 		{"stream by name", "bash", `echo "added $x" >/dev/stderr`, [][2]string{{"main.sh", "x=$(date +%N)\n#EDIT\necho $x | cat\necho $RANDOM >/dev/stderr\n"}}},
 		{"before output to a file", "bash", `echo added`, [][2]string{{"main.sh", "#EDIT\necho 0 >$0.counter\necho $RANDOM\n"}}},
 		{"tcl", "tclsh", `puts "added $x"`, [][2]string{{"main.tcl", "set x [expr rand()]\n#EDIT\nputs [exec date +%N]\n"}}},

@@ -151,3 +151,12 @@ func TestRemovedOutputKeepsAMonotonicRead(t *testing.T) {
 	}
 	knownissue.ExpectIntermittentFailure(t, "source-edit-shifts-monotonic-reads", "the call differs", err)
 }
+
+func TestEditedDashScriptMayRedirectItsOutput(t *testing.T) {
+	session, _ := recordAndEdit(t, "dash", [][2]string{{"main.sh", "#EDIT\necho $$ | cat\n"}}, "echo added >&2", replay.Options{})
+	result, err := session.Run(t.Context())
+	if requireNoError(t, err); result.Divergence != nil {
+		err = result.Divergence
+	}
+	knownissue.ExpectFailure(t, "added-dash-redirection-diverges", "the call differs", err)
+}

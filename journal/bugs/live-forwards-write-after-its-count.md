@@ -1,9 +1,7 @@
-# `--live` forwarded an unanswered write after the read that had counted it
+# Open: `--live` forwards an unanswered write after the read that has counted it
 
 - **Found by:** an independent test of replay.
-- **How it showed:** after an `SADD` that lost its reply, `SCARD` diverged on an identical server if an `SMEMBERS` followed.
-- **Cause:** inference guesses that such a write took effect just before the first read of its value, and that guess outranked the order in which the script had sent them.
-- **Fix:** the write is deferred until a probe shows that a read needs it, at the latest until the read that shows its value. The guess gives way to that.
-  Always forwarding it first would have broken the case in which it really was late.
-- **Test:** `TestCountPositionsAnUnansweredWrite`.
-- **Cost:** each such read is sent twice.
+- **How it shows:** after an `SADD` that lost its reply, `SCARD` diverges on an identical server if an `SMEMBERS` follows.
+- **Cause:** inference guesses that such a write took effect just before the first read of its value, and that guess outranks the order in which the script sent them.
+- **Tried and undone:** commit `038f3747` deferred the write until a probe showed that a read needed it, and let the guess give way. An independent test of that fix found that a write which really was late
+  then overtook an earlier read that shows its absence: 20 of 184 random cases diverged that had not before. Another attempt must keep that read before the write.

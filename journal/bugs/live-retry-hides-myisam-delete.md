@@ -7,3 +7,5 @@
 - **Fix:** any statement that may write is checked for an incomplete rollback. The status OK is compared, and so is the decoded prefix of a body. A refused upload is not sent, and a server stream is refused.
 - **Test:** `TestDeletionThatCannotBeUndoneIsNotTriedAgain`, `TestStatusOfEmptyGRPCStreamIsCompared`, `TestPartlyReadCompressedResponseIsCompared`, `TestRejectedHTTP2UploadIsNotForwarded`, `TestGRPCServerStreamIsRefused`.
 - **Cost:** the early refusal of an upload is not compared. Nor is a partly read body in an unknown coding, such as Brotli.
+
+The first fix of the compressed body decoded only the replies of HTTP/2. An independent test showed a false divergence on a scratch service with HTTP/1.1, whose replies are now decoded too.

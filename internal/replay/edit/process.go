@@ -106,8 +106,6 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 		return Replaced
 	case isLockCall(call) || replacesOtherFile(call, table):
 		return Required
-	case call.Call == unix.SYS_CLOSE && p.isSavedStream(target.description):
-		return Optional
 	case target.description.GetOutput() != descriptor.NoStream:
 		return classifyStreamCall(call)
 	case target.description != nil && (target.description.Kind == descriptor.KindPipe || int(call.Arguments[0]) == unix.Stdout) && (call.Call == unix.SYS_FSTAT || call.Call == unix.SYS_NEWFSTATAT):

@@ -18,16 +18,6 @@ func classifyStreamCall(call *event.Event) Tolerance {
 	}
 }
 
-// isSavedStream reports whether the edit has duplicated a stream. dash then closes the original, before it redirects it.
-func (p *Process) isSavedStream(stream *descriptor.Description) bool {
-	for number, description := range p.added {
-		if number >= firstAddedDescriptor && description == stream {
-			return stream.GetOutput() != descriptor.NoStream
-		}
-	}
-	return false
-}
-
 // IsRedirected reports whether a call uses a descriptor that the edited script pointed
 // elsewhere, so that an equal recorded call is a different one.
 func (p *Process) IsRedirected(call *event.Event) bool {

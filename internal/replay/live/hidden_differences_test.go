@@ -140,9 +140,16 @@ func TestPartlyReadCompressedResponseIsCompared(t *testing.T) {
 		_ = http.NewResponseController(writer).Flush()
 		<-request.Context().Done()
 	})
+	http1Server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Encoding", "gzip")
+		_, _ = io.WriteString(writer, compressPrefix("first line"))
+	}))
+	defer http1Server.Close()
 	for recorded, isReproduced := range map[string]bool{"first": true, "other": false} {
-		requireVerdict(t, newExchangeLog("", http2.ClientPreface+encodeStream(1, "", ":method", "GET", ":path", "/log", "accept-encoding", "gzip"),
-			encodeOpenStream(1, compressPrefix(recorded), ":status", "200", "content-encoding", "gzip")), scratch, isReproduced)
+		log := newExchangeLog("", http2.ClientPreface+encodeStream(1, "", ":method", "GET", ":path", "/log", "accept-encoding", "gzip"),
+			encodeOpenStream(1, compressPrefix(recorded), ":status", "200", "content-encoding", "gzip"))
+		requireVerdict(t, log, scratch, isReproduced)
+		requireVerdict(t, log, http1Server.Listener.Addr().String(), isReproduced)
 	}
 }
 

@@ -41,19 +41,6 @@ func TestDroppedWriteIsWithheldAlthoughOthersChangeItsReader(t *testing.T) {
 	}
 }
 
-func TestCountPositionsAnUnansweredWrite(t *testing.T) {
-	t.Parallel()
-	scratch := startRedis(t)
-	for _, count := range []string{":1\r\n", ":2\r\n"} {
-		scratch.runCommand(t, "DEL ports")
-		client := newDialog()
-		client.addMessages(encodeCommand("HSET ports lo up"), ":1\r\n")
-		client.loseReply(encodeCommand("HSET ports eth0 up"), "", syscall.EAGAIN)
-		client.addMessages(encodeCommand("HLEN ports"), count, encodeCommand("HGET ports eth0"), encodeBulk("up")+"\r\n")
-		client.requireDecision(t, string(scratch), confirmed)
-	}
-}
-
 func TestIDOfTheNextObjectPositionsAnUnansweredCreation(t *testing.T) {
 	t.Parallel()
 	const creation = "POST /vlans HTTP/1.1\r\nHost: a\r\nContent-Type: application/json\r\nContent-Length: 9\r\n\r\n"

@@ -17,8 +17,6 @@ type strength uint8
 const (
 	// strengthSend is that of the wait of a request for its own send.
 	strengthSend strength = iota
-	// strengthProbedGuess is that of a guess that a read preceded an unanswered write, where a probe shows whether it did.
-	strengthProbedGuess
 	strengthTieBreak
 	// strengthBlindGuess is that of a guess between a write and a request that does not show its result.
 	strengthBlindGuess
@@ -52,8 +50,6 @@ func newEdgeDependency(from, to *effect, confidence infer.Confidence) *dependenc
 		added.strength = strengthLockFailure
 	case confidence == infer.Likely:
 		added.strength = strengthLikely
-	case confidence == infer.Guess && slices.Contains(from.deferredWrites, to): // the scratch service decides instead
-		added.strength = strengthProbedGuess
 	case confidence == infer.Guess && (from.listing.omitsWrites(to) || to.listing.omitsWrites(from) || to.precedesUnknownVersion(from)):
 		added.strength = strengthBlindGuess
 	case confidence == infer.Guess:

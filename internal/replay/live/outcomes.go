@@ -27,8 +27,6 @@ type unknownWrite struct {
 	previous *unknownWrite
 	// The write is withheld if there are readers, and the scratch service answers all of them as recorded without it.
 	readers []*effect
-	// earlyReaders end with the first read that shows the write, if the reply of an earlier one may depend on it too, as a count does.
-	earlyReaders []*effect
 	// predecessor is the last witness that shows that the write had not taken effect yet, or nil. followers are the next witnesses.
 	predecessor *effect
 	followers   []*effect

@@ -49,10 +49,7 @@ func orderUnknownWrites(effects []*effect) (dependencies []*dependency) {
 		for _, follower := range write.unknown.followers {
 			dependencies = append(dependencies, &dependency{from: write, to: follower, strength: strengthTieBreak})
 		}
-		if write.unknown.isConfirmed {
-			write.unknown.readers = write.unknown.earlyReaders
-		}
-		if !isStatement && write.canProbe() && write.closesConnection && write.unknown.previous == nil {
+		if !isStatement && write.canProbe() && write.closesConnection && !write.unknown.isConfirmed && write.unknown.previous == nil {
 			for _, reader := range write.unknown.readers {
 				reader.deferredWrites = append(reader.deferredWrites, write)
 			}
@@ -68,8 +65,7 @@ func (s *StandIn) forwardDeferredWrites(reader *effect) (err error) {
 	for _, write := range reader.deferredWrites {
 		unknown := write.unknown
 		unknown.mutex.Lock()
-		showsWrite := unknown.isConfirmed && reader == unknown.readers[len(unknown.readers)-1]
-		if unknown.isDeferred && (showsWrite || reader.isOpaque || !s.probeReader(write, reader)) {
+		if unknown.isDeferred && (reader.isOpaque || !s.probeReader(write, reader)) {
 			unknown.isDeferred, unknown.isWithheld = false, false
 			if forwardErr := s.forwardEffect(write); !errors.Is(forwardErr, errNotCompared) {
 				err = errors.Join(err, forwardErr)

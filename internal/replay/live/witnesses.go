@@ -152,9 +152,6 @@ func (x witnessIndex) examineWrite(write *effect) {
 		if mayBeLate && (found == evidencePossible || !isRead) || found == evidencePossible && mayShowWrite(witness, write) {
 			hasEvidence[evidenceAbsent] = false
 		}
-		if found == evidencePresent && isRead && hasEvidence[evidencePossible] && !hasEvidence[evidencePresent] {
-			unknown.earlyReaders = append(slices.Clip(readers), witness)
-		}
 		hasEvidence[found] = true
 		if !hasEvidence[evidencePresent] && (found == evidenceAbsent || found == evidencePossible && isRead && changesLater(witness, earlier, later)) {
 			unknown.predecessor, unknown.followers = witness, nil

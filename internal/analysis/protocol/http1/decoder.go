@@ -63,7 +63,11 @@ func ComparePartialReply(request, recorded, actual []byte) bool {
 			return false
 		}
 	}
-	return exchanges[0].Response.StatusCode == exchanges[1].Response.StatusCode && bytes.HasPrefix(scanners[1].body, scanners[0].body)
+	actualBody := scanners[1].body
+	if exchanges[0].Response.Header.Get("Content-Encoding") == "" { // one that was recorded in HTTP/2 is already decoded
+		actualBody, _ = rest.ReadBodyPrefix(exchanges[1].Response.Header, bytes.NewReader(actualBody), len(scanners[0].body)) // an error leaves it short
+	}
+	return exchanges[0].Response.StatusCode == exchanges[1].Response.StatusCode && bytes.HasPrefix(actualBody, scanners[0].body)
 }
 
 type decoder struct {
