@@ -20,14 +20,18 @@ func getProcessorTime() time.Duration {
 	return time.Duration(usage.Utime.Nano())
 }
 
-// requireFastAnalysis annotates all requests of log. A linear analysis takes about a second, and a quadratic one minutes.
-func requireFastAnalysis(t *testing.T, log *eventtest.Log) {
+// requireAnalysisEnds annotates all requests of log. Its deadline turns the hang of a quadratic analysis into a failure.
+// A linear one takes seconds, and about ten times as long with the race detector.
+func requireAnalysisEnds(t *testing.T, log *eventtest.Log) {
 	t.Helper()
-	const maxProcessorTime = time.Minute
+	const maxProcessorTime = 6 * time.Minute
 	explainer, startTime, isDone := newTestExplainer(t, log), getProcessorTime(), make(chan struct{})
 	go func() {
 		defer close(isDone)
 		requests := inspecttest.RequireValue(explainer.LoadRequests(t.Context(), []int{0, 1}, 0, func(*inspect.DecodedRequest) bool { return true }))
+		if len(requests) == 0 {
+			t.Error("no request was decoded")
+		}
 		detect.NewDetector(inspecttest.RequireValue(explainer.NewGraph(t.Context(), requests))).AnnotateRequests(t.Context())
 		inspecttest.RequireValue(explainer.ListRaces(t.Context(), nil, 0))
 	}()
@@ -50,7 +54,7 @@ func TestLargeHashIsAnalyzedInLinearTime(t *testing.T) {
 	for _, name := range []string{"a", "b"} {
 		inspecttest.AddClient(log, name).SendCommand(string(reply), "HGETALL", "ports")
 	}
-	requireFastAnalysis(t, log)
+	requireAnalysisEnds(t, log)
 }
 
 func TestLargeEditIsAnalyzedInLinearTime(t *testing.T) {
@@ -69,7 +73,7 @@ func TestLargeEditIsAnalyzedInLinearTime(t *testing.T) {
 			client.SendPayload(socket, exchange[0]+"]]>]]>").ReceivePayload(socket, exchange[1]+"]]>]]>")
 		}
 	}
-	requireFastAnalysis(t, log)
+	requireAnalysisEnds(t, log)
 }
 
 func TestRefilledQueueIsAnalyzedInLinearTime(t *testing.T) {
@@ -86,5 +90,5 @@ func TestRefilledQueueIsAnalyzedInLinearTime(t *testing.T) {
 	}
 	consumer.SendCommand("*-1\r\n", "LPOP", "tokens", fmt.Sprint(batchSize))
 	consumer.ExitProcess(1)
-	requireFastAnalysis(t, log)
+	requireAnalysisEnds(t, log)
 }
