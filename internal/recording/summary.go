@@ -23,7 +23,7 @@ const (
 	// summaryPrefix, an ID, "/" and summaryVersion name the Summary of a recording, in each of its runs. Version 0 ends at the ID.
 	summaryPrefix = "seal1/"
 	// summaryPrefix, an ID and keptSuffix name an empty record in each run of a failed combination, which is saved after all its summaries.
-	keptSuffix = "/kept"
+	keptSuffix = storerpc.KeptSuffix
 	// unnamedSuffix, in the same position, says that the combination was sealed without a name, so that the removal of no name includes it.
 	unnamedSuffix = "/unnamed"
 	// outdatedSuffix, in the same position, says that code was lost or has returned after the seal (lost_code.go).
@@ -35,7 +35,7 @@ const (
 	// markRecord, "/" and a random name say that someone marked the run as failed. The data is its quorum.Coverage. Version 0.1.0 saved only the prefix.
 	markRecord = storerpc.MarkPrefix
 	// coverageRecord, the tag of a name and a random name say that a combination has only this run. The data is its quorum.Coverage.
-	coverageRecord = "coverage1/"
+	coverageRecord = storerpc.CoveragePrefix
 	// repackPrefix and an ID ask the stores to publish the pack of a recording.
 	repackPrefix = "repack/"
 	// packPrefix, an ID, "/" and the hash of an index blob announce a published pack.

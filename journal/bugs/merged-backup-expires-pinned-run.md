@@ -3,6 +3,6 @@
 - **Found by:** Independent test of the operator's tools.
 - **Symptom:** A run was restored from Monday's backup and pinned. One store then got Friday's backup, in which it had expired, and all three deleted it.
 - **Cause:** A signed tombstone spreads from any one store.
-- **Fix:** One that overrides a pin or a mark needs both peers, like an unsigned one. The maintenance of the store that has it copies the run to the next generation, as for a canceled expiry, after which the tombstone is harmless.
+- **Fix:** One that overrides a pin, a mark or a combination needs both peers, like an unsigned one. The maintenance of the store that has it copies the run to the next generation, as for a canceled expiry, after which the tombstone is harmless.
 - **Test:** `TestPinnedRunOutlastsTheMergeOfABackupThatHasRemovedIt`.
-- **Cost:** One local request at each look at a pinned run. If two stores get the later backup at once, they outvote the third, and the run is still deleted.
+- **Cost:** One local request at each look at a pinned run. If two stores get the later backup at once, they outvote the third, and the run is still deleted. So is one that only a hold keeps.

@@ -19,21 +19,46 @@ import (
 
 func TestPinnedRunOutlastsTheMergeOfABackupThatHasRemovedIt(t *testing.T) {
 	t.Parallel()
-	f := newRestoreFixture(t, 1)
-	requireWhole := f.saveWholeRun("run", 10)
+	for name, keepRun := range map[string]func(*restoreFixture) error{
+		"pin":         func(f *restoreFixture) error { return f.client.Pin(f.t.Context(), "run") },
+		"combination": func(f *restoreFixture) error { return f.client.PutRecord(f.t.Context(), "run", "seal1/id/kept", nil) },
+	} {
+		t.Run(name, func(t *testing.T) { checkMergeOfRemoval(t, keepRun) })
+	}
+}
+
+func checkMergeOfRemoval(t *testing.T, keepRun func(*restoreFixture) error) {
+	t.Parallel()
+	f, segments := newRestoreFixture(t, 1), generateSegments(2, 10)
+	stream, _ := saveSegments(t, f.client, "run", "stream", quorum.Position{}, segments)
+	blob := newBlob([]byte("code"))
+	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "stream/", []quorum.Blob{blob}))
+	f.saveRun("run")
 	earlier := f.createBackups()
 	requireSuccess(t, f.client.Remove(t.Context(), "run"))
 	f.saveRun("later")
 	later := f.createBackups()
 	f.restoreBackups(earlier)
 	f.restartGroup(time.Hour)
-	requireSuccess(t, f.client.Pin(t.Context(), "run"))
+	requireSuccess(t, keepRun(f))
 	f.WaitUntilReplicated()
 	f.restoreBackups(later[:1])
 	f.restartGroup(time.Hour)
+	options := store.BackupOptions{Directory: t.TempDir(), Group: f.Groups[0], StoreName: "store2", Dialer: f.client.DialStore, Verifier: f.client.GetSigner()}
+	_, err := store.WriteBackup(t.Context(), options)
+	requireSuccess(t, err)
 	requireSuccess(t, f.client.CopyPastTombstones(t.Context(), getRun(t, f.client, "run"), "store1"))
-	requireWhole()
-	requireRunNames(t, f.Cluster, f.client, "later", "run")
+	for _, isRestored := range []bool{false, true} {
+		if isRestored {
+			f.restoreGroupFrom(options.Directory)
+		}
+		f.WaitUntilReplicated()
+		for index := range quorum.GroupSize {
+			requireSegments(t, restrictToStore(t, f.client, index), stream, segments)
+			requireSuccess(t, restrictToStore(t, f.client, index).ReadBlob(t.Context(), blob.Hash, io.Discard))
+		}
+		requireRunNames(t, f.Cluster, f.client, "later", "run")
+	}
 }
 
 func TestBackupIgnoresARemovalThatBothPeersRefuse(t *testing.T) {

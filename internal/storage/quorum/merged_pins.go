@@ -12,10 +12,10 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-// CopyPastTombstones makes that copy of what the named store has removed of the snapshot run, if a pin or a mark that it has not removed covers it.
+// CopyPastTombstones makes that copy of what the named store has removed of the snapshot run, if a pin, mark or combination that it has not removed covers it.
 func (c *Client) CopyPastTombstones(ctx context.Context, run *Run, storeName string) error {
-	isPinOrMark := func(listed Object) bool { return storerpc.IsPinOrMark(listed.Key) }
-	if !slices.ContainsFunc(run.objects, isPinOrMark) || run.HasExpiryIntent() {
+	keepsStreams := func(listed Object) bool { return storerpc.KeepsStreams(listed.Key) }
+	if !slices.ContainsFunc(run.objects, keepsStreams) || run.HasExpiryIntent() {
 		return nil
 	}
 	member, err := c.findMember(storeName)
@@ -36,13 +36,13 @@ func (c *Client) CopyPastTombstones(ctx context.Context, run *Run, storeName str
 	removals := object.NewRemovals(found)
 	isRemoved := func(listed Object) bool { return removals.Covers(listed.GetFingerprint(), listed.Length) }
 	var coverage Coverage
-	holders := slices.DeleteFunc(run.ListObjects(), func(listed Object) bool { return !isPinOrMark(listed) || isRemoved(listed) })
+	holders := slices.DeleteFunc(run.ListObjects(), func(listed Object) bool { return !keepsStreams(listed) || isRemoved(listed) })
 	if err := c.AddCoverage(ctx, holders, &coverage); err != nil {
 		return err
 	}
 	needsCopy := func(listed Object) bool {
 		isNeeded := listed.Kind != object.KindStream || coverage.Includes(listed.Name)
-		return isNeeded && isRemoved(listed) && !isPinOrMark(listed) && slices.Contains(listed.group.members[:], member)
+		return isNeeded && isRemoved(listed) && !keepsStreams(listed) && slices.Contains(listed.group.members[:], member)
 	}
 	if !slices.ContainsFunc(run.Streams, needsCopy) { // it has the latest generations
 		return nil

@@ -6,7 +6,7 @@ package store
 //   - the tombstone has the signature of an administrator, or those of two stores;
 //   - both peers have made the removal. This spreads merged tombstones and those of version 0.1.0, which have no signatures.
 //
-// A peer's signed tombstone needs the third reason if it overrides a pin or a mark. It may come from a backup of another time than the pin.
+// A peer's signed tombstone needs the third reason if it overrides a pin, a mark or a combination. It may come from a backup of another time than the pin.
 
 import (
 	"bytes"
@@ -51,7 +51,7 @@ func (e *engine) findUnapproved(data []byte, isFromPeer bool) (unapproved []byte
 	return unapproved
 }
 
-// removesKeptStream reports whether removals take the only generation of a stream, and leave a pin or a mark that covers it.
+// removesKeptStream reports whether removals take the only generation of a stream, and leave a pin, mark or combination that covers it.
 // While the run has an expiry's intent, no pin is confirmed.
 func (e *engine) removesKeptStream(removals []object.Removal) bool {
 	named, coverageByRun := object.NewRemovals(removals), map[string][][]byte{}
@@ -71,13 +71,13 @@ func (e *engine) removesKeptStream(removals []object.Removal) bool {
 	})
 }
 
-// readCoverage returns the data of the pins and marks of run that are not in removed, which lists the names of streams.
+// readCoverage returns the data of the pins, marks and combinations of run that are not in removed, which lists the names of streams.
 func (e *engine) readCoverage(run string, removed object.Removals) (coverage [][]byte) {
 	if len(e.listKind(run, object.KindExpiry)) > 0 {
 		return nil
 	}
 	for _, listed := range slices.Concat(e.listKind(run, object.KindPin), e.listKind(run, object.KindRecord)) {
-		if storerpc.IsPinOrMark(listed.file.key) && !removed.Covers(listed.file.fingerprint, 0) {
+		if storerpc.KeepsStreams(listed.file.key) && !removed.Covers(listed.file.fingerprint, 0) {
 			data, _ := e.readData(listed.file, listed.end) // none covers all streams
 			coverage = append(coverage, data)
 		}

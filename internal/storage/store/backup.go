@@ -70,8 +70,8 @@ type backupWriter struct {
 	replica *repository
 	// sources has the store that is copied, and possibly one of its peers.
 	sources []*backupSource
-	// peers are those of the copied store that have caught up.
-	peers    []*backupSource
+	// stores are all that have caught up.
+	stores   []*backupSource
 	verifier storerpc.Signer
 }
 
@@ -119,7 +119,7 @@ func WriteBackup(ctx context.Context, options BackupOptions) (BackupManifest, er
 	}
 	replica, err := openReplica(directory, slog.New(slog.DiscardHandler))
 	if err == nil {
-		err = (&backupWriter{replica, sources[:min(len(sources), 2)], sources[1:], options.Verifier}).copyStore(ctx)
+		err = (&backupWriter{replica, sources[:min(len(sources), 2)], sources, options.Verifier}).copyStore(ctx)
 	}
 	replica.tasks.closeAndWait()
 	if err != nil {
@@ -291,30 +291,59 @@ func (w *backupWriter) copyObject(ctx context.Context, source *backupSource, tar
 	return w.copyTombstone(ctx, source, target, entries)
 }
 
-// copyTombstone takes the removals that the group will keep: those with valid signatures, which spread from any one store,
-// and the others of the copied store, unless both peers still have the object.
+// copyTombstone takes the removals that the group will keep: those of the copied store and those with valid signatures,
+// unless both other stores still have the object.
 func (w *backupWriter) copyTombstone(ctx context.Context, source *backupSource, target object.Info, entries []byte) error {
 	entry, _, _, _ := object.DecodeEntry(entries) // copyEntries checks it
 	tombstone, _ := object.DecodeTombstone(entry.Data)
 	if source != w.sources[0] && !storerpc.IsApproved(w.verifier, tombstone) {
 		return nil
 	}
-	if len(tombstone.Signatures)+len(tombstone.Keys) == 0 && len(w.peers) == 2 {
-		var confirmed []byte
-		for _, peer := range w.peers {
-			request := &storerpc.Request{Method: storerpc.MethodFindRemoved, Limit: storerpc.IncludeAbsent, Payload: [][]byte{tombstone.Removals}}
-			response, err := peer.callStore(ctx, request)
-			if err != nil {
-				return err
-			}
-			if confirmed = append(confirmed, response.Payload...); len(response.Payload) == len(tombstone.Removals) {
-				break
-			} else if peer == w.peers[1] {
-				return w.replica.saveTombstone(confirmed)
-			}
+	for waitTime := time.Duration(0); len(tombstone.Keys) == 0 && len(w.stores) == storerpc.GroupSize; waitTime += antiEntropyInterval {
+		confirmed, err := w.confirmRemovals(ctx, source, tombstone.Removals)
+		if err != nil {
+			return err
 		}
+		if len(confirmed) == len(tombstone.Removals) {
+			break
+		}
+		switch {
+		case source != w.sources[0]:
+			return nil
+		case len(tombstone.Signatures) == 0:
+			return w.replica.saveTombstone(confirmed)
+		case waitTime > 3*maxDisputeDelay: // the peers take a signed one at once, or after a pinned run has been copied
+			return fmt.Errorf("store %s has made a removal that both peers lack: copy one of those with --store", source.name)
+		}
+		time.Sleep(antiEntropyInterval)
 	}
 	return w.replica.copyEntries(target, object.Position{}, func(object.Position) ([]byte, error) { return entries, nil })
+}
+
+// confirmRemovals returns those of the encoded removals of source whose object another store has removed or lacks.
+func (w *backupWriter) confirmRemovals(ctx context.Context, source *backupSource, encoded []byte) (confirmed []byte, _ error) {
+	var found []object.Removal
+	for _, other := range w.stores {
+		if other == source {
+			continue
+		}
+		response, err := other.callStore(ctx, &storerpc.Request{Method: storerpc.MethodFindRemoved, Limit: storerpc.IncludeAbsent, Payload: [][]byte{encoded}})
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Payload) == len(encoded) {
+			return encoded, nil
+		}
+		removals, _ := object.DecodeRemovals(response.Payload) // a malformed answer confirms nothing
+		found = append(found, removals...)
+	}
+	removals := object.NewRemovals(found)
+	for removal := range slices.Chunk(encoded, object.RemovalSize) {
+		if len(selectUncovered(removals, removal)) == 0 {
+			confirmed = append(confirmed, removal...)
+		}
+	}
+	return confirmed, nil
 }
 
 func (s *backupSource) readEntries(ctx context.Context, key object.Key, from object.Position, limit uint64) (*storerpc.Response, error) {

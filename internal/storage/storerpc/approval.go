@@ -23,8 +23,17 @@ const IncludeAbsent = 1
 // IntentCopySuffix ends the name of the copy of an expiry's intent.
 const IntentCopySuffix = "-copy"
 
-// MarkPrefix starts the name of a record that keeps streams as a pin does.
-const MarkPrefix = "mark/failed"
+// The names of the records that keep streams as a pin does: those of a mark, and of the seal of a combination.
+const (
+	MarkPrefix     = "mark/failed"
+	CoveragePrefix = "coverage1/"
+	KeptSuffix     = "/kept"
+)
+
+// KeepsStreams is IsPinOrMark that also holds for the records of a combination. Empty data stands for all streams.
+func KeepsStreams(key object.Key) bool {
+	return IsPinOrMark(key) || key.Kind == object.KindRecord && (strings.HasPrefix(key.Name, CoveragePrefix) || strings.HasSuffix(key.Name, KeptSuffix))
+}
 
 // IsPinOrMark reports whether the data of the object names streams that must not expire.
 func IsPinOrMark(key object.Key) bool {
