@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -70,7 +71,7 @@ func getNextAliasName(named *quorum.Run) string {
 	number := time.Now().UnixNano()
 	for _, record := range listRecords(named, aliasPrefix) {
 		existing, _ := strconv.ParseInt(strings.TrimPrefix(record.Name, aliasPrefix), 10, 64) // 0 if it is malformed
-		number = max(number, existing+1)
+		number = max(number, existing+1+mathrand.Int64N(int64(time.Second)))                  // concurrent seals must not share a name
 	}
 	return fmt.Sprintf("%s%020d", aliasPrefix, number)
 }
