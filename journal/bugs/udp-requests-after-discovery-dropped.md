@@ -5,4 +5,4 @@
 - **Cause:** An address whose first datagram was a receive counted as a client for good.
 - **Fix:** On a socket that began with a send, a later send to such an address starts a connection.
 - **Test:** `TestRequestToADiscoveredAddressIsDecoded`.
-- **Cost:** A socket that is bound to a fixed port is excluded, since a server that announces itself looks the same (`TestRepliesOfAnAnnouncedServerAreNoRequests`).
+- **Cost:** The address must have the port of that first send, since a server that announces itself otherwise looks the same (`TestRepliesOfAnAnnouncedServerAreNoRequests`).

@@ -22,6 +22,15 @@ func TestRecurringStateFollowsItsLastCause(t *testing.T) {
 	s.requireReplayOrder(t, checkPath(poller, "/run/lock", 0))
 }
 
+func TestRecurringAbsenceFollowsTheRemoval(t *testing.T) {
+	s, holder, poller := newScriptPair()
+	checkPath(poller.PollDescriptor(0, unix.POLLIN, 0), "/run/lock", unix.ENOENT)
+	holder.SetTime(time.Second).OpenFile(3, "/run/lock", unix.O_CREAT|unix.O_WRONLY|unix.O_TRUNC).CloseDescriptor(3)
+	checkPath(poller, "/run/lock", 0)
+	s.nameAccess("cause", changePath(holder.SetTime(30*time.Second), unix.SYS_UNLINK, "/run/lock"))
+	s.requireReplayOrder(t, checkPath(poller, "/run/lock", unix.ENOENT))
+}
+
 func TestDirectoryTimeFollowsTheChangeOfAnEntry(t *testing.T) {
 	s, producer, poller := newScriptPair()
 	checkTime := func(seconds int64) *eventtest.Process {

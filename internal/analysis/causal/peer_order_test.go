@@ -145,7 +145,7 @@ func (s *scenario) requirePeers(t *testing.T, expected string) {
 
 func TestRequestToADiscoveredAddressIsDecoded(t *testing.T) {
 	s, client, _ := newScriptPair()
-	client.BindDatagramSocket(3, "10.0.0.1:0").SendDatagram(3, "10.0.0.255:7000", "discover").ReceiveDatagram(3, "10.0.0.9:7000", "ok")
+	client.BindDatagramSocket(3, "10.0.0.1:5000").SendDatagram(3, "10.0.0.255:7000", "discover").ReceiveDatagram(3, "10.0.0.9:7000", "ok")
 	client.SendDatagram(3, "10.0.0.9:7000", "set mtu 9000").ReceiveDatagram(3, "10.0.0.9:7000", "ok")
 	s.requirePeers(t, "10.0.0.255:7000 1, 10.0.0.9:7000 1")
 }

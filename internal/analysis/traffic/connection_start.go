@@ -3,8 +3,6 @@ package traffic
 import (
 	"context"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/http1"
@@ -37,14 +35,16 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 	}
 	connection, isKnown := owner.connections[peer]
 	switch {
-	case isKnown && (connection != nil || !isSend || !owner.hasSentFirst || owner.hasFixedPort):
+	case isKnown && (connection != nil || !isSend || !owner.hasSentFirst || peer.IP.Port() != owner.firstPort):
 	case isDatagram && !isSend:
 		if transfer := owner.fileTransfer; transfer != nil && transfer.server == peer.IP.Addr() {
 			connection = transfer.connection
 		}
 		owner.connections[peer] = connection
 	default:
-		owner.hasSentFirst = owner.hasSentFirst || len(owner.connections) == 0
+		if len(owner.connections) == 0 {
+			owner.hasSentFirst, owner.firstPort = peer.IP.IsValid(), peer.IP.Port()
+		}
 		if zone := descriptor.ParseZone(message.Address); isDatagram && zone != 0 {
 			description = new(*description)
 			description.RemoteZone = zone
@@ -61,17 +61,6 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 		owner.fileTransfer = &fileTransfer{peer.IP.Addr(), connection}
 	}
 	return connection, nil
-}
-
-func (d *Decoder) noteDatagramBind(made *access.Access) {
-	if made.Entry.Call != unix.SYS_BIND || made.GetErrno() != 0 || !made.Description.IsDatagram() || d.sockets[made.Description.ID] != nil {
-		return
-	}
-	for _, address := range made.Entry.Buffers.All() {
-		if descriptor.ParseAddress(address).IP.Port() != 0 {
-			d.sockets[made.Description.ID] = &socket{connections: map[descriptor.Address]*Connection{}, hasFixedPort: true}
-		}
-	}
 }
 
 // startConnection recognizes TLS and SSH by the first chunk.

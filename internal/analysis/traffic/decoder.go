@@ -145,8 +145,8 @@ type socket struct {
 	fileTransfer *fileTransfer
 	// hasSentFirst marks a client. It may learn an address from a reply, as after a broadcast, and then send requests to it.
 	hasSentFirst bool
-	// hasFixedPort marks a datagram server, even if it first announces itself.
-	hasFixedPort bool
+	// firstPort is that of its first send. A reply comes from that port, unlike a request to a server that has announced itself.
+	firstPort uint16
 }
 
 // Decoder decodes the traffic of one process.
@@ -326,7 +326,6 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		return d.addNetlinkTransfer(ctx, made)
 	}
 	d.addRoutingError(made)
-	d.noteDatagramBind(made)
 	isUnrecordedSend := made.Entry.Call == unix.SYS_SENDFILE && hasUnrecordedPayload(made)
 	isSend := made.IsSend() || isUnrecordedSend
 	if hasUnrecordedPayload(made) {

@@ -132,7 +132,7 @@ func TestPassedSocketKeepsItsServerIfClientsReceiveOutOfOrder(t *testing.T) {
 
 func TestRepliesOfAnAnnouncedServerAreNoRequests(t *testing.T) {
 	log := eventtest.NewLog()
-	server := log.AddScript("server", clientHost).BindDatagramSocket(3, clientHost+":7000").SendDatagram(3, "10.0.1.1:7001", "hello")
+	server := log.AddScript("server", clientHost).BindDatagramSocket(3, clientHost+":0").SendDatagram(3, "10.0.1.1:7001", "hello")
 	server.ReceiveDatagram(3, "10.0.1.2:40000", "question").SendDatagram(3, "10.0.1.2:40000", "reply")
 	requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return string(request.Send.Bytes) }), "hello")
 }
