@@ -31,6 +31,14 @@ func TestPdbStartsWithoutExtensionModules(t *testing.T) {
 	requireContains(t, outputs[4], "ModuleNotFoundError")
 }
 
+func TestLocalsBelowAFrameWithAnotherMapping(t *testing.T) {
+	const source = "import os\nclass Context:\n def __getitem__(self, name): raise KeyError(name)\n" +
+		"def push(vlan): os.chdir('/')\neval('push(100)', globals(), Context())"
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "job", "/usr/bin/python3", "-c", source)
+	requireContains(t, runPrompt(t, cluster, "job", "break call chdir", "continue", "locals")[2], "vlan = 100")
+}
+
 func TestSecretsInVariablesAreMasked(t *testing.T) {
 	const source = "import os\npassword = 'Zq%x' % 7**30\nlogin = ['admin', password]\nlong = ' ' * 1990 + password\nos.chdir('/')"
 	cluster := testcluster.Start(t)

@@ -38,6 +38,7 @@ type statusCheck struct {
 // checkCall is the last call that made a statusCheck. device and inode are those of a regular file, or 0.
 type checkCall struct {
 	call          event.Call
+	errno         unix.Errno // of a stat or access
 	ordinal       int
 	previousTime  int64 // of the last timed event before it
 	device, inode uint64
@@ -86,6 +87,9 @@ func (f *fileState) addPathCheck(input *event.Event, effect event.FileEffect, ta
 		return
 	}
 	last, path := checkCall{call: input.Call}, table.ResolvePaths(input)[0]
+	if effect == event.FileCheck {
+		last.errno = errno
+	}
 	status, hasStatus := input.GetFileStatus()
 	if hasStatus {
 		f.noteLinkCount(path, status)
@@ -191,7 +195,7 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 		}
 		files.use = FileUse{
 			Device: last.device, Inode: last.inode, IsSuperseded: index < lastChangeIndex, IsByName: isByName, IsListing: check.isListing,
-			IsOrderOnly: check.isOrderOnly, ShowsChange: isByName && files.updateState(check),
+			IsOrderOnly: check.isOrderOnly, ShowsChange: isByName && files.updateState(check), Errno: last.errno,
 		}
 		if last.changeTime != 0 && made != nil {
 			files.use.StatusAge = made.GetEntryTime().UnixNano() - last.changeTime

@@ -39,6 +39,7 @@ func TestWordsOfAMessageConfirmNothing(t *testing.T) {
 	runStatementTests(t, map[string]statementTest{
 		"exception in finally":              {addDeniedOpen("no", chained), "first met: ValueError: ten", `\(confirmed`},
 		"exception that a library wrapped":  {addDeniedOpen("no", strings.Replace(chained, "/work/a.py", "/usr/lib/python3/b.py", 1)), `\(confirmed`, "first met"},
+		"generated code of a library":       {addDeniedOpen("no", strings.Replace(chained, "/work/a.py", "/usr/lib/python3/b.py\"\n  File \"<string>", 1)), `\(confirmed`, "first met"},
 		"exception that a function printed": {addDeniedOpen("no", strings.Replace(denial, "<module>", "load", 1)), "", `\(confirmed`},
 		"message after a traceback": {func(a, _, _ inspecttest.Client) {
 			a.OpenFile(4, "/work/cache", unix.O_WRONLY).SetErrno(unix.EACCES).WritePayload(2, denial).WritePayload(2, "SITE is not set\n").ExitProcess(1)

@@ -32,6 +32,12 @@ func TestHistoryShowsFailedFileCalls(t *testing.T) {
 		"failed openat /work/lock -> EEXIST", "failed openat /work/lock -> EACCES", "failed openat /work/lock -> EROFS")
 }
 
+func TestHistoryShowsAFailedStatusCheck(t *testing.T) {
+	log := eventtest.NewLog()
+	addScript(log, "a").AddInput(unix.SYS_ACCESS, -int(unix.ENOENT), eventtest.NewBuffers(event.RolePath, "/work/ready"), 1).ExitProcess(1)
+	inspecttest.RequireLines(t, listHistoryRows(t, log, HistoryOptions{Key: "/work/ready"}), "failed access /work/ready -> ENOENT")
+}
+
 func TestHistoryListsWritesOfUnknownFootprint(t *testing.T) {
 	log := eventtest.NewLog()
 	a := inspecttest.AddClient(log, "a")

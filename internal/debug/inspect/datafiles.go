@@ -33,7 +33,7 @@ func (a *Analyzer) newCodeLoadFilter() (func(*traffic.Request) bool, error) {
 			return false
 		}
 		filePath := string(request.Operations[0].Key)
-		if !isCodePath(filePath) || a.includesAllRequests && (isInstalledData(filePath) || request.File.Errno != 0 && !isSearchedPath(filePath)) {
+		if !isCodePath(filePath) || a.includesAllRequests && (isInstalledData(filePath) || request.File.Errno != 0 && !request.File.IsCheck && !isSearchedPath(filePath)) {
 			return false
 		} else if request.Operations[0].Kind.IsMutation() && !isBytecodePath(filePath) {
 			isWritten[filePath] = true

@@ -47,7 +47,10 @@ def send_secret_candidates(frames: list) -> None:
         if type(module) is type(sys) and "/lib/python" not in str(module.__dict__.get("__file__", "/lib/python")):
             scopes.append(module.__dict__)
     for scope in scopes:
-        pairs = [pair for pair in list(scope.items()) if type(pair[1]) is str and len(pair[1]) <= MAX_SECRET_LENGTH]
+        try:
+            pairs = [pair for pair in list(scope.items()) if type(pair[0]) is type(pair[1]) is str and len(pair[1]) <= MAX_SECRET_LENGTH]
+        except Exception:  # the locals of eval may be any mapping
+            pairs = []
         send_message("candidates", *(field for pair in pairs for field in pair))
 
 

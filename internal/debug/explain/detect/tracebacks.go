@@ -32,9 +32,11 @@ func (d *FailureDetector) listTracebacks(source *graph.Trace) (chain []*tracebac
 		case isFrame:
 			if current == nil || current.exception != nil {
 				current = &traceback{startsAtModule: strings.HasSuffix(text, "<module>") || strings.HasSuffix(text, "_run_module_as_main")}
-				chain = append(chain, current)
+				chain, isInScript = append(chain, current), true
 			}
-			isInScript = !inspect.IsLibraryPath(file) && !strings.HasPrefix(file, "<frozen ")
+			if !strings.HasPrefix(file, "<string>") { // generated code belongs to its caller
+				isInScript = !inspect.IsLibraryPath(file) && !strings.HasPrefix(file, "<frozen ")
+			}
 			current.hasScriptFrame, current.isRaisedByScript = current.hasScriptFrame || isInScript, false
 		case current.exception != nil:
 			current.isFollowedByMessage = current.isFollowedByMessage || line.Access != current.exception.Access
