@@ -1,7 +1,7 @@
 package recording
 
 // An agent cannot tell a removed stream from a lost one, so it goes on saving a script whose run has been removed.
-// A removal therefore also saves a tombstone for each script that an agent may still be saving, and the stores remove the
+// A removal therefore also saves a tombstone for each script without an end, and the stores remove the
 // remainder once it has stopped growing.
 
 import (
@@ -27,7 +27,7 @@ func getScriptRecordName(id event.ScriptID) string { return scriptPrefix + hex.E
 
 // removeStoredRun removes a run, except for the combination that may have its name.
 func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run) error {
-	names, hasUnfinished, err := c.listScriptsInProgress(ctx, run)
+	names, err := c.listUnfinishedScripts(ctx, run)
 	if _, isUndecodable := errors.AsType[undecodableError](err); err != nil && !isUndecodable {
 		return err
 	}
@@ -38,25 +38,23 @@ func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run) error {
 		return err
 	}
 	err = c.client.Remove(ctx, run.Name, aliasPrefix)
-	if err == nil && hasUnfinished && !DescribeRun(run).IsSealed {
+	if err == nil && len(names) > 0 && !DescribeRun(run).IsSealed {
 		c.notify("a script of run %q has not ended: the run may be listed again until it has, and the stores then remove the rest", run.Name)
 	}
 	return err
 }
 
-// listScriptsInProgress returns the record names of the unfinished scripts: those that have a process without an end, or without events that a
-// spool may still hold. It adds the latest others, whose agent saves the end again if it was killed or rejected before the confirmation.
-func (c *Catalog) listScriptsInProgress(ctx context.Context, run *quorum.Run) (names []string, hasUnfinished bool, err error) {
-	const maxFinishedCount = 256
+// listUnfinishedScripts returns the record names of the scripts that have a process without an end, or without events that a spool may still hold.
+func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (names []string, err error) {
 	if !run.IsVerified {
-		return nil, false, fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", run.Name, quorum.ErrNoQuorum)
+		return nil, fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", run.Name, quorum.ErrNoQuorum)
 	}
-	manifest, err := c.loadCurrentManifest(ctx, run, new(DescribeRun(run)))
-	if err != nil || manifest.countGaps(event.GapDataLoss)+manifest.countGaps(event.GapLostTail) > 0 { // the sealed one may be lost or outdated
-		manifest, err = c.scanLiveRun(ctx, run)
+	if status := DescribeRun(run); status.IsSealed && status.GapCount == 0 {
+		return nil, nil
 	}
+	manifest, err := c.scanLiveRun(ctx, run)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	for _, process := range manifest.Processes {
 		if slices.ContainsFunc(process.Gaps, func(gap GapEntry) bool {
@@ -65,12 +63,7 @@ func (c *Catalog) listScriptsInProgress(ctx context.Context, run *quorum.Run) (n
 			names = append(names, getScriptRecordName(manifest.Scripts[process.Script].ID))
 		}
 	}
-	hasUnfinished = len(names) > 0
-	scripts := slices.SortedFunc(slices.Values(manifest.Scripts), func(a, b event.Script) int { return b.StartTime.Compare(a.StartTime) })
-	for _, script := range scripts[:min(len(scripts), maxFinishedCount)] {
-		names = append(names, getScriptRecordName(script.ID))
-	}
-	return slices.Compact(slices.Sorted(slices.Values(names))), hasUnfinished, nil
+	return slices.Compact(names), nil
 }
 
 // SelectRemainders returns the objects of the starts all of whose scripts have been removed, except those of combinations for which

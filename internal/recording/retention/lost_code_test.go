@@ -172,7 +172,7 @@ func TestRemovedFailureStaysAfterTheRestoreOfOneGroup(t *testing.T) {
 	backups := f.backUpSecondGroup()
 	f.replaceSecondGroup(backups)
 	for index := range lossRunCount {
-		requireNoError(t, f.client.Remove(f.ctx, fmt.Sprint("run", index)))
+		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, fmt.Sprint("run", index), false))
 	}
 	f.replaceSecondGroup(backups)
 	restored := f.listRunNames(f.newCatalog(), recording.Filter{})

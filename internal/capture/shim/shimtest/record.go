@@ -129,6 +129,9 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	<-exited
 	status, _ := command.ProcessState.Sys().(syscall.WaitStatus)
 	log.finish(int64(status))
+	if processes := log.ListProcesses(); len(processes) > 0 && processes[0].AccessCount == 0 {
+		t.Logf("nothing was recorded; the wait status is %#x and the standard error %q", status, stderr.String())
+	}
 	return log, Outcome{stdout.String(), stderr.String(), int64(status)}
 }
 
