@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -48,6 +49,9 @@ func PrepareGroup(ctx context.Context, admin *config.Config, stores []config.Mem
 	defer client.Close()
 	// A group in the file that has not started yet fails the fetch, and may be the one to add.
 	if err := client.RefreshGroups(ctx); err != nil && !slices.ContainsFunc(quorum.ConvertGroups(admin.Groups), added.getDefinition().IsSameGroup) {
+		if !errors.Is(err, quorum.ErrNoQuorum) && !errors.Is(err, quorum.ErrDenied) { // no store of some group has answered
+			err = fmt.Errorf("%w: %w", quorum.ErrNoQuorum, err)
+		}
 		return nil, fmt.Errorf("every group must answer before one is added: %w", err)
 	}
 	added.known = client.GetGroups()
