@@ -3,9 +3,11 @@ package reproducers
 import (
 	"errors"
 	"flag"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -78,6 +80,34 @@ func TestManualListsEachKnownIssue(t *testing.T) {
 	for _, directory := range listDirectories(t) {
 		if name := filepath.Base(directory); !strings.Contains(page, "`"+name+"`") {
 			t.Errorf("README.md lacks %s", name)
+		}
+	}
+}
+
+func TestEachKnownIssueNamesAnExistingTest(t *testing.T) {
+	declarationPattern := regexp.MustCompile(`(?m)^func (Test\w+)\(`)
+	isDeclared := map[string]bool{}
+	for _, directory := range []string{"../../internal", "../../test", "../../testbed"} {
+		err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+			if strings.HasSuffix(path, "_test.go") {
+				for _, match := range declarationPattern.FindAllStringSubmatch(readText(t, path), -1) {
+					isDeclared[match[1]] = true
+				}
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, section, _ := strings.Cut(readText(t, "../../README.md"), "## Known issues")
+	rows := regexp.MustCompile("(?m)^\\| `([^`]+)` .*\\| (.+) \\|$").FindAllStringSubmatch(section, -1)
+	if len(rows) == 0 {
+		t.Fatal("README.md has no table of known issues")
+	}
+	for _, row := range rows {
+		if !isDeclared[strings.Trim(row[2], "`")] {
+			t.Errorf("the last column of %s in README.md is %q, which is not the name of a test", row[1], row[2])
 		}
 	}
 }

@@ -1,5 +1,4 @@
 """Starts a Reprise fleet as separate processes on loopback, and injects faults into it."""
-import json
 import os
 import random
 import shutil
@@ -11,6 +10,7 @@ import tempfile
 import time
 import urllib.request
 import uuid
+from typing import Any, Callable, Sequence
 
 REPRISE = os.environ["REPRISE"]
 REDIS_ADDRESS = os.environ.get("FLEET_REDIS_ADDRESS", "127.0.0.1")
@@ -21,7 +21,7 @@ class SetupError(Exception):
     """The fleet or a precondition of a scenario could not be established."""
 
 
-def allocate_port():
+def allocate_port() -> int:
     """Returns a free loopback port below the ephemeral range."""
     while True:
         port = random.SystemRandom().randrange(12000, 32000)
@@ -36,7 +36,7 @@ def allocate_port():
         return port
 
 
-def wait_until(predicate, timeout, interval=0.2):
+def wait_until(predicate: Callable, timeout: float, interval: float = 0.2) -> Any:
     """Returns the first true value of predicate(), or None after timeout seconds."""
     deadline = time.monotonic() + timeout
     while time.monotonic() < deadline:
@@ -47,17 +47,14 @@ def wait_until(predicate, timeout, interval=0.2):
     return None
 
 
-def parse_json_lines(text):
-    return [json.loads(line) for line in text.splitlines() if line.startswith("{")]
-
-
 class Fleet:
     """A fleet in a temporary directory. With use_proxies, each store is reached through its own TCP proxy.
 
     With use_namespaces, which needs root, each host has its own boot ID and monotonic clock offset.
     """
 
-    def __init__(self, group_count=1, agent_count=1, worker_count=0, store_settings="", agent_settings="", use_proxies=False, use_namespaces=False):
+    def __init__(self, group_count: int = 1, agent_count: int = 1, worker_count: int = 0, store_settings: str = "",
+                 agent_settings: str = "", use_proxies: bool = False, use_namespaces: bool = False) -> None:
         self.directory = tempfile.mkdtemp(prefix="reprise-fleet-")
         self.ring_directory = tempfile.mkdtemp(prefix="reprise-fleet-", dir="/dev/shm")
         self.store_settings, self.agent_settings, self.use_proxies = store_settings, agent_settings, use_proxies
@@ -72,7 +69,7 @@ class Fleet:
         self.listen_ports = {name: allocate_port() if use_proxies else self.ports[name] for name in self.stores}
         self.metrics_ports = {name: allocate_port() for name in names}
 
-    def __enter__(self):
+    def __enter__(self) -> "Fleet":
         try:
             self.create_homes()
             for name in self.stores:
@@ -88,7 +85,7 @@ class Fleet:
             raise
         return self
 
-    def __exit__(self, *exception):
+    def __exit__(self, *exception: object) -> None:
         for process in list(self.processes.values()) + self.children:
             self.kill_process_group(process)
         shutil.rmtree(self.ring_directory, ignore_errors=True)
@@ -97,7 +94,7 @@ class Fleet:
         else:
             shutil.rmtree(self.directory, ignore_errors=True)
 
-    def kill_process_group(self, process):
+    def kill_process_group(self, process: subprocess.Popen) -> None:
         if process.returncode is None:
             try:
                 os.killpg(process.pid, signal.SIGKILL)
@@ -105,14 +102,14 @@ class Fleet:
                 pass
             process.wait()
 
-    def get_home(self, name):
+    def get_home(self, name: str) -> str:
         return os.path.join(self.directory, name)
 
-    def get_environment(self, home):
+    def get_environment(self, home: str) -> dict[str, str]:
         return {"REPRISE_HOME": self.get_home(home), "PATH": "/usr/bin:/bin:/usr/sbin", "HOME": self.directory, "PYTHONDONTWRITEBYTECODE": "1",
                 "REDIS_ADDRESS": REDIS_ADDRESS}
 
-    def write_configuration(self, name, extra_store_settings=""):
+    def write_configuration(self, name: str, extra_store_settings: str = "") -> None:
         text = f"version = 1\n{self.top_level_settings}\n"
         for index in range(0, len(self.stores), 3):
             text += f'[[groups]]\nname = "group{index // 3 + 1}"\nstores = [\n'
@@ -127,18 +124,18 @@ class Fleet:
         with open(os.path.join(self.get_home(name), "reprise.toml"), "w") as file:
             file.write(text)
 
-    def issue_home(self, role, name):
+    def issue_home(self, role: str, name: str) -> None:
         self.run_checked("cluster", "issue", role, name, "-o", self.get_home(name))
         self.write_configuration(name)
 
-    def create_homes(self):
+    def create_homes(self) -> None:
         self.run_checked("cluster", "init", *[f"{store}=127.0.0.1:{self.ports[store]}" for store in self.stores])
         self.write_configuration("admin")
         for role, names in (("store", self.stores), ("agent", self.agents), ("worker", self.workers)):
             for name in names:
                 self.issue_home(role, name)
 
-    def run_command(self, *arguments, home="admin", timeout=120):
+    def run_command(self, *arguments: str, home: str = "admin", timeout: float = 120) -> subprocess.CompletedProcess:
         """Runs reprise. A timeout gives returncode 124."""
         try:
             return subprocess.run([REPRISE, *arguments], env=self.get_environment(home), cwd=self.directory, stdin=subprocess.DEVNULL,
@@ -146,13 +143,13 @@ class Fleet:
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(arguments, 124, "", f"timeout after {timeout} s")
 
-    def run_checked(self, *arguments, **options):
+    def run_checked(self, *arguments: str, **options: Any) -> subprocess.CompletedProcess:
         result = self.run_command(*arguments, **options)
         if result.returncode != 0:
             raise SetupError(f"reprise {' '.join(arguments)} exited with {result.returncode}: {result.stderr}")
         return result
 
-    def get_namespace_prefix(self, name):
+    def get_namespace_prefix(self, name: str) -> list[str]:
         """Returns the command prefix that enters the namespaces of the host name."""
         if not self.use_namespaces or name not in self.agents:
             return []
@@ -162,7 +159,7 @@ class Fleet:
                 file.write(f"{uuid.uuid4()}\n")
         return ["unshare", "--time", f"--monotonic={1000 * self.agents.index(name)}"]
 
-    def start_script(self, host, run, name, command, flags=(), **options):
+    def start_script(self, host: str, run: str, name: str, command: list[str], flags: Sequence[str] = (), **options: Any) -> subprocess.Popen:
         options.setdefault("stdin", subprocess.DEVNULL)
         options.setdefault("stdout", subprocess.DEVNULL)
         process = subprocess.Popen([*self.get_namespace_prefix(host), REPRISE, "record", "--run", run, "--name", name, *flags, "--", *command],
@@ -170,7 +167,7 @@ class Fleet:
         self.children.append(process)
         return process
 
-    def start_node(self, name):
+    def start_node(self, name: str) -> None:
         if name in self.stores:
             arguments = ["store", "--name", name]
         elif name in self.agents:
@@ -184,35 +181,31 @@ class Fleet:
                                                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True,
                                                     group=self.group_ids.get(name))
 
-    def start_proxy(self, store):
+    def start_proxy(self, store: str) -> None:
         self.processes["proxy-" + store] = subprocess.Popen(
             ["socat", "-b", "262144", f"TCP-LISTEN:{self.ports[store]},bind=127.0.0.1,reuseaddr,fork,nodelay,backlog=512",
              f"TCP:127.0.0.1:{self.listen_ports[store]},nodelay"], stderr=subprocess.DEVNULL, start_new_session=True)
 
-    def get_log_path(self, name):
+    def get_log_path(self, name: str) -> str:
         return os.path.join(self.directory, name + ".log")
 
-    def read_log(self, name):
+    def read_log(self, name: str) -> str:
         with open(self.get_log_path(name), errors="replace") as file:
             return file.read()
 
-    def stop_node(self, name):
-        self.processes[name].terminate()
-        self.processes[name].wait(120)
-
-    def is_ready(self, name):
+    def is_ready(self, name: str) -> bool:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
             return opener.open(f"http://127.0.0.1:{self.metrics_ports[name]}/health", timeout=2).status == 200
         except OSError:
             return False
 
-    def wait_ready(self, name, timeout=120):
+    def wait_ready(self, name: str, timeout: float = 120) -> None:
         if not wait_until(lambda: self.is_ready(name), timeout):
             raise SetupError(f"{name} is not ready after {timeout} s: {self.read_log(name)[-1000:]}")
 
 
-def run_scenario(scenario):
+def run_scenario(scenario: Callable) -> None:
     """Calls scenario(is_control), which returns (is_correct, expected, actual), and exits with 0, 1, or 2 for a set-up failure."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:

@@ -10,6 +10,7 @@ import tempfile
 import threading
 import time
 import traceback
+from typing import Any, Callable
 
 PYTHON = "/usr/bin/python3"
 IS_CONTROL = os.environ.get("CONTROL") == "1"
@@ -38,25 +39,25 @@ class SetupError(Exception):
     pass
 
 
-def check_setup(condition, message):
+def check_setup(condition: object, message: str) -> None:
     if not condition:
         raise SetupError(message)
 
 
-def find_free_port():
+def find_free_port() -> int:
     with socket.socket() as probe:
         probe.bind(("127.0.0.1", 0))
         return probe.getsockname()[1]
 
 
-def wait_until(predicate, description, timeout=120):
+def wait_until(predicate: Callable, description: str, timeout: float = 120) -> None:
     deadline = time.monotonic() + timeout
     while not predicate():
         check_setup(time.monotonic() < deadline, f"timeout of {timeout} s: {description}")
         time.sleep(0.05)
 
 
-def is_listening(port):
+def is_listening(port: int) -> bool:
     with socket.socket() as probe:
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
@@ -64,29 +65,29 @@ def is_listening(port):
 class Client:
     """A recorded Python process that executes the steps which the test sends to it."""
 
-    def __init__(self, workspace, run_name, name, setup_source):
+    def __init__(self, workspace: "Workspace", run_name: str, name: str, setup_source: str) -> None:
         self.process = workspace.start_process(
             [workspace.binary, "record", "--required", "--run", run_name, "--name", name, "--", PYTHON, "-B", workspace.client_path],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         result = self.run_step(setup_source)
         check_setup(not result.startswith("error"), f"set-up of {name}: {result}")
 
-    def start_step(self, source):
+    def start_step(self, source: str) -> None:
         self.process.stdin.write(json.dumps(source) + "\n")
         self.process.stdin.flush()
 
-    def finish_step(self):
+    def finish_step(self) -> str:
         line = self.process.stdout.readline()
         check_setup(line, "the recorded client exited early")
         return json.loads(line)
 
-    def run_step(self, source, expected=None):
+    def run_step(self, source: str, expected: str | None = None) -> str:
         self.start_step(source)
         result = self.finish_step()
         check_setup(expected is None or expected in result, f"{source}: expected {expected}, got {result}")
         return result
 
-    def stop_process(self):
+    def stop_process(self) -> None:
         self.process.stdin.close()
         self.process.wait(120)
 
@@ -94,14 +95,14 @@ class Client:
 class DelayProxy:
     """A TCP proxy that delays the bytes of one direction while its event is clear."""
 
-    def __init__(self, target_port):
+    def __init__(self, target_port: int) -> None:
         self.target_port = target_port
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.port = self.listener.getsockname()[1]
         self.connections = []  # one {"request": Event, "reply": Event} per accepted connection
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
-    def accept_connections(self):
+    def accept_connections(self) -> None:
         while True:
             client, _ = self.listener.accept()
             server = socket.create_connection(("127.0.0.1", self.target_port))
@@ -113,7 +114,7 @@ class DelayProxy:
                 threading.Thread(target=self.copy_bytes, args=arguments, daemon=True).start()
 
     @staticmethod
-    def copy_bytes(source, destination, is_open):
+    def copy_bytes(source: socket.socket, destination: socket.socket, is_open: threading.Event) -> None:
         try:
             while content := source.recv(65536):
                 is_open.wait()
@@ -124,7 +125,7 @@ class DelayProxy:
 
 
 class Workspace:
-    def __init__(self):
+    def __init__(self) -> None:
         self.binary = os.environ["REPRISE"]
         self.directory = tempfile.mkdtemp(prefix="reprise-reproducer-")
         os.chmod(self.directory, 0o755)
@@ -134,48 +135,48 @@ class Workspace:
         self.processes = []
         self.client_path = self.write_file("client.py", CLIENT_SOURCE)
 
-    def get_path(self, name):
+    def get_path(self, name: str) -> str:
         return os.path.join(self.directory, name)
 
-    def write_file(self, name, content):
+    def write_file(self, name: str, content: str) -> str:
         with open(self.get_path(name), "w") as output:
             output.write(content)
         return self.get_path(name)
 
-    def start_process(self, command, stop_signal=signal.SIGKILL, **options):
+    def start_process(self, command: list[str], stop_signal: int = signal.SIGKILL, **options: Any) -> subprocess.Popen:
         options.setdefault("stdout", subprocess.DEVNULL)
         options.setdefault("stderr", subprocess.DEVNULL)
         process = subprocess.Popen(command, cwd=self.directory, **options)
         self.processes.append((process, stop_signal))
         return process
 
-    def run_command(self, command, timeout=100, **options):
+    def run_command(self, command: list[str], timeout: float = 100, **options: Any) -> subprocess.CompletedProcess:
         return subprocess.run(command, cwd=self.directory, capture_output=True, text=True, errors="replace", timeout=timeout, **options)
 
-    def run_checked(self, command, **options):
+    def run_checked(self, command: list[str], **options: Any) -> str:
         result = self.run_command(command, **options)
         check_setup(result.returncode == 0, f"{command} exited with {result.returncode}: {result.stderr[-500:]}")
         return result.stdout
 
-    def run_reprise(self, *arguments, **options):
+    def run_reprise(self, *arguments: str, **options: Any) -> subprocess.CompletedProcess:
         return self.run_command([self.binary, *arguments], **options)
 
-    def record_command(self, run_name, name, command, **options):
+    def record_command(self, run_name: str, name: str, command: list[str], **options: Any) -> str:
         return self.run_checked([self.binary, "record", "--required", "--run", run_name, "--name", name, "--", *command], **options)
 
-    def read_json(self, *arguments):
+    def read_json(self, *arguments: str) -> list[dict]:
         return [json.loads(line) for line in self.run_checked([self.binary, *arguments, "--json"]).splitlines()]
 
-    def start_client(self, run_name, name, setup_source):
+    def start_client(self, run_name: str, name: str, setup_source: str) -> Client:
         return Client(self, run_name, name, setup_source)
 
-    def start_redis(self, *options):
+    def start_redis(self, *options: str) -> int:
         port = find_free_port()
         self.start_process(["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "", *options])
         wait_until(lambda: is_listening(port), "start of Redis")
         return port
 
-    def start_etcd(self):
+    def start_etcd(self) -> int:
         port, peer_url = find_free_port(), f"http://127.0.0.1:{find_free_port()}"
         url = f"http://127.0.0.1:{port}"
         self.start_process(["etcd", "--data-dir", self.get_path(f"etcd-{port}"), "--listen-client-urls", url, "--advertise-client-urls", url,
@@ -183,7 +184,7 @@ class Workspace:
         wait_until(lambda: is_listening(port) and self.run_command(["etcdctl", "--endpoints", url, "get", "x"]).returncode == 0, "start of etcd")
         return port
 
-    def clean_up(self):
+    def clean_up(self) -> None:
         for process, stop_signal in self.processes:
             if process.poll() is None:
                 process.send_signal(stop_signal)
@@ -192,7 +193,7 @@ class Workspace:
         shutil.rmtree(self.directory, ignore_errors=True)
 
 
-def run_scenario(scenario):
+def run_scenario(scenario: Callable) -> None:
     """scenario(workspace) returns (is_right, expected, actual). Exits with 0 if right, 1 if wrong, 2 if the set-up failed."""
     workspace = None
     try:

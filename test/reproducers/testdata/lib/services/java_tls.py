@@ -1,8 +1,9 @@
 """Records a Java client of an HTTPS server."""
+from harness import Workspace
 from servers import start_nginx
 
 
-def count_decoded_requests(workspace, body):
+def count_decoded_requests(workspace: Workspace, body: str) -> int:
     """body is that of the method main, and can use the variable url. Returns the number of its requests in history."""
     workspace.run_checked(["sh", "-ec", """openssl req -x509 -newkey rsa:2048 -nodes -keyout key -out certificate -subj /CN=server -addext subjectAltName=IP:127.0.0.1
         keytool -importcert -noprompt -file certificate -keystore trust -storepass changeit"""])

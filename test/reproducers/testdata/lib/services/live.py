@@ -1,8 +1,8 @@
 """Runs live replays and etcdctl."""
-from harness import check_setup
+from harness import Workspace, check_setup
 
 
-def run_live_replay(workspace, run_name, recorded_port, scratch_port):
+def run_live_replay(workspace: Workspace, run_name: str, recorded_port: int, scratch_port: int) -> int:
     """Returns the exit status, which is 0 (reproduced) or 1 (diverged)."""
     replay = workspace.run_reprise("replay", run_name, "--live", f"127.0.0.1:{recorded_port}=127.0.0.1:{scratch_port}")
     print("\n".join(replay.stderr.splitlines()[-3:]))
@@ -10,5 +10,5 @@ def run_live_replay(workspace, run_name, recorded_port, scratch_port):
     return replay.returncode
 
 
-def format_etcdctl_command(port, *arguments):
+def format_etcdctl_command(port: int, *arguments: str) -> list[str]:
     return ["etcdctl", "--endpoints", f"127.0.0.1:{port}", *arguments]

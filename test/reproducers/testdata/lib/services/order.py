@@ -1,11 +1,11 @@
 """Records a cause in one script and its effect in another, and checks their order in the output of a replay."""
-from harness import check_setup
+from harness import Client, Workspace, check_setup
 
 # Computation without system calls takes real time in a replay, so a script without a gate overtakes it.
 BUSY_LOOP = "for _ in range(25_000_000): pass"
 
 
-def run_cause(client, source, expected=None):
+def run_cause(client: Client, source: str, expected: str | None = None) -> str:
     """The client prints CAUSE before it executes source."""
     client.run_step(BUSY_LOOP)
     client.run_step("'CAUSE'")
@@ -14,7 +14,7 @@ def run_cause(client, source, expected=None):
     return result
 
 
-def run_effect(client, source, expected=None):
+def run_effect(client: Client, source: str, expected: str | None = None) -> str:
     """The client prints EFFECT after source has returned expected."""
     result = client.run_step(source, expected)
     client.run_step("'EFFECT'")
@@ -22,17 +22,17 @@ def run_effect(client, source, expected=None):
     return result
 
 
-def format_edge(edge):
+def format_edge(edge: dict) -> str:
     return " ".join(str(edge.get(name, "")) for name in ("from", "to", "rule", "confidence", "channel", "key", "assumptions"))
 
 
-def list_edges_between_scripts(workspace, run_name):
-    def get_script(access):
+def list_edges_between_scripts(workspace: Workspace, run_name: str) -> list[dict]:
+    def get_script(access: str) -> str:
         return access.rsplit(":", 1)[0].split("/")[0]
     return [edge for edge in workspace.read_json("edges", run_name) if not edge.get("rejected") and get_script(edge["from"]) != get_script(edge["to"])]
 
 
-def check_replay_order(workspace, run_name, clients):
+def check_replay_order(workspace: Workspace, run_name: str, clients: list[Client]) -> tuple[bool, str]:
     """Returns (is_right, actual). A replay that halts, or that prints CAUSE before EFFECT, is right."""
     for client in clients:
         client.stop_process()
@@ -49,16 +49,5 @@ def check_replay_order(workspace, run_name, clients):
     return is_right, f"{len(edges)} edges between the scripts; replay says reproduced and shows the effect {'after' if is_right else 'before'} its cause"
 
 
-def format_shell_step(command):
-    return f"run_shell({command!r})"
-
-
-def start_two_clients(workspace, run_name, setup_source):
+def start_two_clients(workspace: Workspace, run_name: str, setup_source: str) -> list[Client]:
     return [workspace.start_client(run_name, name, setup_source) for name in ("first", "second")]
-
-
-def list_lost_updates(workspace, run_name):
-    """Returns the headings of the lost updates that races reports."""
-    output = workspace.run_checked([workspace.binary, "races", run_name])
-    print(output)
-    return [line for line in output.splitlines() if "lost update" in line]

@@ -2,10 +2,10 @@
 import os
 import signal
 
-from harness import find_free_port, is_listening, wait_until
+from harness import Workspace, find_free_port, is_listening, wait_until
 
 
-def start_nginx(workspace, server_block, listen_options=""):
+def start_nginx(workspace: Workspace, server_block: str, listen_options: str = "") -> int:
     port = find_free_port()
     directory = workspace.get_path(f"nginx-{port}")
     os.makedirs(directory + "/root")

@@ -8,7 +8,7 @@ listen_port, redis_port, faulty_number = map(int, sys.argv[1:4])
 fault, request_numbers = sys.argv[4], itertools.count(1)
 
 
-def forward_requests(client):
+def forward_requests(client: socket.socket) -> None:
     with client, socket.create_connection(("127.0.0.1", redis_port)) as server:
         while request := client.recv(65536):
             current_fault = fault if next(request_numbers) == faulty_number else "none"

@@ -1,4 +1,4 @@
-from harness import IS_CONTROL, check_setup, run_scenario
+from harness import IS_CONTROL, Workspace, check_setup, run_scenario
 from live import format_etcdctl_command, run_live_replay
 
 SCRIPT = r"""revision=$(etcdctl --endpoints "$1" get leader -w json | jq ".kvs[0].$2_revision")
@@ -6,7 +6,7 @@ printf '%s("leader") = "%s"\n\nput leader third\n\n\n' "$2" "$revision" | etcdct
 """
 
 
-def check_scenario(workspace):
+def check_scenario(workspace: Workspace) -> tuple[bool, str, object]:
     ports = workspace.start_etcd(), workspace.start_etcd()
     for arguments in "put temporary 1", "del temporary":
         workspace.run_checked(format_etcdctl_command(ports[1], *arguments.split()))

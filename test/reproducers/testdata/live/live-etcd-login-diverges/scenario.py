@@ -1,8 +1,8 @@
-from harness import IS_CONTROL, run_scenario
+from harness import IS_CONTROL, Workspace, run_scenario
 from live import format_etcdctl_command, run_live_replay
 
 
-def check_scenario(workspace):
+def check_scenario(workspace: Workspace) -> tuple[bool, str, object]:
     ports = workspace.start_etcd(), workspace.start_etcd()
     for port in () if IS_CONTROL else ports:
         for arguments in "user add root:password", "user grant-role root root", "auth enable":

@@ -1,9 +1,9 @@
 from clients import format_redis_setup
-from harness import IS_CONTROL, DelayProxy, run_scenario
+from harness import IS_CONTROL, DelayProxy, Workspace, run_scenario
 from live import run_live_replay
 
 
-def check_scenario(workspace):
+def check_scenario(workspace: Workspace) -> tuple[bool, str, object]:
     ports = workspace.start_redis(), workspace.start_redis()
     for port in ports:
         workspace.run_checked(["redis-cli", "-p", str(port), "sadd", "pool", *[f"vlan{index}" for index in range(200)]])

@@ -1,10 +1,10 @@
 import os
 
-from harness import IS_CONTROL, run_scenario
+from harness import IS_CONTROL, Workspace, run_scenario
 from order import check_replay_order, run_cause, run_effect, start_two_clients
 
 
-def check_scenario(workspace):
+def check_scenario(workspace: Workspace) -> tuple[bool, str, object]:
     os.symlink(workspace.write_file("tool", ""), workspace.get_path("link"))
     first, second = start_two_clients(workspace, "run", "import os")
     second.run_step("os.access('tool', os.X_OK)", "False")

@@ -21,11 +21,11 @@ socket.socket(type=socket.SOCK_DGRAM).sendto(b"received", ("{ADDRESS}", 5000))
 """
 
 
-def add_address():
+def add_address() -> None:
     subprocess.run(["ip", "address", "replace", ADDRESS + "/32", "dev", "lo"], check=True)
 
 
-def check_order(is_control):
+def check_order(is_control: bool) -> tuple[bool, str, object]:
     with Fleet() as fleet:
         if is_control:
             add_address()

@@ -1,4 +1,4 @@
-from harness import IS_CONTROL, run_scenario
+from harness import IS_CONTROL, Workspace, run_scenario
 from java_tls import count_decoded_requests
 
 BODY = """
@@ -6,7 +6,7 @@ for (int index = 0; index < 8; index++) url.resolve("/ports/" + index).toURL().o
 """
 
 
-def check_scenario(workspace):
+def check_scenario(workspace: Workspace) -> tuple[bool, str, object]:
     request_count = count_decoded_requests(workspace, ("" if IS_CONTROL else "new java.security.SecureRandom().setSeed(System.nanoTime());") + BODY)
     return request_count == 8, "8 of 8 requests in history", f"{request_count} of 8"
 
