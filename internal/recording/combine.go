@@ -71,7 +71,9 @@ func getNextAliasName(named *quorum.Run) string {
 	number := time.Now().UnixNano()
 	for _, record := range listRecords(named, aliasPrefix) {
 		existing, _ := strconv.ParseInt(strings.TrimPrefix(record.Name, aliasPrefix), 10, 64) // 0 if it is malformed
-		number = max(number, existing+1+mathrand.Int64N(int64(time.Second)))                  // concurrent seals must not share a name
+		if existing >= number {
+			number = existing + 1 + mathrand.Int64N(int64(time.Second)) // concurrent seals must not share a name
+		}
 	}
 	return fmt.Sprintf("%s%020d", aliasPrefix, number)
 }

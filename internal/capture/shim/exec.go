@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -73,6 +74,7 @@ func ExecRecorded(image *os.File, ringPath string, restrictions Restrictions, pa
 	}
 	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&parameters)), unsafe.Sizeof(parameters))
 	err = launch.Exec(GetDescriptorPath(image), argv, fmt.Sprintf("%s%x%s", ParameterPrefix, encoded, path))
+	runtime.KeepAlive(image) // its finalizer would close the descriptor before the exec
 	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
 }
 

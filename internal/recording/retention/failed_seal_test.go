@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/object"
@@ -40,7 +41,8 @@ func TestCombinationThatRacesARemovalKeepsNoRemainder(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
-			script := f.SaveRun("run", 1)
+			script := recordingtest.NewScript(eventtest.NewLog(), "run", 3, 1)
+			f.SaveStream("run", (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script).AddEvents(script, 0, 10, 10))
 			f.openRecording(f.newCatalog(), "run")
 			f.WaitUntilReplicated()
 			var removalErr error

@@ -41,6 +41,7 @@ func checkMergeOfRemoval(t *testing.T, keepRun func(*restoreFixture) error) {
 	f.restoreBackups(earlier)
 	f.restartGroup(time.Hour)
 	requireSuccess(t, keepRun(f))
+	wasPinned := getRun(t, f.client, "run").IsPinned
 	f.WaitUntilReplicated()
 	f.restoreBackups(later[:1])
 	f.restartGroup(time.Hour)
@@ -58,6 +59,9 @@ func checkMergeOfRemoval(t *testing.T, keepRun func(*restoreFixture) error) {
 			requireSuccess(t, restrictToStore(t, f.client, index).ReadBlob(t.Context(), blob.Hash, io.Discard))
 		}
 		requireRunNames(t, f.Cluster, f.client, "later", "run")
+		if isPinned := getRun(t, f.client, "run").IsPinned; isPinned != wasPinned {
+			t.Errorf("IsPinned is %v, expected %v", isPinned, wasPinned)
+		}
 	}
 }
 
