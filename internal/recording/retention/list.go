@@ -250,14 +250,22 @@ func (p policy) fetchSavedTimes(ctx context.Context, catalog *recording.Catalog,
 			return time.Since(run.EndTime) - slices.Min(slices.Collect(maps.Values(ages)))
 		}
 		isEndTimeUsable := func(ages quorum.StreamAges, err error) bool { // whatever a missing store would answer
-			return err != nil || len(ages.Saved) == 0 ||
-				getDelay(getMaxSavedAges(ages)) >= -ageResolution && getDelay(ages.Saved) <= related.MaxClockError
+			if err != nil || len(ages.Saved) == 0 {
+				return time.Since(run.EndTime) >= -ageResolution
+			}
+			return getDelay(getMaxSavedAges(ages)) >= -ageResolution && getDelay(ages.Saved) <= related.MaxClockError
 		}
 		if isEndTimeUsable(client.GetStreamAgesWithin(ctx, snapshot, 0)) { // a frozen store must not delay each row
 			return nil
 		}
 		ages, err := client.GetStreamAges(ctx, snapshot)
 		if isEndTimeUsable(ages, err) {
+			return nil
+		}
+		if len(ages.Saved) == 0 { // its host's clock was ahead by an unknown amount, so it may expire at once
+			mutex.Lock()
+			defer mutex.Unlock()
+			savedTimes[run.Name] = time.Now().Add(-p.retention)
 			return nil
 		}
 		now, savedTime := time.Now(), run.EndTime.Add(getDelay(getMaxSavedAges(ages)))
