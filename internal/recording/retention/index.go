@@ -135,6 +135,8 @@ type entry struct {
 	NeedsTimes  bool          `json:",omitzero"` // they have not answered
 	OldestTime  time.Time     `json:",omitzero"`
 	ClockOffset time.Duration `json:",omitzero"` // 0 within related.MaxClockError
+	// SavedLifetime is that of related.Entry.
+	SavedLifetime recording.Interval `json:",omitzero"`
 	// HasPartialTimes says that a store has not answered. OldestTime may then be too early, and the next look asks again.
 	HasPartialTimes bool `json:",omitzero"`
 	// SkewedFailures is that of related.Entry, as of the failures that getFailureKey described as FailureKey.
@@ -143,7 +145,7 @@ type entry struct {
 }
 
 func (e *entry) getSubject() related.Entry {
-	return related.Entry{RunStatus: &e.Status, ClockOffset: e.ClockOffset, SkewedFailures: e.SkewedFailures}
+	return related.Entry{RunStatus: &e.Status, ClockOffset: e.ClockOffset, SavedLifetime: e.SavedLifetime, SkewedFailures: e.SkewedFailures}
 }
 
 func (e *entry) isFailure() bool { return e.HasSummary && hasFailures(&e.Status) }
@@ -293,6 +295,7 @@ func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.R
 	next.HasTimes, next.HasPartialTimes, next.OldestTime = true, !ages.IsComplete, now.Add(-slices.Max(values))
 	if status.Input == next.Input {
 		next.ClockOffset = computeClockOffset(ages, status.EndTime, now)
+		next.SavedLifetime = related.ComputeSavedLifetime(&status.Summary, slices.Collect(maps.Values(ages.Highest)), now, m.getOverlapMargin())
 	}
 	return nil
 }

@@ -141,7 +141,7 @@ func (l *listing) findRelations(ctx context.Context, listed []recording.RunStatu
 		l.relations[run.Name] = search.GetIndexedRelations(run.Name)
 	}
 	allRuns, unindexedRuns := related.NewMemoryIndex(expirable), related.NewMemoryIndex(unindexed)
-	hasClockOffsets := slices.ContainsFunc(l.subjects, func(run related.Entry) bool { return run.ClockOffset != 0 })
+	hasClockOffsets := slices.ContainsFunc(l.subjects, func(run related.Entry) bool { return len(run.ListLifetimes()) > 1 })
 	for _, run := range l.subjects {
 		if !hasFailures(run.RunStatus) {
 			continue
@@ -279,6 +279,7 @@ func (p policy) fetchSavedTimes(ctx context.Context, catalog *recording.Catalog,
 		}
 		if p.needsTimes(run.RunStatus, now) {
 			run.ClockOffset = computeClockOffset(ages, run.EndTime, now)
+			run.SavedLifetime = related.ComputeSavedLifetime(&run.Summary, slices.Collect(maps.Values(ages.Highest)), now, p.getOverlapMargin())
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -52,10 +53,12 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 	starts, now := make([]start, len(result.starts)), m.getTime()
 	for index, scanned := range result.starts {
 		age := time.Duration(math.MaxInt64)
+		var highestAges []time.Duration
 		for _, name := range scanned.StreamNames {
-			age = min(age, ages.Saved[name])
+			age, highestAges = min(age, ages.Saved[name]), append(highestAges, ages.Highest[name])
 		}
-		starts[index] = start{Start: scanned, savedTime: now.Add(-age)}
+		savedLifetime := related.ComputeSavedLifetime(&scanned.Summary, highestAges, now, m.getOverlapMargin())
+		starts[index] = start{Start: scanned, savedTime: now.Add(-age), savedLifetime: savedLifetime}
 	}
 	return starts, nil
 }
