@@ -142,6 +142,8 @@ type entry struct {
 	// SkewedFailures is that of related.Entry, as of the failures that getFailureKey described as FailureKey.
 	SkewedFailures []recording.Interval `json:",omitzero"`
 	FailureKey     string               `json:",omitzero"`
+	// HoldSchedule is zero unless the run has failed in a fleet of several groups.
+	HoldSchedule holdSchedule `json:",omitzero"`
 }
 
 func (e *entry) getSubject() related.Entry {

@@ -222,6 +222,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 	if firstErr = cmp.Or(firstErr, expiryErr); isExpired {
 		return nil, false, firstErr
 	}
+	firstErr = cmp.Or(firstErr, m.saveDueHolds(ctx, current, look))
 	status := recording.DescribeRun(run)
 	isUnsealed := look.next.HasStreams && !status.IsSealed
 	if isUnsealed && look.rank != 0 {

@@ -230,6 +230,9 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 			return false
 		}
 	}
+	if holdTime := next.HoldSchedule.DueTime; !holdTime.IsZero() {
+		scheduled.DueTime = getEarlier(holdTime, cmp.Or(scheduled.DueTime, holdTime))
+	}
 	p.current.replaceEntry(run.Name, next, &scheduled)
 	return true
 }
