@@ -227,29 +227,36 @@ static long copy_bytes(int source, long *source_offset, int target, long *target
   return total ?: result;
 }
 
-// The system call is disabled, since no event would have its bytes.
+size_t recorded_copy_size;
+
+// The system call is disabled, since no event would have its bytes. The pseudo-call copies none.
 static long hook_copy_file_range(int source, long *source_offset, int target, long *target_offset,
                                  size_t size, unsigned flags) {
   struct stat from, to;
   if (issue_pseudo_call(source, (long)&from, 0, 0, SYS_fstat) ||
       issue_pseudo_call(target, (long)&to, 0, 0, SYS_fstat))
     return set_errno(-EBADF);
+  if (!flags && HAS_FEATURE(FEATURE_CHECKED_COPIES) &&
+      set_errno(issue_pseudo_call(source, (long)source_offset, target, (long)target_offset,
+                                  SYS_copy_file_range)))
+    return -1;
   if (flags || !S_ISREG(from.st_mode) || !S_ISREG(to.st_mode))
     return set_errno(-EINVAL);
   long start =
       source_offset ? *source_offset : issue_pseudo_call(source, 0, SEEK_CUR, 0, SYS_lseek);
+  size_t limit = from.st_size ?: COPY_BUFFER_SIZE, remaining_size = limit;
   if (from.st_ino == to.st_ino && from.st_dev == to.st_dev) {
     long distance = start - (target_offset ? *target_offset
                                            : issue_pseudo_call(target, 0, SEEK_CUR, 0, SYS_lseek));
     if ((size_t)MAX(distance, -distance) < MIN(size, (size_t)MAX(from.st_size - start, 0)))
       return set_errno(-EINVAL);
     if (distance < 0 && from.st_size - start >= COPY_BUFFER_SIZE) // or a later read gets the copy
-      size = MIN(size, (size_t)(from.st_size - start));
+      remaining_size = from.st_size - start;
   }
   if (issue_pseudo_call(target, F_GETFL, 0, 0, SYS_fcntl) & O_APPEND)
     return set_errno(-EBADF);
-  return set_errno(copy_bytes(source, source_offset, target, target_offset,
-                              MIN(size, (size_t)from.st_size ?: COPY_BUFFER_SIZE)));
+  limit = MIN(limit, MAX(remaining_size, recorded_copy_size));
+  return set_errno(copy_bytes(source, source_offset, target, target_offset, MIN(size, limit)));
 }
 
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.

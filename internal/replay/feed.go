@@ -301,6 +301,8 @@ func (p *process) applyInput(owner *thread, e *event.Event) error {
 		if isRawClockRead(e) {
 			p.rawClockRead = new(*e)
 		}
+	case unix.SYS_FSTAT, unix.SYS_FCNTL:
+		return p.trackFileCopy(owner, e)
 	case unix.SYS_SET_TID_ADDRESS:
 		owner.exitFutex = call.Arguments[0]
 	case unix.SYS_ARCH_PRCTL:

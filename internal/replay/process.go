@@ -103,7 +103,8 @@ type thread struct {
 	search                  *preemptionSearch // for that preemption
 	// The last read of CLOCK_MONOTONIC in the recording, and the answer to that of an edited script.
 	recordedTime, answeredTime int64
-	masks                      signalMasks // only of an edited script
+	masks                      signalMasks         // only of an edited script
+	copyOperands               [2]event.FileStatus // the results of the last two fstat calls; see trackFileCopy
 }
 
 func newProcess(session *Session, index int, summary *event.Process) *process {

@@ -57,10 +57,15 @@ const (
 	FeatureFileRanges
 	// FeatureAESKeys says that the shim records CallAESKey.
 	FeatureAESKeys
+	// FeatureCheckedCopies says that the kernel checks the operands of libc's copy_file_range, and that no copy reads its own output.
+	FeatureCheckedCopies
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1
 )
+
+// CopyBufferSize is the size of the mapping through which the shim's copy_file_range reads and writes.
+const CopyBufferSize = 128 << 10
 
 // ImageFeatures is the index of the Features in the Arguments of CallImage.
 const ImageFeatures = 5

@@ -94,7 +94,7 @@ var limits = []constant{
 	{"PROBED_WORD_DIVISOR", 5},       // for each further level, so 3 words and then none
 	{"MAX_PROBED_PAGE_COUNT", 512},
 
-	{"COPY_BUFFER_SIZE", 128 << 10},
+	{"COPY_BUFFER_SIZE", event.CopyBufferSize},
 	{"TRANSFER_QUOTA_DIVISOR", 128}, // what a process sends to sockets with sendfile takes at most 1/128 of the ring per second
 
 	{"TRACKED_FUTEX_COUNT", 16}, // see yield_to_woken_thread

@@ -30,6 +30,16 @@ CASE(copy_rest_to_same_file) {
 
 static void print_result(long result) { printf(" %ld\n", result < 0 ? -errno : result); }
 
+CASE(copy_with_invalid_operands) {
+  int target = memfd_create("target", 0), source = memfd_create("source", 0);
+  write(source, "content", 7);
+  print_result(copy_file_range(open("/etc/passwd", O_RDONLY), 0, target, 0, 10, 0));
+  print_result(copy_file_range(open("/proc/version", O_RDONLY), 0, target, 0, 10, 0));
+  print_result(copy_file_range(open("/", O_RDONLY), 0, target, 0, 10, 0));
+  print_result(copy_file_range(source, (off_t *)8, target, 0, 10, 0));
+  print_result(lseek(target, 0, SEEK_END));
+}
+
 CASE(vmsplice_and_tee) {
   static char content[1 << 20] = "abcdef", copy[4];
   int ends[2], other_ends[2];
