@@ -22,7 +22,7 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		owner.isSkipping = false
 		p.checks.push(check{kind: checkSkipped, thread: owner, event: e})
 		return true, true, nil
-	case e.Call == event.CallSignal || e.Kind == event.KindExit && (e.Call == unix.SYS_RT_SIGTIMEDWAIT || e.Call.IsKernelTransfer()):
+	case e.Call == event.CallSignal || e.Kind == event.KindExit && (e.Call == unix.SYS_RT_SIGTIMEDWAIT || e.Call == unix.SYS_READ || e.Call.IsKernelTransfer()):
 		if !p.checks.isEmpty() {
 			return true, false, nil
 		}
@@ -70,7 +70,10 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 				p.alignment.stall = stallTimer{} // the script is waiting for the reference
 				return true, false, err
 			}
-			owner.masks.lastDifference = owner.masks.getDifference()
+			owner.masks.noteCommonCall()
+			if gap, isGap := p.findDiscardedSignalGap(e); isGap {
+				return true, p.haltAtGap(gap), nil
+			}
 		}
 		return p.feedMatch(owner, e)
 	case isFutexWait(e) && (isFutexWait(actual) || actualTolerance == edit.Required):

@@ -19,6 +19,12 @@ func TestEditOfCallWithEffectDiverges(t *testing.T) {
 		"blocked signal":       {handler + "pass\n" + restore + send, "pass", block},
 		"blocked fatal signal": {"pass\n" + send, "pass", block},
 		"unblocked signal":     {handler + block + "\n" + send + "\n" + unblock, block, "pass"},
+		"pending at exit":      {block + "\n" + send, block, "pass"},
+		"pending after exec":   {block + "\n" + send + "; os.execv('/bin/true', ['true'])", block, "pass"},
+		"pending from child":   {block + "\nif not os.fork(): os.kill(os.getppid(), 10); os._exit(0)\nos.wait()", block, "pass"},
+		"blocked later":        {block + "\n" + send + "\nos.chdir('/'); " + unblock, block + "\n" + send, send + "\n" + block},
+		"briefly unblocked":    {block + "\n" + send + "\npass", "pass", unblock + "; " + block},
+		"signalfd":             {block + "\n" + send + "\nos.read(ctypes.CDLL(None).signalfd(-1, (512).to_bytes(128, 'little'), 0), 128)", block, "pass"},
 		"link to time zone":    {`if 1: os.symlink("/usr/share/zoneinfo/UTC", __file__ + ".zone")`, "if 1", "if 0"},
 		"removal of cache":     {cache + "os.rmdir('__pycache__')", "os.rmdir", "str"},
 		"redirection":          {"os.dup2(2, os.pipe()[1])", "os.dup2", "max"},
@@ -31,6 +37,18 @@ func TestEditOfCallWithEffectDiverges(t *testing.T) {
 				t.Errorf("the output is %q, expected the added line", output)
 			}
 		})
+	}
+}
+
+func TestEditThatUnblocksSignalHaltsOnlyIfItMayBePending(t *testing.T) {
+	const block = "signal.pthread_sigmask(signal.SIG_BLOCK, [10])\n"
+	for ending, expected := range map[string]replay.Status{
+		"os.chdir('/')": replay.StatusReproduced,
+		"os.kill(os.getpid(), 10); os.kill(os.getpid(), 9)":           replay.StatusGap,
+		"os.kill(os.getpid(), 10); signal.signal(10, signal.SIG_IGN)": replay.StatusGap,
+	} {
+		replayEdit(t, block+ending, block, "").requireStatus(t, expected)
+		replayEdit(t, block+ending, block, block+"print('added', flush=True)\n").requireStatus(t, replay.StatusReproduced)
 	}
 }
 

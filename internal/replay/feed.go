@@ -64,6 +64,9 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 		} else if err != nil { // earlier events are verified first
 			return false, nil
 		}
+		if gap, isGap := p.findDiscardedSignalGap(e); isGap {
+			return p.haltAtGap(gap), nil
+		}
 		return p.feedEnd(e)
 	default:
 	}

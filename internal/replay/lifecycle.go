@@ -80,7 +80,7 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 	child.inheritGaps(p, entry)
 	p.passSharedAddressSpace(child, entry)
 	if p.editor != nil {
-		child.editor, child.thread.masks = p.editor.Fork(child.summary.PID), owner.masks
+		child.editor, child.thread.masks = p.editor.Fork(child.summary.PID), owner.masks.copyForChild()
 	}
 	if stack := arguments[cloneStack]; stack != 0 {
 		child.writeUint64(child.channel.GetFrameAddress()+uint64(unsafe.Offsetof(shm.Frame{}.StackPointer)), stack)
