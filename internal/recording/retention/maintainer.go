@@ -64,6 +64,9 @@ type Maintainer struct {
 	index           atomic.Pointer[index]
 	// holdSemaphore keeps concurrent expiries from saving the same holds.
 	holdSemaphore *semaphore.Weighted
+	// isSpaceLow says that minLowSpaceCount stores had no spare space at the start of the latest pass.
+	isSpaceLow       atomic.Bool
+	minLowSpaceCount int
 
 	mutex     sync.Mutex
 	scans     map[string]*scanResult
@@ -105,7 +108,7 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 		publisher: recording.NewPublisher(catalog, options.Deriver, options.Logger), storeName: options.StoreName, logger: options.Logger,
 		getTime: options.GetTime, probeTimeout: time.Second, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
 		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}}, holdSemaphore: semaphore.NewWeighted(1),
-		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount),
+		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount), minLowSpaceCount: 2,
 	}
 	m.index.Store(openIndex(options.Disk, m.policy))
 	return m
@@ -161,7 +164,7 @@ func (m *Maintainer) forgetScans() {
 }
 
 // listAvailableStores returns the stores that are caught up and accept data. If all are full, they still have to expire runs,
-// also if that keeps them from catching up.
+// also if that keeps them from catching up. It updates isSpaceLow.
 func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 	ctx, cancel := stall.WithTimeout(ctx, m.probeTimeout)
 	defer cancel()
@@ -173,7 +176,11 @@ func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 	}
 	probes.Wait()
 	var writable, caughtUp, full []string
+	lowSpaceCount := 0
 	for index, status := range statuses {
+		if status.Incarnation != 0 && !status.IsJoining && !status.HasSpareSpace {
+			lowSpaceCount++
+		}
 		if status.Incarnation != 0 && !status.IsJoining && !status.IsWritable {
 			full = append(full, names[index])
 		}
@@ -183,6 +190,7 @@ func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 			}
 		}
 	}
+	m.isSpaceLow.Store(lowSpaceCount >= m.minLowSpaceCount)
 	if len(caughtUp) == 0 {
 		return full
 	}

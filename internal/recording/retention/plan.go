@@ -73,7 +73,7 @@ func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *rec
 	if !isKept || known.Status.HasRepeatedScript {
 		failures = current.findRetainingFailures(known)
 	}
-	return failures, isKept || len(failures) > 0
+	return failures, isKept || len(failures) > 0 || len(m.findSurplusFailures(current, known)) > 0
 }
 
 // mayExpire reports, without asking a store, whether a start of run may have been saved before deadline and be expirable. known may be nil.
@@ -123,7 +123,7 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if err != nil {
 		return nil, err
 	}
-	expired := m.selectExpired(starts, deadline, append(held, current.findRetainingFailures(known)...))
+	expired := m.selectExpired(starts, deadline, slices.Concat(held, current.findRetainingFailures(known), m.findSurplusFailures(current, known)))
 	if err := current.getError(); err != nil { // a failure or a combination may have been missed
 		return nil, err
 	}

@@ -304,11 +304,18 @@ func (r *repository) checkFreeSpace(kind object.Kind) error {
 	return r.checkFreeBytes()
 }
 
+// hasSpareSpace returns storerpc.Status.HasSpareSpace for storedBytes, which excludes the quarantine.
+func (r *repository) hasSpareSpace(storedBytes uint64) bool {
+	quota := r.options.MaxStoredBytes
+	return storedBytes+r.options.MinFreeBytes < r.freeBytes.Load() && (quota == 0 || 2*storedBytes+r.quarantine.storedBytes.Load() < quota)
+}
+
 func (r *repository) checkFreeBytes() error {
 	if checkTime := r.spaceCheckTime.Load(); checkTime != nil && time.Since(*checkTime) < spaceCheckInterval {
 		return nil
 	}
 	freeBytes, err := r.disk.GetFreeBytes()
+	r.freeBytes.Store(freeBytes)
 	if err == nil && freeBytes < r.options.MinFreeBytes {
 		err = storerpc.CodeFull.Errorf("%d bytes are free, and %d are reserved", freeBytes, r.options.MinFreeBytes)
 	} else if err == nil {

@@ -249,6 +249,6 @@ func (e *engine) getStatus() storerpc.Status {
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
 		SegmentVersion: segment.ChainedVersion, DiskError: diskError, CopyWarning: e.store.copyWarning,
-		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(),
+		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(), HasSpareSpace: e.hasSpareSpace(e.storedBytes),
 	}
 }

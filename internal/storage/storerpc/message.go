@@ -120,6 +120,8 @@ type Status struct {
 	ObjectCount  int    `json:"object_count"`
 	DamagedCount int    `json:"damaged_count"`
 	StoredBytes  uint64 `json:"stored_bytes"`
+	// HasSpareSpace says that the disk and the quota have room for StoredBytes once more.
+	HasSpareSpace bool `json:"spare_space,omitempty"`
 	// MonotonicTime is the store's CLOCK_MONOTONIC in nanoseconds. Values are
 	// comparable only within one incarnation.
 	MonotonicTime int64 `json:"monotonic_time"`
