@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -45,6 +46,10 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 	p.rememberTimestamp(e)
 	alignDeadline(owner, e)
 	actual := &owner.call
+	if p.editor.IsRedirecting(p.table) || p.editor.ClosesSavedOutput(actual, p.table) {
+		return true, false, p.continueRedirection(owner, e)
+	}
+	alignEnvironment(actual, e)
 	actualTolerance, recordedTolerance := p.classifyCall(actual), p.classifyCall(e)
 	if recordedTolerance == edit.Replaced {
 		p.editor.RememberStatus(e, p.table)
@@ -88,7 +93,47 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		p.skipEvent(owner, e)
 		return true, true, nil
 	}
-	return false, false, nil
+	return p.emulateRedirection(owner), false, nil
+}
+
+// emulateRedirection answers the owner's call, and returns true, if it is a step of an added redirection of descriptor 1.
+func (p *process) emulateRedirection(owner *thread) bool {
+	result, isEmulated := p.editor.EmulateRedirection(&owner.call, p.table)
+	if isEmulated {
+		p.finishCall(owner, result, nil)
+	}
+	return isEmulated
+}
+
+// continueRedirection answers a call during an added redirection. next is the recorded event that follows that.
+func (p *process) continueRedirection(owner *thread, next *event.Event) error {
+	switch {
+	case p.emulateRedirection(owner):
+		return nil
+	case p.classifyCall(&owner.call) == edit.Required || p.editor.UsesOtherFile(&owner.call):
+		return p.newDivergence(next, &owner.call, "the edit has closed, replaced or duplicated descriptor 1, and has not restored it")
+	default:
+		return p.emulateCall(owner)
+	}
+}
+
+// alignEnvironment gives the exec actual the buffers of the recorded one, if only the position of the variable _ differs.
+// bash moves that after its first builtin.
+func alignEnvironment(actual, recorded *event.Event) {
+	moveVariableToEnd := func(buffers event.Buffers) []byte {
+		var others, moved event.Buffers
+		for role, content := range buffers.All() {
+			if role == event.RoleEnvironment && bytes.HasPrefix(content, []byte("_=")) {
+				moved = moved.Append(role, content)
+			} else {
+				others = others.Append(role, content)
+			}
+		}
+		return append(others, moved...)
+	}
+	if recorded.Call.IsExec() && bytes.Equal(moveVariableToEnd(actual.Buffers), moveVariableToEnd(recorded.Buffers)) {
+		copy(actual.Buffers, recorded.Buffers)
+	}
 }
 
 // compareTransfer returns a divergence if exit is that of a kernel transfer from a file that the edit has changed.
@@ -181,6 +226,7 @@ func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed boo
 			return true, false, err
 		}
 	}
+	p.editor.ApplyCommonCall(e)
 	if e.Kind == event.KindInput {
 		p.editor.Remember(e)
 		p.editor.RememberLink(e, p.table)

@@ -152,11 +152,39 @@ func TestRemovedOutputKeepsAMonotonicRead(t *testing.T) {
 	knownissue.ExpectIntermittentFailure(t, "source-edit-shifts-monotonic-reads", "the call differs", err)
 }
 
-func TestEditedDashScriptMayRedirectItsOutput(t *testing.T) {
-	session, _ := recordAndEdit(t, "dash", [][2]string{{"main.sh", "#EDIT\necho $$ | cat\n"}}, "echo added >&2", replay.Options{})
-	result, err := session.Run(t.Context())
-	if requireNoError(t, err); result.Divergence != nil {
-		err = result.Divergence
+func TestEditedShellScriptMayRedirectOnlyItsAddedOutput(t *testing.T) {
+	const function = "get_vlan() {\n#EDIT\necho 100\n}\n"
+	for _, shell := range []string{"bash", "dash"} {
+		for name, script := range map[string]string{
+			"first line":   "#EDIT\n/bin/true\necho 100\n",
+			"substitution": function + "echo $(get_vlan)\n",
+			"pipeline":     function + "get_vlan | cat\n",
+			"file":         function + "get_vlan >$0.out; cat $0.out\n",
+		} {
+			t.Run(shell+" "+name, func(t *testing.T) {
+				t.Parallel()
+				files := [][2]string{{"main.sh", script}}
+				session, _ := recordAndEdit(t, shell, files, "echo added >&2; echo again >/dev/stderr", replay.Options{})
+				if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed.Stdout != "100\n" || replayed.Stderr != "added\nagain\n" {
+					t.Errorf("replayed %+v, expected the recorded stdout and the added stderr", replayed)
+				}
+				lines := []string{"exec >&-", "echo added >&- || :"}
+				if name != "first line" {
+					lines = append(lines, "exec >&2", "echo added", "{ echo 100; return; } >&2", "{ echo added >&3; } 3>&1 >&2")
+				}
+				for _, line := range lines {
+					session, _ := recordAndEdit(t, shell, files, line, replay.Options{})
+					if result, err := session.Run(t.Context()); err != nil || result.Divergence == nil {
+						t.Errorf("adding %q gives no divergence (error %v)", line, err)
+					}
+				}
+			})
+		}
 	}
-	knownissue.ExpectFailure(t, "added-dash-redirection-diverges", "the call differs", err)
+}
+
+func TestEditThatUsesSavedPipeDiverges(t *testing.T) {
+	for _, statement := range []string{"os.dup(1)", "saved = os.dup(1); os.write(saved, b'x'); os.close(saved)"} {
+		replayEdit(t, "os.dup2(os.pipe()[1], 1); pass", "pass", statement).requireStatus(t, replay.StatusDiverged)
+	}
 }

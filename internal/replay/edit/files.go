@@ -67,7 +67,7 @@ func (p *Process) emulateFileCall(call *event.Event, target target, content []by
 	}
 	switch {
 	case call.Call == unix.SYS_OPEN || call.Call == unix.SYS_OPENAT:
-		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: -1, Ordinal: int32(p.addedCount)}, Kind: descriptor.KindFile, Path: target.path})
+		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: editedFileOwner, Ordinal: int32(p.addedCount)}, Kind: descriptor.KindFile, Path: target.path})
 	case call.Call == unix.SYS_FCNTL:
 		return p.emulateControl(call, target)
 	case target.description == nil:

@@ -38,6 +38,9 @@ func newFailure(errno unix.Errno) Answer { return Answer{Result: -int64(errno)} 
 // firstAddedDescriptor lies above any recorded descriptor.
 const firstAddedDescriptor = 1 << 20
 
+// editedFileOwner is the descriptor.ID.Process of a source file that only the edit has opened.
+const editedFileOwner = -1
+
 // Process is the state of one process of an edited script.
 type Process struct {
 	sources *Sources
@@ -73,9 +76,13 @@ type target struct {
 
 var streamNumbers = map[string]int{"/dev/stdout": unix.Stdout, "/dev/stderr": unix.Stderr}
 
+func hasDescriptor(call *event.Event) bool {
+	return strings.HasPrefix(call.GetSpec().Arguments, string(event.ArgumentDescriptor))
+}
+
 func (p *Process) findTarget(call *event.Event, table *descriptor.Table) target {
 	number := unix.AT_FDCWD
-	if strings.HasPrefix(call.GetSpec().Arguments, string(event.ArgumentDescriptor)) {
+	if hasDescriptor(call) {
 		number = int(call.Arguments[0])
 	}
 	if name := call.Buffers.Find(event.RolePath); len(name) > 0 {
