@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/andybalholm/brotli"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
@@ -48,10 +49,17 @@ func TestSecretOfAnEncodedMessageIsMasked(t *testing.T) {
 		t.Fatal(err)
 	}
 	compressedHeader := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n", compressed.Len())
+	var brotliBody bytes.Buffer
+	brotliWriter := brotli.NewWriter(&brotliBody)
+	inspecttest.RequireValue(brotliWriter.Write([]byte(strings.Repeat("interface Gi0/1\n", 50) + "wpa-passphrase " + secret + "\n")))
+	if err := brotliWriter.Close(); err != nil {
+		t.Fatal(err)
+	}
 	chunks := formatChunks(`{"pass`, `word"`, `: "SECRET-7`, `-SECRET"}`, "")
 	for name, payloads := range map[string][]string{
 		"gzip":             {compressedHeader, compressed.String()},
 		"gzip until close": {"HTTP/1.0 200 OK\r\nContent-Encoding: gzip\r\n\r\n" + compressed.String()},
+		"Brotli":           {"HTTP/1.0 200 OK\r\nContent-Encoding: br\r\n\r\n" + brotliBody.String()},
 		"separate chunks":  append([]string{chunkedHeader}, chunks...),
 		"joined chunks":    {chunkedHeader + strings.Join(chunks, "")},
 		"form": {"POST / HTTP/1.1\r\nHost: a\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: 28\r\n\r\n",
