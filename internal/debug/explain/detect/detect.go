@@ -63,7 +63,7 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 			found.SetEvidence(finding.QuotedInMessage, !d.Failure.IsKilled)
 			found.AddEvidence(finding.FollowedByWork)
 		}
-		found.SetEvidence(finding.EndedScript, d.hasEndedScript(found))
+		found.SetEvidence(finding.EndedScript, d.hasEndedScript(ctx, found))
 		d.addEarlierException(found)
 		d.markCleanUp(found, found.Fault.ID.Process)
 	}
