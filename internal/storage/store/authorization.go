@@ -58,7 +58,7 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		return isRemovalCheck || mayAppend(caller, request.Key, hasEntries)
 	case storerpc.MethodListChanges:
 		return mayFollowChanges(caller.Role)
-	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations:
+	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations, storerpc.MethodListUnseenTombstones, storerpc.MethodSaveContacts:
 		return caller.Role == pki.RoleStore
 	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
 		return caller.Role == pki.RoleAdmin

@@ -180,6 +180,7 @@ func (w *backupWriter) copyStore(ctx context.Context) error {
 	lineage.EpochNames, err = replica.disk.ListDirectory(epochDirectory)
 	_, creationErr := replica.disk.ListDirectory(lineageDirectory)
 	histories := primary.status.Histories
+	err = cmp.Or(err, replica.writeContactsFile(contactsFile{Contacts: endStatus.Contacts}))
 	return cmp.Or(err, creationErr, replica.writeHistoryFiles(histories, len(histories) > 0), replica.writeLineageFile(lineage, 1))
 }
 

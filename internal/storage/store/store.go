@@ -38,6 +38,7 @@
 // A tombstone deletes objects only with the approval of an administrator or of two
 // stores (approval.go), and is forgotten once no disk can lack it (epoch.go).
 // Objects of a backup that may have missed a forgotten one are quarantined (quarantine.go).
+// Restored objects are copied before the tombstones of a later backup take effect (contacts.go).
 package store
 
 import (
@@ -212,6 +213,7 @@ func (s *Store) loadEngine() *engine {
 	e.loadInventory(isOverlaid)
 	isIndexDamaged := isOverlaid || errors.Is(s.engine.Load().getIndexError(), lsm.ErrDamaged)
 	e.recoveryErr = errors.Join(lineageErr, e.recoverState(isIndexDamaged), e.loadEpoch())
+	e.loadContacts()
 	for index, cursor := range e.getPeerCursors() {
 		e.peers[index].backlog.resumeAt(cursor)
 	}

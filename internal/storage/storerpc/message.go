@@ -149,8 +149,9 @@ type Status struct {
 	LostRunCount int      `json:"lost_run_count,omitempty"`
 	// View is that of the response, and is set by the client.
 	View View `json:"-"`
-	// Lineage is set only for a peer or an administrator that requests it.
-	Lineage *Lineage `json:"lineage,omitempty"`
+	// Lineage and Contacts are set only for a peer or an administrator that requests them.
+	Lineage  *Lineage `json:"lineage,omitempty"`
+	Contacts Contacts `json:"contacts,omitempty"`
 	GroupReport
 }
 
