@@ -49,6 +49,8 @@ type History struct {
 	Scripts [][]*Call
 	// FalseAssumption is the assumption of `reprise edges` that the history violates, or empty.
 	FalseAssumption string
+	// MaxClockSkew is the largest difference between the clocks of two scripts in the recording.
+	MaxClockSkew time.Duration
 	// lateKeys has the usedKeys of the calls that violate the assumption noLateRequest.
 	lateKeys string
 }
@@ -118,7 +120,7 @@ type FaultScore struct {
 	ConfidentCount, ExcusedCount int
 	// GuessCount leaves out the guesses from dropped requests.
 	GuessCount, WrongGuessCount int
-	// Violations describe the other reversed proven and likely edges.
+	// Violations describe the other reversed proven and likely edges, and the reversed ones of peerOrderRule.
 	Violations []string
 }
 
@@ -131,7 +133,12 @@ func (s *FaultScore) AddHistory(history *History, accesses map[string]*Call, edg
 	for _, edge := range edges {
 		from, to := accesses[edge.From], accesses[edge.To]
 		switch {
-		case from == nil || to == nil || strings.HasPrefix(edge.Rule, "send_") || edge.Rule == peerOrderRule: // those rules order accesses, and say nothing of effects
+		case from == nil || to == nil || strings.HasPrefix(edge.Rule, "send_"): // those rules order accesses, and say nothing of effects
+		case edge.Rule == peerOrderRule:
+			if from.Start > to.Start+history.MaxClockSkew {
+				s.Violations = append(s.Violations, fmt.Sprintf("%s seed %d: %s edge %s -> %s reverses the sends: %s\n%s",
+					history.Service, history.Seed, edge.Rule, edge.From, edge.To, edge.Evidence, history.Format(accesses)))
+			}
 		case edge.Confidence == "guess":
 			s.GuessCount += countIf(from.Rank != 0)
 			s.WrongGuessCount += countIf(from.Rank != 0 && isReversed(from, to))

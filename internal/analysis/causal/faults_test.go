@@ -46,6 +46,7 @@ func convertHistory(history *ordercheck.History) (*eventtest.Log, map[string]*or
 		if hostCount > 1 {
 			skew = time.Duration(random.Int64N(int64(2*clockError))) - clockError
 			log.SetClockOffset(host, 0, clockError)
+			history.MaxClockSkew = 2 * clockError
 		}
 		addAccess := func(simulated time.Duration, add func()) {
 			firstIndex := len(process.Events)
