@@ -47,7 +47,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0x7fffff
+#define ALL_FEATURES 0xffffff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -346,6 +346,8 @@
 #define THREAD_BREAKPOINT_SCRATCH 216
 #define PARAMETER_PREFIX "REPRISE_SHIM="
 #define CHILD_FLAG "--child"
+#define TRANSLATOR_SUFFIX "-amd64-linux"
+#define TRANSLATOR_LAUNCHER_PREFIX "valgrind"
 #define SUDO_SUFFIX "/sudo"
 #define USER_CHANGER_SUFFIX "/runuser"
 #define SHIM_FILE_NAME "reprise-shim"
@@ -2055,6 +2057,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(CUSTOM, getenv, "getenv", true && HAS_FEATURE(0x0), ) \
   X(LOOKUP, mmap, "mmap", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, copy_file_range, "copy_file_range", true && HAS_FEATURE(0x4000), ) \
+  X(CUSTOM, _dl_find_object, "_dl_find_object", true && HAS_FEATURE(0x800000), ) \
   X(PARALLEL, deflate, "deflate", true && HAS_FEATURE(0x20), a ? ((uint32_t *)a)[2] : 0, 0) \
   X(ARGUMENT, gdbm_open, "gdbm_open", true && HAS_FEATURE(0x200), a, b, c | 0x80, d, e) \
   X(ARGUMENT, gdbm_fd_open, "gdbm_fd_open", true && HAS_FEATURE(0x200), a, b, c, d | 0x80, e) \

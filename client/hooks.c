@@ -128,7 +128,7 @@ static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; 
     long result = issue_pseudo_call(a, clock, deadline, 0, call);                                  \
     if (!result)                                                                                   \
       return 0;                                                                                    \
-    if (result == -ECANCELED) /* a tail call, since the shim has no unwind tables */               \
+    if (result == -ECANCELED) /* a tail call, which needs no unwind tables */                      \
       return original_pthread_testcancel(0, 0, 0, 0);                                              \
     *(int *)original___errno_location(0, 0, 0, 0) = -result;                                       \
     return -1;                                                                                     \
@@ -188,6 +188,17 @@ static const char *hook_getenv(const char *name) {
   if (is_equal(name, "OPENBLAS_NUM_THREADS") && EXCHANGE(is_called_by_openblas, false))
     return "1";
   return (char *)original_getenv((long)name, 0, 0, 0) ?: DEFAULT_VARIABLES(MATCH_VARIABLE) NULL;
+}
+
+// The unwinder of libgcc gets the tables for an address from this function of glibc 2.35.
+static int hook__dl_find_object(uint64_t address, uint64_t *result) {
+  if (!is_shim_address(address))
+    return original__dl_find_object(address, (long)result, 0, 0);
+  uint64_t start = (uint64_t)__ehdr_start,
+           table = start + find_segment(__ehdr_start, PT_GNU_EH_FRAME)->p_offset,
+           found[] = {0, start, (uint64_t)_end, 0, table}; // struct dl_find_object
+  memcpy(result, found, sizeof found);
+  return 0;
 }
 
 static long set_errno(long result) {

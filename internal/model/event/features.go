@@ -59,6 +59,8 @@ const (
 	FeatureAESKeys
 	// FeatureCheckedCopies says that the kernel checks the operands of libc's copy_file_range, and that no copy reads its own output.
 	FeatureCheckedCopies
+	// FeatureUnwindTables says that an exception or a cancellation can unwind the frame of a hook.
+	FeatureUnwindTables
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1
