@@ -54,6 +54,20 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 	if recordedTolerance == edit.Replaced {
 		p.editor.RememberStatus(e, p.table)
 	}
+	// A served file keeps the recorded failure of a status call, so the recording first catches up with that call.
+	if actualTolerance == edit.Replaced && edit.IsStatusCall(actual) {
+		if recordedTolerance == edit.Replaced && !edit.IsStatusCall(e) && len(p.threads) == 1 {
+			p.skipEvent(owner, e)
+			return true, true, nil
+		}
+		if recordedTolerance == edit.Replaced && isEqualCall(e, actual, true) {
+			p.skipEvent(owner, e)
+			return true, true, p.emulateCall(owner)
+		}
+		if recordedTolerance == edit.Required && isEqualCall(e, actual, true) {
+			actualTolerance = edit.Required
+		}
+	}
 	if owner.masks.synchronizeMasks(e); actual.Call == unix.SYS_RT_SIGPROCMASK && owner.masks.getDifference() != 0 {
 		actualTolerance = edit.Replaced // the recorded answer is another mask
 	}
@@ -81,7 +95,7 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 			}
 		}
 		return p.feedMatch(owner, e)
-	case isFutexWait(e) && (isFutexWait(actual) || actualTolerance == edit.Required):
+	case isFutexWait(e) && !p.isFutexSleep(e) && (isFutexWait(actual) || actualTolerance == edit.Required):
 		p.skipEvent(owner, e)
 		return true, true, nil
 	case actualTolerance == edit.Optional && (recordedTolerance == edit.Required || !isMemoryCall(e)):
@@ -175,8 +189,12 @@ func (p *process) rememberNextQuery(query *event.Event) {
 
 // parseTimespec returns the nanoseconds of the RoleStruct in buffers, or 0.
 func parseTimespec(buffers event.Buffers) int64 {
+	return decodeTimespec(buffers.Find(event.RoleStruct))
+}
+
+func decodeTimespec(encoded []byte) int64 {
 	var value unix.Timespec
-	_, _ = binary.Decode(buffers.Find(event.RoleStruct), binary.LittleEndian, &value)
+	_, _ = binary.Decode(encoded, binary.LittleEndian, &value)
 	return value.Nano()
 }
 
@@ -210,6 +228,8 @@ func (p *process) classifyCall(call *event.Event) edit.Tolerance {
 		return edit.Replaced
 	case isMemoryCall(call), call.Call == event.CallInstruction:
 		return edit.Optional
+	case p.isFutexSleep(call):
+		return edit.Required
 	default:
 		return p.editor.Classify(call, p.table)
 	}
@@ -226,7 +246,7 @@ func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed boo
 			return true, false, err
 		}
 	}
-	p.editor.ApplyCommonCall(e)
+	p.editor.ApplyCommonCall(e, p.table)
 	if e.Kind == event.KindInput {
 		p.editor.Remember(e)
 		p.editor.RememberLink(e, p.table)

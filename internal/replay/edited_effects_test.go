@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/fleet/testcluster"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
 )
@@ -70,6 +71,26 @@ func TestKernelTransferOfEditedFileDiverges(t *testing.T) {
 				if content == "vlan 200" && !strings.Contains(divergence.Reason, "moves other bytes") {
 					t.Errorf("diverged because %q, expected the transfer", divergence.Reason)
 				}
+			}
+		})
+	}
+}
+
+func TestUneditedDirectoryReplaysAsRecorded(t *testing.T) {
+	for name, script := range map[string]string{
+		"absent file":      `[ -e hosts ]; if [ -e marker ]; then echo present; else echo absent; fi; : >marker; [ -e marker ] && echo created`,
+		"written file":     `echo started >state; read -r line <state; echo $line; cat state; echo finished >state`,
+		"written by child": `(echo started >new; mv new state); read -r line <state; echo $line; echo finished >state`,
+		"shared offset":    `{ read -r line; head -1 >/dev/null; read -r line; echo $line; } <hosts`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, directory := testcluster.Start(t), t.TempDir()
+			writeFile(t, filepath.Join(directory, "hosts"), "name\ncore-1\ncore-2\n")
+			path := writeFile(t, filepath.Join(directory, "main.sh"), "cd ${0%/*}\n"+script)
+			recorded := cluster.RequireSuccess("record", "--required", "--run", "job", "bash", path)
+			if replayed := cluster.RequireSuccess("replay", "job", "--source", directory+"="+directory); replayed != recorded {
+				t.Errorf("replayed %q, recorded %q", replayed, recorded)
 			}
 		})
 	}

@@ -26,15 +26,19 @@ func replayEdit(t *testing.T, script, oldText, newText string) *replayer {
 
 func TestEditOfUnrecordedArgumentDiverges(t *testing.T) {
 	for name, texts := range map[string][3]string{
-		"mode":        {`os.open(__file__ + ".key", os.O_CREAT | os.O_WRONLY, 0o600)`, "0o600", "0o666"},
-		"disposition": {`signal.signal(signal.SIGTERM, signal.SIG_IGN)`, "SIG_IGN", "SIG_DFL"},
-		"timer":       {`signal.setitimer(signal.ITIMER_REAL, 500)`, "500", "600"},
-		"epoll":       {`select.epoll().register(os.pipe()[0], select.EPOLLIN)`, "EPOLLIN", "EPOLLOUT"},
-		"file times":  {`os.utime(__file__, (100, 200))`, "200", "300"},
-		"ioctl":       {`socket.socket().setblocking(False)`, "False", "True"},
-		"in a thread": {`threading.Thread(target=socket.socket().setsockopt, args=(socket.IPPROTO_IP, socket.IP_TTL, 17)).start()`, "17", "18"},
-		"file offset": {`os.sendfile(os.pipe()[1], os.open(os.__file__, os.O_RDONLY), 10, 4)`, "10", "20"},
-		"crash":       {`ctypes.string_at(0); os.mkdir("/")`, "ctypes.string_at(0)", "pass"},
+		"mode":          {`os.open(__file__ + ".key", os.O_CREAT | os.O_WRONLY, 0o600)`, "0o600", "0o666"},
+		"disposition":   {`signal.signal(signal.SIGTERM, signal.SIG_IGN)`, "SIG_IGN", "SIG_DFL"},
+		"timer":         {`signal.setitimer(signal.ITIMER_REAL, 500)`, "500", "600"},
+		"epoll":         {`select.epoll().register(os.pipe()[0], select.EPOLLIN)`, "EPOLLIN", "EPOLLOUT"},
+		"file times":    {`os.utime(__file__, (100, 200))`, "200", "300"},
+		"ioctl":         {`socket.socket().setblocking(False)`, "False", "True"},
+		"in a thread":   {`threading.Thread(target=socket.socket().setsockopt, args=(socket.IPPROTO_IP, socket.IP_TTL, 17)).start()`, "17", "18"},
+		"file offset":   {`os.sendfile(os.pipe()[1], os.open(os.__file__, os.O_RDONLY), 10, 4)`, "10", "20"},
+		"MD5 key":       {`socket.socket().setsockopt(6, 14, b"\2\0\0\0\x7f\0\0\1" + bytes(122) + b"\3" + bytes(5) + b"old" + bytes(77))`, `"old"`, `"new"`},
+		"priority":      {`os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))`, "param(0)", "param(5)"},
+		"futex timeout": {`threading.Event().wait(0.1)`, "0.1", "900"},
+		"removed wait":  {`threading.Event().wait(0.1)`, ".wait(0.1)", ""},
+		"crash":         {`ctypes.string_at(0); os.mkdir("/")`, "ctypes.string_at(0)", "pass"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

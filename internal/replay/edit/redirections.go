@@ -70,7 +70,8 @@ func (p *Process) EmulateRedirection(call *event.Event, table *descriptor.Table)
 }
 
 // ApplyCommonCall takes a call that both sides make. A descriptor that it replaces or closes is as recorded again.
-func (p *Process) ApplyCommonCall(call *event.Event) {
+func (p *Process) ApplyCommonCall(call *event.Event, table *descriptor.Table) {
+	p.rememberWrites(call, table)
 	switch call.Call {
 	case unix.SYS_CLOSE:
 		delete(p.added, int(call.Arguments[0]))
