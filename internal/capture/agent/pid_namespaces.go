@@ -102,6 +102,42 @@ type orphanSearch struct {
 	parent    *ring.Process
 	task      *heldTask[[]uint32]
 	isApplied bool
+	// hasLostAncestor says that the process with the InitPID has ended, and may only have joined its namespace.
+	hasLostAncestor bool
+}
+
+// noteWatchedExit takes the end of the process pid, which is p or stands for it. Only the first process of a namespace kills the others.
+func (p *process) noteWatchedExit(pid int, waitStatus int64) {
+	initPID := p.source.InitPID
+	maySurvive := uint32(pid) == initPID && p.source.PID > 1 && p.source.Number != event.RootProcess && initPID != p.script.Script.InitPID
+	hasParentInside := true // also if the parent has ended
+	for other := range p.script.processes {
+		if !maySurvive {
+			break
+		}
+		maySurvive = other.InitPID != initPID || other.PID != 1
+		hasParentInside = hasParentInside && (other.Number != p.source.Parent || other.InitPID == initPID)
+	}
+	if maySurvive && hasParentInside && !p.orphanSearch.hasLostAncestor {
+		p.orphanSearch = orphanSearch{hasLostAncestor: true}
+	} else {
+		p.markExited(waitStatus)
+	}
+}
+
+// listRingUsers returns the outer IDs of the processes with the ID innerPID that map the ring file ringName, or are about to.
+func listRingUsers(innerPID uint32, ringName string) []uint32 {
+	candidates := []uint32{}
+	directories, _ := filepath.Glob("/proc/[1-9]*") // the pattern is valid
+	for _, directory := range directories {
+		if ids, _ := readProcessIDs(directory); len(ids) >= 2 && ids[len(ids)-1] == innerPID {
+			content, _ := os.ReadFile(directory + "/maps")
+			if maps := string(content); strings.Contains(maps, ringName) || strings.Contains(maps, "/memfd:reprise-shim") && !strings.Contains(maps, ringSuffix) {
+				candidates = append(candidates, ids[0])
+			}
+		}
+	}
+	return candidates
 }
 
 // watchOrphan follows a visit of a drained process that has not ended. It returns false while it is finding out whether p is alive.
@@ -109,6 +145,10 @@ func (a *Agent) watchOrphan(p *process) (isSettled bool) {
 	source, search := p.source, &p.orphanSearch
 	if source.InitPID == 0 || source.PID <= 1 || source.Number == event.RootProcess || search.isApplied {
 		return true
+	}
+	if search.task == nil && search.hasLostAncestor {
+		innerPID, ringName := source.PID, filepath.Base(p.script.pathPrefix)+ringSuffix
+		search.task = startHeldTask(a, p, func() []uint32 { return listRingUsers(innerPID, ringName) })
 	}
 	if search.task == nil {
 		if search.hasRunningParent(p) {
@@ -125,6 +165,9 @@ func (a *Agent) watchOrphan(p *process) (isSettled bool) {
 	case len(candidates) == 1:
 		a.exits.forgetProcess(p)
 		a.logIfFailed("cannot watch an orphan in a container", a.exits.watchProcess(p, int(candidates[0]), 0))
+	}
+	if search.hasLostAncestor && search.isApplied && !p.hasExited && p.watchedPID == 0 {
+		p.markExited(event.UnknownStatus) // nothing else would end it
 	}
 	return false
 }
