@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/time.h>
 
 CASE(copy_between_files) {
@@ -96,4 +97,19 @@ CASE(splice_to_output_waits) {
   pthread_create(&(pthread_t){0}, 0, fill_source_slowly, 0);
   while ((result = splice(source_ends[0], 0, 1, 0, 99, 0)) > 0) {}
   print_result(result);
+}
+
+CASE(socket_splice_to_output) {
+  int ends[2];
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+  print_result(splice(ends[0], 0, 1, 0, 0, 0));
+  print_result(splice(ends[0], 0, 1, 0, 9, SPLICE_F_NONBLOCK));
+  print_result(tee(ends[0], 1, 9, 0));
+  if (!fork()) usleep(10000), _exit(write(ends[1], "abcdef", 6));
+  print_result(splice(ends[0], 0, 1, 0, 2, 0));
+  print_result(splice(ends[0], 0, dup(1), 0, 1L << 40, 0));
+  setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 10000}, sizeof(struct timeval));
+  print_result(splice(ends[0], 0, 1, 0, 9, 0));
+  shutdown(ends[1], SHUT_WR);
+  print_result(splice(ends[0], 0, 1, 0, 9, 0));
 }
