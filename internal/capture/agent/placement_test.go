@@ -2,24 +2,66 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"reprise/internal/fleet/pki"
+	"reprise/internal/fleet/testcluster"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
+	"reprise/internal/storage/storerpc"
 )
+
+// newUploadingAgent returns an agent that can only save streams, until ctx ends.
+func newUploadingAgent(ctx context.Context, t *testing.T, cluster *storetest.Cluster) *Agent {
+	a := &Agent{runs: map[string]*run{}, metrics: newMetrics(nil, 0)}
+	a.uploader = &uploader{ctx: ctx, stores: cluster.NewClient(pki.RoleAgent), logger: slog.Default(), metrics: a.metrics,
+		spool: &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: a.metrics}}
+	t.Cleanup(a.uploader.goroutines.Wait)
+	return a
+}
+
+func eraseSecondGroup(cluster *storetest.Cluster) {
+	for _, changeStore := range []func(index int){cluster.EraseStore, cluster.StartStore} {
+		for index := range quorum.GroupSize {
+			changeStore(quorum.GroupSize + index)
+		}
+	}
+	cluster.WaitUntilCaughtUp()
+}
+
+func TestEachRegistrationLeavesATraceAfterTheLossOfAGroup(t *testing.T) {
+	const runCount = 16
+	cluster := storetest.StartGroups(t, 2, nil)
+	admin, a := cluster.NewClient(pki.RoleAdmin), newUploadingAgent(t.Context(), t, cluster)
+	for index := range runCount {
+		a.getRun(fmt.Sprint("run", index)).admissions.addUpload(&upload{segments: [][]byte{{1}}})
+	}
+	countRuns := func(objectCount int) int {
+		runs, _, _ := admin.ListRuns(t.Context())
+		return len(slices.DeleteFunc(runs, func(run *quorum.Run) bool { return len(run.ListObjects()) != objectCount }))
+	}
+	testcluster.WaitUntil(t, "each run has a stream and a witness", func() bool { return countRuns(2) == runCount })
+	cluster.WaitUntilReplicated()
+	eraseSecondGroup(cluster)
+	if runs, _, err := admin.ListRuns(t.Context()); len(runs) != runCount {
+		t.Errorf("%d runs have an object left, expected %d; error: %v", len(runs), runCount, err)
+	}
+	if err := a.uploader.stores.PutRecord(t.Context(), "run", storerpc.WitnessPrefix+"other stream", nil); !errors.Is(err, quorum.ErrDenied) {
+		t.Errorf("the witness of another agent's stream gives the error %v, expected %v", err, quorum.ErrDenied)
+	}
+}
 
 func TestRegistrationsAndRefusalsAreInTheGroupOfTheRunsRecords(t *testing.T) {
 	const runCount = 24
 	cluster := storetest.StartGroups(t, 2, nil)
 	admin := cluster.NewClient(pki.RoleAdmin)
-	a := &Agent{runs: map[string]*run{}, metrics: newMetrics(nil, 0)}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	a.uploader = &uploader{ctx: ctx, stores: cluster.NewClient(pki.RoleAgent), logger: slog.Default(), metrics: a.metrics,
-		spool: &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: a.metrics}}
+	a := newUploadingAgent(ctx, t, cluster)
 	for index := range runCount {
 		name := fmt.Sprint("run", index)
 		a.saveRefusal(name, refusalStreamPrefix+"0123", &upload{segments: [][]byte{{1}}})
@@ -33,18 +75,14 @@ func TestRegistrationsAndRefusalsAreInTheGroupOfTheRunsRecords(t *testing.T) {
 	}
 	cancel()
 	a.uploader.goroutines.Wait()
-	for _, changeStore := range []func(index int){cluster.EraseStore, cluster.StartStore} {
-		for index := range quorum.GroupSize {
-			changeStore(quorum.GroupSize + index)
-		}
-	}
-	cluster.WaitUntilCaughtUp()
+	eraseSecondGroup(cluster)
 	runs, _, err := admin.ListRuns(t.Context())
 	if err != nil || len(runs) == 0 {
 		t.Fatalf("%d runs are listed, with error %v", len(runs), err)
 	}
 	for _, listed := range runs {
-		if len(listed.Streams) != 2 || len(listed.Records) != 1 {
+		listed.Records = slices.DeleteFunc(listed.Records, func(record quorum.Object) bool { return storerpc.IsWitness(record.Key) })
+		if len(listed.Streams) != 2*len(listed.Records) {
 			t.Errorf("run %s has %d streams and %d records left, expected all or none", listed.Name, len(listed.Streams), len(listed.Records))
 		}
 	}

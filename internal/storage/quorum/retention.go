@@ -242,7 +242,7 @@ func checkExpirable(decided, current *Run, selected []Object) error {
 		err = ErrNoQuorum
 	case !decided.includesObjects(current.selectObjects(object.KindPin)):
 		err = ErrPinned
-	case !decided.includesObjects(current.selectObjects(kinds...)):
+	case !decided.includesObjects(slices.DeleteFunc(current.selectObjects(kinds...), isWitness)): // each new start has one
 		err = ErrRunChanged
 	default:
 		return nil

@@ -61,6 +61,14 @@ func GetOwnerPrefix(agentName string) string { return agentName + " " }
 // GetOwner returns the agent whose GetOwnerPrefix starts name, or "".
 func GetOwner(name string) string { return name[:max(strings.IndexByte(name, ' '), 0)] }
 
+// WitnessPrefix and the name of a stream name an empty record, which says that the stream has existed.
+const WitnessPrefix = "witness1/"
+
+// IsWitness reports whether key is that of such a record.
+func IsWitness(key object.Key) bool {
+	return key.Kind == object.KindRecord && strings.HasPrefix(key.Name, WitnessPrefix)
+}
+
 // Request is a message to a store.
 type Request struct {
 	Method      Method
