@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/testcluster"
@@ -17,7 +18,7 @@ import (
 
 // newUploadingAgent returns an agent that can only save streams, until ctx ends.
 func newUploadingAgent(ctx context.Context, t *testing.T, cluster *storetest.Cluster) *Agent {
-	a := &Agent{runs: map[string]*run{}, metrics: newMetrics(nil, 0)}
+	a := &Agent{runs: map[string]*run{}, metrics: newMetrics(nil, 0), tasks: make(chan func(), 1024)}
 	a.uploader = &uploader{ctx: ctx, stores: cluster.NewClient(pki.RoleAgent), logger: slog.Default(), metrics: a.metrics,
 		spool: &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: a.metrics}}
 	t.Cleanup(a.uploader.goroutines.Wait)
@@ -84,6 +85,42 @@ func TestRegistrationsAndRefusalsAreInTheGroupOfTheRunsRecords(t *testing.T) {
 		listed.Records = slices.DeleteFunc(listed.Records, func(record quorum.Object) bool { return storerpc.IsWitness(record.Key) })
 		if len(listed.Streams) != 2*len(listed.Records) {
 			t.Errorf("run %s has %d streams and %d records left, expected all or none", listed.Name, len(listed.Streams), len(listed.Records))
+		}
+	}
+}
+
+func TestScriptsAreAdmittedWhileOneOfTwoGroupsIsDown(t *testing.T) {
+	const runCount = 16
+	cluster := storetest.StartGroups(t, 2, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	a := newUploadingAgent(ctx, t, cluster)
+	a.options.Stores, a.options.AdmissionTimeout = a.uploader.stores, time.Second
+	a.clocks = clockProber{timeout: time.Minute, results: map[string]probeResult{}}
+	addSegment := func(s *stream) <-chan struct{} {
+		s.addUpload(&upload{segments: [][]byte{{1}}})
+		return s.notifyWhenSaved()
+	}
+	for index := range runCount {
+		<-addSegment(a.getRun(fmt.Sprint("open", index)).admissions)
+	}
+	for index := range quorum.GroupSize {
+		cluster.StopStore(quorum.GroupSize + index)
+	}
+	for _, open := range a.runs { // before the agent has noticed the outage
+		addSegment(open.admissions)
+	}
+	a.uploader.goroutines.Go(func() { a.clocks.probeStores(ctx, a.options.Stores) })
+	for _, prefix := range []string{"open", "new"} {
+		for index := range runCount {
+			r := a.getRun(fmt.Sprint(prefix, index))
+			if err := a.waitForRegistration(ctx, r.admissions, addSegment(r.admissions)); err != nil {
+				t.Fatalf("the script of run %s is refused: %v", r.name, err)
+			}
+			if prefix == "new" {
+				saved := addSegment(r.events)
+				testcluster.WaitUntil(t, "the events are saved", func() bool { return isClosed(saved) })
+			}
 		}
 	}
 }

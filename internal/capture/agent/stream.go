@@ -319,13 +319,17 @@ func (s *stream) removeSaved(ctx context.Context) {
 		s.finishUpload(s.queue[0])
 		s.queue[0], s.queue = nil, s.queue[1:]
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+		s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
+	case s.isAdmissions && s.writer.NeedsFailover(): // events can wait in the spool, but a new script cannot
+		s.writer.Close()
+	default:
 		return
 	}
-	s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
 	s.onReset()
 	s.stopSavingBlobs()
-	if saved.Length == 0 {
+	if err != nil && saved.Length == 0 {
 		_ = retry.SleepFor(ctx, time.Second) // the new one will probably be rejected too
 	}
 	s.openWriter()
