@@ -161,3 +161,18 @@ func appendDecodedForms(secrets []string, value string) []string {
 	}
 	return secrets
 }
+
+var getShellAssignmentPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\b(\w+)=([\w.,:]+)(?:[\s;]|\z)`) })
+
+// ListShellSecrets returns the bare words that shell code assigns to secret names. In other languages such a word is a variable.
+func ListShellSecrets(code []byte) (secrets []string) {
+	if _, patterns := getSecretMatcher().findHint(code, 0); patterns == 0 {
+		return nil
+	}
+	for _, match := range getShellAssignmentPattern().FindAllSubmatch(code, -1) {
+		if value := string(match[2]); IsSecretName(string(match[1])) && IsPlausibleSecret(value) {
+			secrets = append(secrets, value)
+		}
+	}
+	return secrets
+}
