@@ -213,8 +213,8 @@ func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, na
 	return intent, c.putEntry(ctx, intent.group, key, data)
 }
 
-func (c *Client) getVerifiedRun(ctx context.Context, name string) (*Run, error) {
-	run, err := c.getRun(ctx, name)
+func (c *Client) getVerifiedRun(ctx context.Context, name string, recordPrefixes ...string) (*Run, error) {
+	run, err := c.getRun(ctx, name, recordPrefixes...)
 	if err == nil && !run.IsVerified {
 		err = fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", name, ErrNoQuorum)
 	}
