@@ -127,6 +127,8 @@ type entry struct {
 	IsAlias          bool             `json:",omitzero"`
 	// RevivalTime is when the run was first seen with revived starts (revived_starts.go), or zero.
 	RevivalTime time.Time `json:",omitzero"`
+	// RestoreDeadline is until when its restored garbage is kept (revived_starts.go), or zero.
+	RestoreDeadline time.Time `json:",omitzero"`
 	// DueTime is when it next needs a look, or zero.
 	DueTime time.Time `json:",omitzero"`
 
@@ -206,6 +208,9 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 		*next = *known
 		next.SummaryTime, next.IsCurrent, next.DueTime = current.getSummaryTime(known), false, time.Time{}
 	}
+	if known != nil {
+		next.RestoreDeadline = known.RestoreDeadline
+	}
 	described := recording.DescribeRun(run)
 	var combinations []recording.Summary
 	for _, combination := range described.Combinations {
@@ -224,7 +229,7 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	if next.HasStreams {
 		err = m.updateSummary(ctx, next, run, &described, startTime)
 	} else {
-		*next = entry{Objects: next.Objects, IDs: next.IDs, IsAlias: next.IsAlias}
+		*next = entry{Objects: next.Objects, IDs: next.IDs, RestoreDeadline: next.RestoreDeadline, IsAlias: next.IsAlias}
 	}
 	next.Status.Name, next.Status.IsMarked, next.Status.IsPinned, next.Status.Combinations = run.Name, described.IsMarked, described.IsPinned, combinations
 	next.Status.Holds = described.Holds

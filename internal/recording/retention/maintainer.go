@@ -290,7 +290,7 @@ func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook
 // collectGarbage examines a run whenever its objects or combinations have changed, and reports whether it has none. Only the store
 // of rank 0 removes any. A writer gets one pass to save the stream for a link that it has saved first.
 func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look runLook) (isClean bool, err error) {
-	run, notes, state := look.run, look.notes, fmt.Sprint(look.next.Objects)
+	run, notes, state := look.run, look.notes, fmt.Sprint(look.next.Objects, !look.next.RestoreDeadline.IsZero() && !m.awaitsRestore(look.next))
 	for _, combination := range recording.DescribeRun(run).Combinations {
 		if known := current.getCombinationState(run.Name, &combination); known.MayBeRemoved {
 			_, inputs := current.hashInputs(current.listMembers(&combination))
@@ -315,6 +315,9 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 		}
 	}
 	garbage, err := m.planGarbage(ctx, current, run)
+	if err == nil {
+		garbage, err = m.excludeRestoredGarbage(ctx, current, look, garbage)
+	}
 	var remainders []quorum.Object
 	var isPending bool
 	if err == nil && len(garbage) == 0 {
@@ -344,7 +347,7 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 			}
 		}
 	}
-	if isClean = err == nil && !isPending && (len(run.Streams) > 0 || isAlias || isLost); isClean {
+	if isClean = err == nil && !isPending && (len(run.Streams) > 0 || isAlias || isLost || m.awaitsRestore(look.next)); isClean {
 		notes.cleanState = state
 	}
 	return isClean, err

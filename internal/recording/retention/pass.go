@@ -230,8 +230,10 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 			return false
 		}
 	}
-	if holdTime := next.HoldSchedule.DueTime; !holdTime.IsZero() {
-		scheduled.DueTime = getEarlier(holdTime, cmp.Or(scheduled.DueTime, holdTime))
+	for _, dueTime := range []time.Time{next.HoldSchedule.DueTime, next.RestoreDeadline} {
+		if !dueTime.IsZero() {
+			scheduled.DueTime = getEarlier(dueTime, cmp.Or(scheduled.DueTime, dueTime))
+		}
 	}
 	p.current.replaceEntry(run.Name, next, &scheduled)
 	return true
