@@ -193,6 +193,9 @@ func Open(options Options) (*Store, error) {
 		if s.copyWarning = loadCopyWarning(options.Directory); s.copyWarning != "" {
 			s.logger.Warn("the data directory is a copy that may lack runs", "reason", s.copyWarning)
 		}
+		if err := syncCopiedFiles(s.disk, options.Directory); err != nil {
+			s.logger.Error("cannot sync the data directory; if it was just restored, a power loss can damage it", "error", err)
+		}
 		markRunning(options.Directory, options.Name)
 	}
 	for index, endpoint := range options.Peers {
