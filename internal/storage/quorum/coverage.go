@@ -80,10 +80,14 @@ func (c *Client) AddCoverage(ctx context.Context, holders []Object, coverage *Co
 	return nil
 }
 
-// CopyCoverage saves the pin or mark with the given key in each other group that is not full.
+// CopyCoverage saves the pin or mark with the given key in each other group, unless that refuses it as full.
 // The loss of the key's own group then releases no stream that has survived it, or that returns with an earlier backup.
 func (c *Client) CopyCoverage(ctx context.Context, run *Run, key object.Key) error {
-	return c.copyToOtherGroups(ctx, run, key, run.EncodeCoverage(), []*group{c.selectGroup(key)})
+	var holders []*group
+	if key.Kind == object.KindPin { // PutRecord avoids the key's own group if that is full
+		holders = append(holders, c.selectGroup(key))
+	}
+	return c.copyToOtherGroups(ctx, run, key, run.EncodeCoverage(), holders)
 }
 
 // CopyRecords is CopyCoverage for the records of the run name whose names start with prefix.

@@ -79,7 +79,7 @@ func checkEntry(key object.Key, entry object.Entry, end object.Position) error {
 // appendEntries writes an operation and calls onDurable, possibly before it
 // returns. Chunks before a final entry are only written: they confirm nothing.
 func (r *repository) appendEntries(operation appendOperation, onDurable func(size uint64, err error)) {
-	if onResult := onDurable; mayUseReserve(operation.key.Kind) {
+	if onResult := onDurable; mayUseReserve(getSpaceKind(operation.key)) {
 		onDurable = func(size uint64, err error) {
 			r.releaseReserve(err)
 			onResult(size, err)
@@ -191,7 +191,7 @@ func (r *repository) writeEntries(file *objectFile, operation appendOperation) (
 	if err != nil || operation.end.Size <= file.written.Size {
 		return nil, err
 	}
-	if err := r.checkFreeSpace(file.key.Kind); err != nil && !operation.isReplayed {
+	if err := r.checkFreeSpace(getSpaceKind(file.key)); err != nil && !operation.isReplayed {
 		return nil, err
 	}
 	added := operation.entries[file.written.Size-operation.from.Size:]
@@ -286,6 +286,14 @@ func (r *repository) resetFile(file *objectFile) error {
 		return err
 	}
 	return nil
+}
+
+// getSpaceKind returns the kind whose rule for free space applies to key. That of a mark is KindPin.
+func getSpaceKind(key object.Key) object.Kind {
+	if storerpc.IsPinOrMark(key) {
+		return object.KindPin
+	}
+	return key.Kind
 }
 
 func mayUseReserve(kind object.Kind) bool { return kind >= object.KindPin }
