@@ -41,6 +41,7 @@ func TestRestoredGroupKeepsItsObjectsUntilTheNextGroupIsRestored(t *testing.T) {
 	actual := f.listObjectKeys()
 	maps.DeleteFunc(deleted, func(key object.Key, _ bool) bool { return actual[key] })
 	requireEqual(t, "deleted objects", slices.Collect(maps.Keys(deleted)), nil)
+	f.expireRuns()
 	f.expireRevivedStarts()
 	requireEqual(t, "objects", f.countObjects(), map[string]int{})
 }
@@ -98,5 +99,25 @@ func TestRestoredRunIsNotTakenForARepeatedEnd(t *testing.T) {
 	f.runMaintenance()
 	if f.requireRuns(restored...); len(restored) == 0 {
 		t.Fatal("no run is restored")
+	}
+}
+
+func TestListingShowsThatARevivedRunExpires(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 0, 0, true)
+	}
+	f.runMaintenance()
+	backups := f.backUpSecondGroup()
+	f.replaceSecondGroup(backups)
+	f.expireRuns()
+	f.replaceSecondGroup(backups)
+	f.advanceClocks(lossDelay)
+	f.runMaintenance()
+	statuses, err := ListRuns(f.ctx, f.newCatalog(), recording.Filter{})
+	requireNoError(t, err)
+	requireEqual(t, "whether a run is lost", slices.ContainsFunc(statuses, func(status Status) bool { return status.HasLostHost || status.HasLostData }), true)
+	for _, status := range statuses {
+		requireEqual(t, "whether "+status.Name+" is shown as kept", status.ExpiryTime.IsZero(), false)
 	}
 }
