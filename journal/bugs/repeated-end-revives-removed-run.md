@@ -7,4 +7,4 @@
 - **Fix:** the tombstone of the run's objects also names its latest 4,096 scripts, under a prefix of their own. A group that knows those scripts as removed therefore knows their streams too. A restored stream is one of these, and is kept. A repeated end is in a new stream, and is removed.
 - **Cost:** `rm` reads the manifest, and its tombstone has 16 more bytes for each script.
 - **Test:** `TestRepeatedEndOfARemovedScriptIsRemoved`. `TestRestoredRunIsNotTakenForARepeatedEnd` is the opposite case.
-- **The scenario's own failure** had another cause. It waited for the script's end with an `ls` that always failed for lack of a certificate. So `rm` could precede the end, and the racing `seal --runs` then combined the remainder, which is documented to keep it. The scenario now removes a run again if its agent found the stream removed and a confirmed combination outlives the removal. A combination that failed had the same effect: see [failed-seal-keeps-removed-run](failed-seal-keeps-removed-run.md).
+- **The scenario's own failure** had another cause. It waited for the script's end with an `ls` that always failed for lack of a certificate. So `rm` could precede the end, and the racing `seal --runs` then combined the remainder, which is documented to keep it. The scenario now runs each such race twice. One waits until the end is saved, and then one `rm` must remove everything. The other does not wait, and removes the run again if its agent found the stream removed and a confirmed combination outlives the removal. A combination that failed had the same effect: see [failed-seal-keeps-removed-run](failed-seal-keeps-removed-run.md).
