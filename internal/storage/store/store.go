@@ -279,7 +279,7 @@ func (s *Store) Run(ctx context.Context) {
 			s.metrics.failures.Inc()
 			s.logger.Error("disk failed; refusing writes until recovery", "error", context.Cause(e.ctx))
 		}
-		if time.Since(start) > maxRecoveryDelay {
+		if time.Since(start) > maxRecoveryDelay || errors.Is(context.Cause(e.ctx), errDiscarded) { // a discard is progress
 			delay = minRecoveryDelay
 		}
 		select {
