@@ -290,9 +290,9 @@ static void hook_function(char *image, size_t size, function **original, const c
     unhooked_image = NULL;
     if (!*original) {
       *original = (function *)(image + symbol->st_value);
-      stub = hook ? create_hook_stub(hook) : NULL;
+      stub = hook ? create_hook_stub(hook, *original) : NULL;
       if (hook == hook_memcpy)
-        copy_stub = create_hook_stub(hook_copy);
+        copy_stub = create_hook_stub(hook_copy, *original);
     }
     if (hook && *original == (function *)(image + symbol->st_value))
       symbol->st_value = stub - image;

@@ -159,6 +159,19 @@ bool is_exec_excluded(const char *path, uint64_t argv) {
   return is_excluded;
 }
 
+static void exclude_process(struct record_thread *thread, int gap_reason) {
+  write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(gap_reason), 0);
+  thread->process->is_excluded = true;
+  thread->process->private_chunk.pid = thread->process->chunk->pid;
+  attach_chunk(thread->process, &thread->process->private_chunk);
+}
+
+#define EXCLUDED_PIPE(inode) ring->excluded_pipes[(inode) % 4]
+static uint32_t get_pipe_inode(int descriptor) {
+  struct stat status;
+  return identify_descriptor(descriptor, &status) && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
+}
+
 // Follows an open. A program may interpret a script that its arguments name, and an interpreter may
 // run any script without an exec. Neither is recorded from then on.
 OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct call *call) {
@@ -169,9 +182,28 @@ OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct 
       !(is_argument || (is_interpreter() && !match_query(QUERY_LIBRARY, path, 0))) ||
       !is_script_excluded(call->result, path))
     return;
-  write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1,
-              ARGUMENTS(is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT), 0);
-  thread->process->is_excluded = true;
-  thread->process->private_chunk.pid = thread->process->chunk->pid;
-  attach_chunk(thread->process, &thread->process->private_chunk);
+  uint32_t inode = is_argument && !is_interpreter() ? get_pipe_inode(1) : 0;
+  if (inode) // as for cat
+    STORE(EXCLUDED_PIPE(inode), inode);
+  exclude_process(thread, is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT);
+}
+
+// Returns whether the arguments name neither a script nor code.
+static bool has_script_on_input(void) {
+  char **argument = (char **)initial_stack + 2;
+  for (; measure_checked((uint64_t)*argument, SIZE_MAX) > 0 && **argument == '-'; argument++)
+    if (is_equal(*argument, "-") || is_equal(*argument, "-s"))
+      return true;
+  return !*argument;
+}
+
+// Follows a read of the standard input, and precedes the record of its payload.
+OUT_OF_LINE void check_piped_script(struct record_thread *thread) {
+  const uint32_t *pipes = ring->excluded_pipes;
+  uint32_t inode = (pipes[0] | pipes[1] | pipes[2] | pipes[3]) && !thread->process->is_excluded &&
+                           has_script_on_input()
+                       ? get_pipe_inode(0)
+                       : 0;
+  if (inode && LOAD(EXCLUDED_PIPE(inode)) == inode && is_interpreter())
+    exclude_process(thread, 0);
 }

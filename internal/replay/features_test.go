@@ -104,3 +104,9 @@ int main(int count, char **arguments) {
 		requireReproduced(t, log, outcome)
 	}
 }
+
+func TestLoaderStatisticsHaltAtAGap(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, "env", "LD_DEBUG=statistics", "/bin/true")
+	startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap)
+}

@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -191,4 +192,13 @@ func TestEditThatUsesSavedPipeDiverges(t *testing.T) {
 	for _, statement := range []string{"os.dup(1)", "saved = os.dup(1); os.write(saved, b'x'); os.close(saved)"} {
 		replayEdit(t, "os.dup2(os.pipe()[1], 1); pass", "pass", statement).requireStatus(t, replay.StatusDiverged)
 	}
+}
+
+func TestEditedTimeoutOfProcessWithThreadsDiverges(t *testing.T) {
+	const script = "thread = threading.Thread(target=int); thread.start(); thread.join(); threading.Event().wait(0.1)"
+	result, err := replayEdit(t, script, "0.1", "900").Run(t.Context())
+	if requireNoError(t, err); result.Divergence == nil {
+		err = errors.New("the edit is reproduced")
+	}
+	knownissue.ExpectIntermittentFailure(t, "source-edit-of-thread-timeout-reproduced", "is reproduced", err)
 }

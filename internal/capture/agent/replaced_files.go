@@ -3,6 +3,7 @@ package agent
 // A script that upgrades a program may run it, and rename or delete it before the agent has read its ring.
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"os"
@@ -125,4 +126,27 @@ func isUnlinked(file *os.File) bool {
 		})
 	}
 	return status.Nlink == 0
+}
+
+// releaseFile makes each descriptor that the cache has of the file of handle refer to a copy in memory instead.
+func (c *fileCache) releaseFile(handle *os.File) error {
+	var status unix.Stat_t
+	err := unix.Fstat(int(handle.Fd()), &status)
+	c.mutex.Lock()
+	entries := maps.Clone(c.entries)
+	c.mutex.Unlock()
+	for version, entry := range entries {
+		if version.device != status.Dev || version.inode != status.Ino {
+			continue
+		}
+		original, _ := entry.getBlob() // a failure has closed the file
+		if original == nil || original.file != entry.file {
+			continue
+		}
+		if copied := c.getCopy(original); copied != nil {
+			err = errors.Join(err, unix.Dup3(int(copied.Fd()), int(entry.file.Fd()), unix.O_CLOEXEC))
+			runtime.AddCleanup(entry.file, func(*os.File) {}, copied) // the copy counts against maxCopiedSize for as long
+		}
+	}
+	return err
 }

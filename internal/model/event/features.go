@@ -61,6 +61,8 @@ const (
 	FeatureCheckedCopies
 	// FeatureUnwindTables says that an exception or a cancellation can unwind the frame of a hook.
 	FeatureUnwindTables
+	// FeatureResolvedStubs says that dladdr finds the library of a hooked function.
+	FeatureResolvedStubs
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

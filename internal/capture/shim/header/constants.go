@@ -118,6 +118,7 @@ var constants = []constant{
 	{"FEATURE_FILE_RANGES", uint64(event.FeatureFileRanges)},
 	{"ROLE_FILE_RANGE", uint64(event.RoleFileRange)},
 	{"REQUEST_KEEP_SOURCE", uint64(sites.RequestKeepSource)},
+	{"REQUEST_RELEASE_FILE", uint64(sites.RequestReleaseFile)},
 	{"REQUEST_CLOSE_FILES", uint64(sites.RequestCloseFiles)},
 	{"CHECKSUM_SEED", ring.ChecksumSeed},
 	{"CHECKSUM_MULTIPLIER", ring.ChecksumMultiplier},
