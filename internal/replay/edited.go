@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/shm"
@@ -20,7 +22,9 @@ import (
 func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bool, err error) {
 	switch {
 	case e.Kind == event.KindExit && owner.isSkipping:
-		owner.isSkipping = false
+		if owner.isSkipping = false; owner.skippedDuplicate < 0 {
+			owner.skippedDuplicate = max(e.Result, 0)
+		}
 		p.checks.push(check{kind: checkSkipped, thread: owner, event: e})
 		return true, true, nil
 	case e.Call == event.CallSignal || e.Kind == event.KindExit && (e.Call == unix.SYS_RT_SIGTIMEDWAIT || e.Call == unix.SYS_READ || e.Call.IsKernelTransfer()):
@@ -46,7 +50,7 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 	p.rememberTimestamp(e)
 	alignDeadline(owner, e)
 	actual := &owner.call
-	if p.editor.IsRedirecting(p.table) || p.editor.ClosesSavedOutput(actual, p.table) {
+	if p.editor.ForgetRestoredStreams(p.table); p.editor.IsRedirecting(p.table) || p.editor.ClosesSavedOutput(actual, p.table) {
 		return true, false, p.continueRedirection(owner, e)
 	}
 	alignEnvironment(actual, e)
@@ -78,6 +82,9 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		actualTolerance = edit.Required
 	}
 	switch {
+	case p.isCloseOfSkippedRedirection(owner, e):
+		p.skipEvent(owner, e)
+		return true, true, nil
 	case actualTolerance == edit.Replaced || p.editor.IsRedirected(actual):
 		return true, false, p.emulateCall(owner)
 	case recordedTolerance == edit.Replaced:
@@ -108,6 +115,21 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		return true, true, nil
 	}
 	return p.emulateRedirection(owner), false, nil
+}
+
+// isCloseOfSkippedRedirection reports whether the recorded event e belongs to an `echo >&2` whose start the edit has not repeated:
+// it closes the duplicate of which the edit does not know, or descriptor 1 just before a dup2 reopens that.
+func (p *process) isCloseOfSkippedRedirection(owner *thread, e *event.Event) bool {
+	number := int(e.Arguments[0])
+	if owner.skippedDuplicate <= 0 || e.Call != unix.SYS_CLOSE || p.table.Get(number).GetOutput() == descriptor.NoStream {
+		return false
+	}
+	if number != unix.Stdout {
+		return int64(number) == owner.skippedDuplicate
+	}
+	p.decodeWholeBlock()
+	next := slices.IndexFunc(p.batch, func(other event.Event) bool { return other.Kind == event.KindEntry && other.Access > e.Access })
+	return next >= 0 && p.batch[next].Call == unix.SYS_DUP2 && int(p.batch[next].Arguments[1]) == number
 }
 
 // emulateRedirection answers the owner's call, and returns true, if it is a step of an added redirection of descriptor 1.
@@ -270,6 +292,11 @@ func (p *process) skipEvent(owner *thread, e *event.Event) {
 	}
 	if e.Kind == event.KindEntry {
 		owner.isSkipping, p.fedCount = true, e.Access
+		if e.Call == unix.SYS_FCNTL && e.Arguments[0] == uint64(unix.Stdout) && (e.Arguments[1] == unix.F_DUPFD || e.Arguments[1] == unix.F_DUPFD_CLOEXEC) {
+			owner.skippedDuplicate = -1
+		} else if e.Call == unix.SYS_CLOSE && int64(e.Arguments[0]) == owner.skippedDuplicate {
+			owner.skippedDuplicate = 0
+		}
 	} else {
 		p.editor.Remember(e)
 	}

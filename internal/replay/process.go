@@ -99,6 +99,7 @@ type thread struct {
 	hasExited               bool
 	followsCPUID            bool              // its last recorded call was cpuid, and the processor is emulated
 	isSkipping              bool              // an edited script did not make the access in progress
+	skippedDuplicate        int64             // of descriptor 1, which an edited script did not create; -1 until its Exit, or 0
 	isCountingSteps         bool              // towards the preemption that is being fed
 	search                  *preemptionSearch // for that preemption
 	// The last read of CLOCK_MONOTONIC in the recording, and the answer to that of an edited script.

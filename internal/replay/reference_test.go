@@ -202,3 +202,25 @@ func TestEditedTimeoutOfProcessWithThreadsDiverges(t *testing.T) {
 	}
 	knownissue.ExpectIntermittentFailure(t, "source-edit-of-thread-timeout-reproduced", "is reproduced", err)
 }
+
+func TestEditedOutputBesideRecordedRedirection(t *testing.T) {
+	const script = "echo a\necho b >&2\necho c >$0.out\n/bin/true\nexec >&-\necho d 2>/dev/null\nexit 0"
+	for _, shell := range []string{"bash", "dash"} {
+		path := writeFile(t, filepath.Join(t.TempDir(), "main.sh"), script)
+		log, _ := shimtest.Record(t, shell, path)
+		for texts, expected := range map[[2]string]string{
+			{"echo a", "echo x"}: "x\n|b\n", {"echo b", "echo x"}: "a\n|x\n", {"echo a", ""}: "|b\n", {"echo b >&2", ""}: "a\n|",
+			{"echo a", "echo x >&2; echo a"}: "a\n|x\nb\n", {"exec >&-", ""}: "",
+		} {
+			editedPath := writeFile(t, path+".edited", strings.Replace(script, texts[0], texts[1], 1))
+			sources, err := edit.ParseSources([]string{path + "=" + editedPath}, nil)
+			requireNoError(t, err)
+			session := startReplay(t, log, replay.Options{Sources: sources})
+			if expected == "" {
+				session.requireStatus(t, replay.StatusDiverged)
+			} else if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed.Stdout+"|"+replayed.Stderr != expected {
+				t.Errorf("%s with the edit %q replayed %+v, expected %q", shell, texts, replayed, expected)
+			}
+		}
+	}
+}

@@ -80,3 +80,12 @@ func (p *Process) ApplyCommonCall(call *event.Event, table *descriptor.Table) {
 	default:
 	}
 }
+
+// ForgetRestoredStreams removes the override of a standard stream that the recording has meanwhile restored too.
+func (p *Process) ForgetRestoredStreams(table *descriptor.Table) {
+	for number := unix.Stdout; number <= unix.Stderr; number++ {
+		if p.added[number] == table.Get(number) {
+			delete(p.added, number)
+		}
+	}
+}
