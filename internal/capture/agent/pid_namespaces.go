@@ -125,19 +125,32 @@ func (p *process) noteWatchedExit(pid int, waitStatus int64) {
 	}
 }
 
-// listRingUsers returns the outer IDs of the processes with the ID innerPID that map the ring file ringName, or are about to.
+// listRingUsers returns the outer IDs of the processes with the ID innerPID that use the ring file ringName.
 func listRingUsers(innerPID uint32, ringName string) []uint32 {
 	candidates := []uint32{}
 	directories, _ := filepath.Glob("/proc/[1-9]*") // the pattern is valid
 	for _, directory := range directories {
-		if ids, _ := readProcessIDs(directory); len(ids) >= 2 && ids[len(ids)-1] == innerPID {
-			content, _ := os.ReadFile(directory + "/maps")
-			if maps := string(content); strings.Contains(maps, ringName) || strings.Contains(maps, "/memfd:reprise-shim") && !strings.Contains(maps, ringSuffix) {
-				candidates = append(candidates, ids[0])
-			}
+		if ids, _ := readProcessIDs(directory); len(ids) >= 2 && ids[len(ids)-1] == innerPID && usesRing(directory, ringName) {
+			candidates = append(candidates, ids[0])
 		}
 	}
 	return candidates
+}
+
+// usesRing reads the mappings twice, since a process has only a descriptor of the ring during an exec.
+func usesRing(directory, ringName string) bool {
+	isMapped := func() bool {
+		content, _ := os.ReadFile(directory + "/maps")
+		return strings.Contains(string(content), ringName)
+	}
+	if isMapped() {
+		return true
+	}
+	links, _ := filepath.Glob(directory + "/fd/*") // the pattern is valid
+	return slices.ContainsFunc(links, func(link string) bool {
+		target, _ := os.Readlink(link)
+		return strings.HasSuffix(target, ringName)
+	}) || isMapped()
 }
 
 // watchOrphan follows a visit of a drained process that has not ended. It returns false while it is finding out whether p is alive.
@@ -146,16 +159,19 @@ func (a *Agent) watchOrphan(p *process) (isSettled bool) {
 	if source.InitPID == 0 || source.PID <= 1 || source.Number == event.RootProcess || search.isApplied {
 		return true
 	}
-	if search.task == nil && search.hasLostAncestor {
-		innerPID, ringName := source.PID, filepath.Base(p.script.pathPrefix)+ringSuffix
-		search.task = startHeldTask(a, p, func() []uint32 { return listRingUsers(innerPID, ringName) })
-	}
 	if search.task == nil {
-		if search.hasRunningParent(p) {
+		if !search.hasLostAncestor && search.hasRunningParent(p) {
 			return true
 		}
 		innerPID, initPID := source.PID, source.InitPID
-		search.task = startHeldTask(a, p, func() []uint32 { return listOuterPIDs(innerPID, initPID) })
+		ringName, hasLostAncestor := filepath.Base(p.script.pathPrefix)+ringSuffix, search.hasLostAncestor
+		search.task = startHeldTask(a, p, func() []uint32 {
+			// In a joined namespace, an orphan no longer descends from the process initPID.
+			if ids, _ := readProcessIDs(fmt.Sprint("/proc/", initPID)); hasLostAncestor || len(ids) > 0 && ids[len(ids)-1] != 1 {
+				return listRingUsers(innerPID, ringName)
+			}
+			return listOuterPIDs(innerPID, initPID)
+		})
 	}
 	search.isApplied = search.task.isDone
 	switch candidates := search.task.result; {

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/testcluster"
 )
 
@@ -177,12 +178,12 @@ func TestOrphanInJoinedPIDNamespaceKeepsItsEnd(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _, _ = container.Process.Kill(), container.Wait() }()
-	for index, ending := range []string{"exit 7", "kill -KILL $BASHPID"} {
+	// With the last ending, the process that has joined outlives the orphan's parent.
+	for index, ending := range []string{"exit 7) <&0 & ); echo", "kill -KILL $BASHPID) <&0 & ); echo", "exit 7) <&0 & ); echo; read || :"} {
 		run := fmt.Sprint("job", index)
 		resume := startUntilOutput(t, cluster, run,
-			`{ nsenter --pid --target $0 bash -c '(read; echo $((4700 + 11)) >&2; `+ending+`) <&0 &'; echo; } | cat`, fmt.Sprint(container.Process.Pid))
-		cluster.RequireSuccess("seal", run)
-		if err := resume(); err != nil {
+			`{ nsenter --pid --target $0 bash -c '( (read; echo $((4700 + 11)) >&2; `+ending+`'; } | cat`, fmt.Sprint(container.Process.Pid))
+		if err := errors.Join(admission.Flush(t.Context(), cluster.LoadConfig().Agent.SocketPath, run), resume()); err != nil {
 			t.Fatal(err)
 		}
 		if logs := cluster.RunCommand("logs", run); !strings.Contains(logs.Stdout, "4711") {
