@@ -12,4 +12,4 @@
 
 **Not covered.** A program in between, such as `sed` or `ssh`, is recorded with what it reads, as every reader of an excluded program's output is. The ring has four entries, so concurrent pipelines can overwrite each other's.
 
-**Test.** `TestExcludedScriptInPipeIsNotRecorded`. `TestKnownIssues/excluded-script-behind-filter-is-recorded` shows what remains.
+**Test.** `TestExcludedScriptInPipeIsNotRecorded`. `TestKnownIssues/excluded-script-in-pipe-is-recorded` shows what remains.
