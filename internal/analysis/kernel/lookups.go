@@ -77,7 +77,7 @@ func (s *Scanner) addAccessLookup(made *access.Access) {
 	s.notePermission(name, made.Entry, errno, made.Entry.Time, addSignal)
 	s.addDirectoryAge(name, made.Exit)
 	switch s.existingDirectory = ""; {
-	case errno == unix.EEXIST && (call == unix.SYS_MKDIR || call == unix.SYS_MKDIRAT):
+	case errno == unix.EEXIST && call.GetEffects().Paths[0] == event.FileCreate:
 		s.existingDirectory, s.refusedAccess, s.wallClockOffset = name, made.GetNumber(), made.GetEntryTime().UnixNano()-made.Entry.Time
 	case call.IsExec() && errno == unix.ENOENT:
 		s.addNamedSignal(name, signalLookup, made.Exit.Time, made.GetNumber())
