@@ -127,7 +127,7 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 	}
 	key := mappedFileKey{version: version, path: string(path), credentials: fmt.Sprint(p.script.Credentials),
 		isSent: e.Buffers.Find(event.RoleSentFile) != nil, isUnscanned: e.Buffers.Find(event.RoleUnscanned) != nil,
-		mayBeLeased: p.script.reader.HasWriteLease()}
+		mayBeLeased: p.script.reader != nil && p.script.reader.HasWriteLease()}
 	if sites.MayRecur(version.changed.Nano()) {
 		key.process = event.ProcessKey{Script: p.script.Script.ID, Number: p.source.Number}
 	}
