@@ -354,5 +354,9 @@ func (p *process) emulateCall(owner *thread) error {
 	if len(answer.Output) == 0 {
 		return nil
 	}
-	return p.output.addChunk(outputChunk{time: p.recordedTime, stream: answer.Stream, content: answer.Output})
+	writeTime := p.recordedTime
+	if len(p.batch) > 0 && p.batch[0].Kind == event.KindEntry { // an input without a time may have observed another script until then
+		writeTime = max(writeTime, p.batch[0].Time)
+	}
+	return p.output.addChunk(outputChunk{time: writeTime, stream: answer.Stream, content: answer.Output})
 }

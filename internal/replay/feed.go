@@ -114,7 +114,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	}
 	if e.Kind != event.KindInput && !p.session.options.RunsAhead {
 		var isPermitted bool
-		if isPermitted, p.state = p.checkGates(uint32(e.Access), getPhase(e), p.fedCount); isPermitted {
+		if isPermitted, p.state = p.checkOrder(uint32(e.Access), getPhase(e), p.fedCount, e.Time); isPermitted {
 			isPermitted, p.state = p.askControl(e)
 		}
 		if !isPermitted {
@@ -165,6 +165,7 @@ func (p *process) haltAtGap(gap event.Gap) bool {
 	}
 	p.setOutputTime(math.MaxInt64)
 	p.abandonWrites()
+	p.session.timeOrder.removeProcess(p)
 	return true
 }
 

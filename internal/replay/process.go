@@ -41,8 +41,9 @@ type process struct {
 	firstIndex, skippedCount uint64
 	suspended                *suspendedProcess // its copy in the last Snapshot, or nil
 
-	commits commitQueue // used only if the script runs ahead
-	gates   gateList    // then the committer's, and otherwise the feeder's
+	commits  commitQueue // used only if the script runs ahead
+	gates    gateList    // then the committer's, and otherwise the feeder's
+	position timePosition
 
 	core      int // to which channel's process is pinned, or cpu.NoCore
 	stopCount int // how often it has lately run out of commands; see minStopCount
@@ -211,7 +212,11 @@ func (p *process) getStatus() ProcessStatus {
 	} else if p.state == StateWaiting || p.state == StateHeld {
 		status.Next = new(p.batch[0])
 	}
-	if status.State == StateWaiting {
+	if status.State == StateWaiting && int(p.gates.closed.Process) == p.getPermitIndex() {
+		if status.State = StateRunning; p.session.hasHeld.Load() {
+			status.State = StateHeld
+		}
+	} else if status.State == StateWaiting {
 		status.Gate = p.gates.closed
 	}
 	return status

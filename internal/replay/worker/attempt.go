@@ -137,7 +137,7 @@ func (a *attempt) startWorker(ctx context.Context, ordinal int) error {
 	spec := jobSpec{
 		Recording: a.options.RecordingID, Ordinal: ordinal, Selected: a.workers[ordinal].share, MessageInterval: a.messageInterval,
 		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil, ReportsNotices: true, ReportsOpenWrites: true, SendsStartRounds: true,
-		TerminatesLines: local.TerminatesLines,
+		TerminatesLines: local.TerminatesLines, ReportsOutputTimes: local.SortsOutput(),
 	}
 	for _, remote := range a.workers {
 		spec.Addresses = append(spec.Addresses, remote.address)
@@ -188,10 +188,15 @@ func (a *attempt) pollWorker(ctx context.Context, ordinal int) error {
 func (a *attempt) addReport(ordinal int, content []byte) (request pollRequest, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if err := a.merger.addContent(ordinal, content); err != nil || a.committer == nil {
-		return pollRequest{IsFull: a.merger.isFull(ordinal), StartRound: a.startRound, Blocked: a.blocked}, err
+	if err := a.merger.addContent(ordinal, content); err != nil {
+		return pollRequest{}, err
 	}
-	err = a.commitReports()
+	if a.committer == nil {
+		return pollRequest{IsFull: a.merger.isFull(ordinal), StartRound: a.startRound, Blocked: a.blocked}, a.output.WriteSorted()
+	}
+	if err = a.commitReports(); err == nil {
+		err = a.output.WriteSorted()
+	}
 	return pollRequest{Paused: a.committer.listPaused(a.workers[ordinal].share)}, err
 }
 
@@ -218,6 +223,8 @@ func (a *attempt) handleRecord(ordinal int, merged *record) error {
 		return a.addNotice(process, merged.content)
 	case merged.kind == recordOpenWrite:
 		return a.addOpenWrite(process, merged.content)
+	case merged.kind == recordOutputTime:
+		return a.addOutputTime(process, merged.content)
 	case a.committer != nil:
 		return a.committer.addRecord(merged)
 	case isEvent && local.Observe != nil:
@@ -256,6 +263,18 @@ func (a *attempt) addOpenWrite(process int, content []byte) error {
 		return a.output.AddOpenWrite(notice)
 	}
 	a.committer.addOpenWrite(process, notice)
+	return nil
+}
+
+func (a *attempt) addOutputTime(script int, content []byte) error {
+	if len(content) != 8 || !a.options.Replay.SortsOutput() || a.options.Recording.ListProcesses()[script].Parent != event.NoParent {
+		return fmt.Errorf("unexpected output time of %d bytes for process %d", len(content), script)
+	}
+	heldCount := 0
+	if a.committer != nil {
+		heldCount = len(a.committer.processes[script].outputs)
+	}
+	a.output.AddOutputTime(script, int64(binary.LittleEndian.Uint64(content)), heldCount)
 	return nil
 }
 

@@ -1,0 +1,131 @@
+package workers
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/driver"
+)
+
+const channelScriptCount, channelStepCount = 4, 24
+
+// tracedAccess is a line of a trace or of `dump --json`.
+type tracedAccess struct {
+	Process string
+	Access  int
+	Payload []byte
+}
+
+func (a tracedAccess) formatName() string { return fmt.Sprint(a.Process, ":", a.Access) }
+
+func parseAccesses(t *testing.T, lines string) (accesses []tracedAccess) {
+	for line := range strings.Lines(lines) {
+		accesses = append(accesses, tracedAccess{})
+		requireNoError(t, json.Unmarshal([]byte(line), &accesses[len(accesses)-1]))
+	}
+	return accesses
+}
+
+// recordChannelRun returns the write of each step.
+func (f *fleet) recordChannelRun(run string, seed int) []tracedAccess {
+	var scripts sync.WaitGroup
+	path, directory := testcluster.GetRepositoryRoot(f.t)+"/test/workers/testdata/generated_channels.py", f.t.TempDir()
+	requireNoError(f.t, os.WriteFile(filepath.Join(directory, "lock"), nil, 0o600))
+	for index := range channelScriptCount {
+		scripts.Go(func() {
+			arguments := append([]string{"/usr/bin/python3", "-I", path}, strings.Fields(fmt.Sprint(seed, index, channelScriptCount, channelStepCount))...)
+			if _, err := f.client.NewRecordCommand(run, fmt.Sprint("p", index), driver.Command{Arguments: arguments, Directory: directory}).RunSuccessfully(f.t.Context()); err != nil {
+				f.t.Error(err)
+			}
+		})
+	}
+	scripts.Wait()
+	writes := make([]tracedAccess, channelStepCount)
+	for index := range channelScriptCount {
+		for _, access := range parseAccesses(f.t, f.RequireSuccess("dump", run, "--json", "-p", fmt.Sprint("p", index))) {
+			var step int
+			if _, err := fmt.Sscanf(string(access.Payload), "step %d\n", &step); err == nil {
+				writes[step] = access
+			}
+		}
+	}
+	return writes
+}
+
+// requireWrites checks that the output of a replay is that of writes.
+func (f *fleet) requireWrites(writes []tracedAccess, exitStatus int, arguments ...string) {
+	f.t.Helper()
+	var expected strings.Builder
+	for _, write := range writes {
+		fmt.Fprintf(&expected, "[%s] %s", write.Process, write.Payload)
+	}
+	if result := f.RunCommand(arguments...); result.ExitStatus != exitStatus || result.Stdout != expected.String() {
+		f.t.Errorf("%q printed %q with status %d, expected %q with status %d:\n%s", arguments, result.Stdout, result.ExitStatus, expected.String(), exitStatus, result.Stderr)
+	}
+}
+
+// requireTracedWrites is requireWrites, and also checks the order of their entries and exits in the trace.
+func (f *fleet) requireTracedWrites(writes []tracedAccess, exitStatus int, arguments ...string) {
+	f.t.Helper()
+	path := filepath.Join(f.t.TempDir(), "trace")
+	f.requireWrites(writes, exitStatus, append(arguments, "--trace", path)...)
+	trace, err := os.ReadFile(path)
+	requireNoError(f.t, err)
+	var expected, actual []string
+	for _, write := range writes {
+		expected = append(expected, write.formatName(), write.formatName())
+	}
+	for _, access := range parseAccesses(f.t, string(trace)) {
+		if slices.Contains(expected, access.formatName()) {
+			actual = append(actual, access.formatName())
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		f.t.Errorf("the trace of %q has the writes %q, expected %q", arguments, actual, expected)
+	}
+}
+
+func TestReplayKeepsOrderThroughChannelsWithoutEdges(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	for seed := *firstFleetSeed; seed < *firstFleetSeed+*fleetSeedCount; seed++ {
+		run := fmt.Sprint("channels", seed)
+		writes := f.recordChannelRun(run, seed)
+		subset := slices.DeleteFunc(slices.Clone(writes), func(write tracedAccess) bool { return write.Process != "p0" && write.Process != "p3" })
+		for _, mode := range []string{"--run-ahead=false", "--run-ahead"} {
+			f.requireWrites(writes, 0, f.addWorkerFlags("replay", run, mode)...)
+			for _, requireOrder := range []func([]tracedAccess, int, ...string){f.requireWrites, f.requireTracedWrites} {
+				requireOrder(writes, 0, "replay", run, mode)
+				requireOrder(subset, 0, "replay", run, mode, "-p", "p0", "-p", "p3")
+				requireOrder(writes[:channelStepCount/2+1], 0, "replay", run, mode, "--until", writes[channelStepCount/2].formatName())
+			}
+		}
+		path := testcluster.GetRepositoryRoot(t) + "/test/workers/testdata/generated_channels.py"
+		f.requireWrites(writes, 0, "replay", run, "--source", path+"="+path)
+		f.requireTracedWrites(writes, 0, "replay", run, "--source", path+"="+path)
+	}
+}
+
+// A script that is still running halts at a gap before the others start, and its shell at a closed gate.
+func TestGapDoesNotStopScriptsThatOnlyFollowItInTime(t *testing.T) {
+	const gapStatus = 3
+	f := startFixture(t).startFleet(t)
+	daemon := f.NewCommand("record", "--required", "--run", "job", "--name", "daemon", "sh", "-c", "cat; true")
+	input, err := daemon.StdinPipe()
+	requireNoError(t, err)
+	requireNoError(t, daemon.Start())
+	defer func() { _, _ = input.Close(), daemon.Wait() }()
+	testcluster.WaitUntil(t, "the child of the daemon is saved", func() bool { return strings.Contains(f.RunCommand("ps", "job", "--json").Stdout, "daemon/1") })
+	writes := f.recordChannelRun("job", 0)
+	for _, mode := range []string{"--run-ahead=false", "--run-ahead"} {
+		f.requireWrites(writes, gapStatus, "replay", "job", mode)
+		f.requireWrites(writes, gapStatus, f.addWorkerFlags("replay", "job", mode)...)
+		f.requireTracedWrites(writes, gapStatus, "replay", "job", mode)
+	}
+}
