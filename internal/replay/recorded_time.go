@@ -83,7 +83,7 @@ func (h *timeHeap[T]) Pop() any {
 // prepareTimeOrder takes the first process of each script, before any of Session.unstarted starts.
 func (s *Session) prepareTimeOrder(scripts []*process) {
 	options := &s.options
-	ordersAccesses := options.KeepsTimeOrder && len(scripts) > 1 && (options.Observe != nil || options.Control != nil)
+	ordersAccesses := options.OrdersAccesses()
 	ordersOutput := s.merger.sorter != nil || options.ForwardOutputTime != nil
 	if ordersAccesses || ordersOutput {
 		s.readStartTimes()
@@ -100,12 +100,18 @@ func (s *Session) prepareTimeOrder(scripts []*process) {
 
 // readStartTimes sets scriptOutput.startTime of each unstarted script.
 func (s *Session) readStartTimes() {
-	// The prefetcher reports an error when the script starts, which it then does first.
 	_ = parallel.RunWithLimit(s.lifetime, len(s.unstarted), max(concurrentBlobReads, s.options.CoreCount), func(ctx context.Context, index int) error {
 		script := s.unstarted[index]
-		return scanEvents(ctx, s.options.Log, script.index, 0, func(e *event.Event) bool {
-			script.output.startTime = e.Time
-			return e.Time == 0
-		})
+		script.output.startTime, _ = readStartTime(ctx, s.options.Log, script.index) // the script's prefetcher reports the error
+		return nil
 	})
+}
+
+// readStartTime returns the time of the first event of a process that has one, or 0.
+func readStartTime(ctx context.Context, log event.Log, processIndex int) (startTime int64, _ error) {
+	err := scanEvents(ctx, log, processIndex, 0, func(e *event.Event) bool {
+		startTime = e.Time
+		return startTime == 0
+	})
+	return startTime, err
 }

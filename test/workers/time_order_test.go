@@ -92,18 +92,21 @@ func (f *fleet) requireTracedWrites(writes []tracedAccess, exitStatus int, argum
 	}
 }
 
+func (f *fleet) listReplayModes(run string) [][]string {
+	return [][]string{{"replay", run}, {"replay", run, "--run-ahead"}, f.addWorkerFlags("replay", run), f.addWorkerFlags("replay", run, "--run-ahead")}
+}
+
 func TestReplayKeepsOrderThroughChannelsWithoutEdges(t *testing.T) {
 	f := startFixture(t).startFleet(t)
 	for seed := *firstFleetSeed; seed < *firstFleetSeed+*fleetSeedCount; seed++ {
 		run := fmt.Sprint("channels", seed)
 		writes := f.recordChannelRun(run, seed)
 		subset := slices.DeleteFunc(slices.Clone(writes), func(write tracedAccess) bool { return write.Process != "p0" && write.Process != "p3" })
-		for _, mode := range []string{"--run-ahead=false", "--run-ahead"} {
-			f.requireWrites(writes, 0, f.addWorkerFlags("replay", run, mode)...)
+		for _, mode := range f.listReplayModes(run) {
 			for _, requireOrder := range []func([]tracedAccess, int, ...string){f.requireWrites, f.requireTracedWrites} {
-				requireOrder(writes, 0, "replay", run, mode)
-				requireOrder(subset, 0, "replay", run, mode, "-p", "p0", "-p", "p3")
-				requireOrder(writes[:channelStepCount/2+1], 0, "replay", run, mode, "--until", writes[channelStepCount/2].formatName())
+				requireOrder(writes, 0, mode...)
+				requireOrder(subset, 0, append(mode, "-p", "p0", "-p", "p3")...)
+				requireOrder(writes[:channelStepCount/2+1], 0, append(mode, "--until", writes[channelStepCount/2].formatName())...)
 			}
 		}
 		path := testcluster.GetRepositoryRoot(t) + "/test/workers/testdata/generated_channels.py"
@@ -123,9 +126,8 @@ func TestGapDoesNotStopScriptsThatOnlyFollowItInTime(t *testing.T) {
 	defer func() { _, _ = input.Close(), daemon.Wait() }()
 	testcluster.WaitUntil(t, "the child of the daemon is saved", func() bool { return strings.Contains(f.RunCommand("ps", "job", "--json").Stdout, "daemon/1") })
 	writes := f.recordChannelRun("job", 0)
-	for _, mode := range []string{"--run-ahead=false", "--run-ahead"} {
-		f.requireWrites(writes, gapStatus, "replay", "job", mode)
-		f.requireWrites(writes, gapStatus, f.addWorkerFlags("replay", "job", mode)...)
-		f.requireTracedWrites(writes, gapStatus, "replay", "job", mode)
+	for _, mode := range f.listReplayModes("job") {
+		f.requireWrites(writes, gapStatus, mode...)
+		f.requireTracedWrites(writes, gapStatus, mode...)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -54,6 +55,11 @@ type assignedWorker struct {
 func (c *Coordinator) newAttempt(local replay.Options) *attempt {
 	processes := c.options.Recording.ListProcesses()
 	a := &attempt{options: c.options, ordinals: slices.Repeat([]int{-1}, len(processes)), accessCount: &c.accessCount, isSettled: make(chan struct{})}
+	if planned := local; local.OrdersAccesses() {
+		local.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
+			return replay.StreamTimeGates(ctx, &planned, c.options.Until, deliver)
+		}
+	}
 	a.options.Replay, a.settle, a.hasCommitted.L = local, sync.OnceFunc(func() { close(a.isSettled) }), &a.mutex
 	_, _ = rand.Read(a.id[:]) // never fails
 	shares, messageInterval := c.divideScripts()
@@ -95,7 +101,7 @@ func (a *attempt) buildResult(processes []event.Process) (*replay.Result, error)
 			statuses[index] = a.committer.getStatus(statuses[index])
 		}
 	}
-	if a.isUntilReached && a.divergence == nil && a.committer == nil && (!a.isQuiescent() || a.requestScripts()) {
+	if a.isUntilReached && a.divergence == nil && a.committer == nil && (a.options.Replay.OrdersAccesses() || !a.isQuiescent() || a.requestScripts()) {
 		return &replay.Result{Status: replay.StatusStopped, Processes: statuses}, nil // the other workers were stopped, and hold no process
 	}
 	return replay.NewResult(processes, statuses, a.divergence)
