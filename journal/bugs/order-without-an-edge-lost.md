@@ -1,0 +1,14 @@
+# A replay showed an effect before its cause if no edge described their channel
+
+- **Found by:** independent tests of the core and of the clients, in 15 cases.
+- **Symptom:** the replay said `reproduced`, and printed the effect first. The channels were a script started or a file copied through `ssh`; a file, request or signal of `sudo`;
+  a file that nginx or a database served or wrote; `ss`, `/proc/net/tcp` and `/proc/locks`; a replaced program; a listing through a symbolic link; `EACCES`, `ENOSPC`, `ENXIO`, a reset backlog and a refused datagram; `sigpending` and a poll of inotify.
+- **Cause:** a channel that the index does not model gave no order at all.
+- **Fix:** replay keeps the order that the recorded times prove, wherever order can be observed. The index is unchanged, so `edges`, `why` and `history` do not show this order.
+  - `output_sorter.go` buffers each script's output until the others have passed its time. Within the clock error the gates decide.
+  - With `--trace` or `--until`, `time_order.go` holds each entry and exit until the earlier ones have taken effect. A process at a closed gate or a gap holds nothing.
+  - For those flags on workers, `time_gates.go` simulates that replay and emits it as gates between entries.
+- **Rejected:** holding every access in every replay. It would serialize the scripts, and keep all concurrent ones in memory, also where nothing shows their order.
+- **Failed attempt:** with `--run-ahead`, the parent of a `vfork` kept the time of its entry and so held its own child. It now advances to the time of the exit.
+- **Cost:** with `--trace` or `--until` the scripts take turns. At a load average above 200, a traced mixed run took over 100 s instead of 38 s.
+- **Tests:** `TestReplayKeepsOrderThroughChannelsWithoutEdges` and `TestGapDoesNotStopScriptsThatOnlyFollowItInTime` in `test/workers`; `TestSorter...` in `internal/replay`.
