@@ -49,8 +49,9 @@ type History struct {
 	Scripts [][]*Call
 	// FalseAssumption is the assumption of `reprise edges` that the history violates, or empty.
 	FalseAssumption string
-	// MaxClockSkew is the largest difference between the clocks of two scripts in the recording.
-	MaxClockSkew time.Duration
+	// HasSimulatedTimes says that the recording has the times of the calls, on clocks that differ by up to MaxClockSkew.
+	HasSimulatedTimes bool
+	MaxClockSkew      time.Duration
 	// lateKeys has the usedKeys of the calls that violate the assumption noLateRequest.
 	lateKeys string
 }
@@ -135,7 +136,7 @@ func (s *FaultScore) AddHistory(history *History, accesses map[string]*Call, edg
 		switch {
 		case from == nil || to == nil || strings.HasPrefix(edge.Rule, "send_"): // those rules order accesses, and say nothing of effects
 		case edge.Rule == peerOrderRule:
-			if from.Start > to.Start+history.MaxClockSkew {
+			if history.isSentAfter(from, to) {
 				s.Violations = append(s.Violations, fmt.Sprintf("%s seed %d: %s edge %s -> %s reverses the sends: %s\n%s",
 					history.Service, history.Seed, edge.Rule, edge.From, edge.To, edge.Evidence, history.Format(accesses)))
 			}
@@ -159,6 +160,19 @@ func (s *FaultScore) AddHistory(history *History, accesses map[string]*Call, edg
 				history.Format(accesses)))
 		}
 	}
+}
+
+// isSentAfter reports whether later is known to have been sent after earlier. In a playback only a
+// previous reply to its script shows that, if the playback withheld it until earlier had arrived.
+func (h *History) isSentAfter(later, earlier *Call) bool {
+	if h.HasSimulatedTimes {
+		return later.Start > earlier.Start+h.MaxClockSkew
+	}
+	return earlier.Rank != 0 && !earlier.IsClose && slices.ContainsFunc(h.Scripts, func(calls []*Call) bool {
+		return slices.ContainsFunc(calls[:max(slices.Index(calls, later), 0)], func(previous *Call) bool {
+			return previous.IsAnswered() && previous.effectTime > earlier.effectTime
+		})
+	})
 }
 
 // isReversed reports whether to took effect without from having done so. A server can end a session before its

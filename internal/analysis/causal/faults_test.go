@@ -36,6 +36,7 @@ func convertHistory(history *ordercheck.History) (*eventtest.Log, map[string]*or
 	log, accesses, random := eventtest.NewLog(), map[string]*ordercheck.Call{}, rand.New(rand.NewPCG(history.Seed, 1))
 	hostCount, timeScale := 1+2*random.IntN(2), []int64{1, 1, 1, 1000}[random.IntN(4)]
 	history.ScaleTimes(timeScale)
+	history.HasSimulatedTimes = true
 	peer := "10.0.0.100:7000"
 	if history.Service == "router" {
 		peer = "10.0.0.100:23"
