@@ -413,7 +413,9 @@ func (c *Connection) addChunk(added chunk) {
 }
 
 func (d *Decoder) emitRequest(connection *Connection, request *protocol.Request) {
-	connection.RequestCount++
+	if !request.IsExitStatus {
+		connection.RequestCount++
+	}
 	d.request.ID.Number++
 	d.request.Request, d.request.Connection = request, connection
 	d.handler.OnRequest(&d.request)

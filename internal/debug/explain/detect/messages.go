@@ -119,6 +119,26 @@ func (d *FailureDetector) markCleanUp(found *finding.Finding, processIndex int) 
 
 // reportsDefect reports whether the message is that of an error in the code. A syntax error after any input may be about that input.
 func (d *FailureDetector) reportsDefect() bool {
-	return graph.GetDefectPattern().MatchString(d.Failure.Summary) || graph.GetSyntaxErrorPattern().MatchString(d.Failure.Summary) &&
+	for line := range strings.Lines(d.Failure.Summary) {
+		if defect := graph.GetDefectPattern().FindString(line); defect != "" && !d.isRelayedLine(strings.TrimSpace(line), defect) {
+			return true
+		}
+	}
+	return graph.GetSyntaxErrorPattern().MatchString(d.Failure.Summary) &&
 		(len(d.ListInputs(1)) == 0 && len(d.Failure.GetOrigin().ReceiveTimes) == 0 || graph.GetCompiledFilePattern().MatchString(d.Failure.Recent))
+}
+
+// isRelayedLine reports whether a peer had sent the script a line of its message, or a line that is the part of it with phrase.
+func (d *FailureDetector) isRelayedLine(line, phrase string) bool {
+	return slices.ContainsFunc(d.Observations, func(observed *graph.Request) bool {
+		if observed.IsFile || !d.IsOwn(observed.ID.Process) || observed.IsOpaque && !d.IsHidden[observed.ChannelID] {
+			return false
+		}
+		for received := range strings.Lines(string(observed.Received)) {
+			if strings.Contains(received, line) || strings.Contains(received, phrase) && strings.Contains(line, strings.TrimSpace(received)) {
+				return true
+			}
+		}
+		return false
+	})
 }
