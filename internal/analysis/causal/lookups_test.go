@@ -100,9 +100,9 @@ func TestOrphanedScriptFollowsARecentLauncher(t *testing.T) {
 	s, caller, _ := newScriptPair()
 	caller.Script.ParentPID, caller.Script.AncestorPIDs = 90_001, []uint32{90_000, 1}
 	launcher := s.forkLauncher(caller).EndProcess(0)
-	for name, parentPID := range map[string]uint32{"init": 1, "subreaper": 90_000, "sibling": 90_001, "late": 1} {
+	for index, name := range []string{"init", "subreaper", "sibling", "late"} {
 		script := s.AddScript(name, "10.0.0.1")
-		script.Script.ParentPID = parentPID
+		script.Script.ParentPID = []uint32{1, 90_000, 90_001, 1}[index]
 		s.nameAccess(name, script)
 		if name == "late" {
 			setEventTimes(script.Events, time.Hour)
