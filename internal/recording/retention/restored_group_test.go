@@ -9,6 +9,7 @@ import (
 	"reprise/internal/recording"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 func (f *fixture) listObjectKeys() map[object.Key]bool {
@@ -120,4 +121,25 @@ func TestListingShowsThatARevivedRunExpires(t *testing.T) {
 	for _, status := range statuses {
 		requireEqual(t, "whether "+status.Name+" is shown as kept", status.ExpiryTime.IsZero(), false)
 	}
+}
+
+func TestLossAffectsNoLaterStartOfARunThatIsNeverSealed(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	requireNoError(t, f.client.PutRecord(f.ctx, "cron", storerpc.WitnessPrefix+"lost", nil))
+	getRun := func() *quorum.Run {
+		run, err := f.client.GetRun(f.ctx, "cron")
+		requireNoError(t, err)
+		return run
+	}
+	for _, streamName := range []string{"first", "second", "third"} {
+		f.saveStartAsAgent(f.client, "cron", streamName, 0, 0, false)
+		requireNoError(t, f.newCatalog().AdvanceRun(f.ctx, getRun(), false))
+	}
+	starts, err := f.newCatalog().ScanStarts(f.ctx, getRun())
+	requireNoError(t, err)
+	isClean := map[string]bool{}
+	for _, start := range starts {
+		isClean[start.StreamNames[0]] = start.IsClean()
+	}
+	requireEqual(t, "whether each start may expire", isClean, map[string]bool{"first": false, "second": true, "third": true})
 }
