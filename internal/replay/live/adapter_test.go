@@ -139,6 +139,30 @@ func TestEtcdRevisionsAndLeasesAreTranslated(t *testing.T) {
 	}
 }
 
+// The recorded store created its key at revision 50 and updated it at 60, before the run.
+func TestEtcdTokenAndCreateRevisionAreTranslated(t *testing.T) {
+	const login = `{"name":"root","password":"secret"}`
+	scratch, client := startEtcd(t), newDialog()
+	for _, call := range [][2]string{{"kv/put", `{"key":"aw=="}`}, {"kv/put", `{"key":"aw=="}`}, {"auth/user/add", login},
+		{"auth/role/add", `{"name":"root"}`}, {"auth/user/grant", `{"user":"root","role":"root"}`}, {"auth/enable", "{}"}} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+scratch+"/v3/"+call[0], strings.NewReader(call[1]))
+		requireNoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		requireNoError(t, err)
+		response.Body.Close()
+	}
+	header := ""
+	for _, call := range [][3]string{
+		{"auth/authenticate", login, `{"header":{"revision":"90"},"token":"recorded.7"}`},
+		{"kv/range", `{"key":"aw=="}`, `{"header":{"revision":"90"},"kvs":[{"key":"aw==","create_revision":"50","mod_revision":"60","version":"2"}],"count":"1"}`},
+		{"kv/txn", `{"compare":[{"key":"aw==","target":"CREATE","create_revision":50}]}`, `{"header":{"revision":"90"},"succeeded":true}`},
+	} {
+		client.addMessages(fmt.Sprintf("POST /v3/%s HTTP/1.1\r\nHost: etcd\r\n%sContent-Length: %d\r\n\r\n%s", call[0], header, len(call[1]), call[1]), formatResponse("", call[2]))
+		header = "Authorization: recorded.7\r\n"
+	}
+	requireReproduced(t, newOptions(t, client.log, scratch, 0), 3)
+}
+
 func TestHTTP2IsForwardedInTheVersionOfTheScratchService(t *testing.T) {
 	for _, version := range []int{1, 2} {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
