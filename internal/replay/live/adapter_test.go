@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"reprise/internal/analysis/protocol/redis"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 	"reprise/testbed/services"
 )
 
@@ -219,7 +221,7 @@ func TestListingsAndNumbersDecideOverlaps(t *testing.T) {
 	requireReproduced(t, newOptions(t, log, server.Listener.Addr().String(), 0), 8)
 }
 
-func TestPlaintextOfTLSIsForwarded(t *testing.T) {
+func newTLSLog() *eventtest.Log {
 	log := eventtest.NewLog()
 	client := addClient(log, "client").SendPayload(socketDescriptor, "\x16\x03\x01hello").ReceivePayload(socketDescriptor, "\x16\x03\x03hello")
 	addPlaintext := func(call event.Call, content string) {
@@ -229,7 +231,27 @@ func TestPlaintextOfTLSIsForwarded(t *testing.T) {
 	addPlaintext(event.CallTLSWrite, encodeCommand("INCR n"))
 	client.ReceivePayload(socketDescriptor, "\x17ciphertext")
 	addPlaintext(event.CallTLSRead, ":1\r\n")
-	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0), 1)
+	return log
+}
+
+func TestPlaintextOfTLSIsForwarded(t *testing.T) {
+	requireReproduced(t, newOptions(t, newTLSLog(), string(startRedis(t)), 0), 1)
+}
+
+func TestScratchServiceWithTLSGetsNoPlaintext(t *testing.T) {
+	const handshakeRecord = 0x16
+	firstBytes := make(chan byte, 8)
+	scratch := startServer(t, func(connection net.Conn) {
+		var first [1]byte
+		_, _ = connection.Read(first[:])
+		firstBytes <- first[0]
+	})
+	_, _, err := simulateReplay(t, newOptions(t, newTLSLog(), scratch, 0))
+	requireNoError(t, err)
+	if first := <-firstBytes; first != handshakeRecord {
+		err = fmt.Errorf("the connection starts with the plaintext %q", first)
+	}
+	knownissue.ExpectFailure(t, "live-sends-tls-requests-in-clear", "the plaintext '*'", err)
 }
 
 func TestReplacementPrecedesTheDeletionThatItOverlaps(t *testing.T) {
