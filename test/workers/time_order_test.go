@@ -131,3 +131,18 @@ func TestGapDoesNotStopScriptsThatOnlyFollowItInTime(t *testing.T) {
 		f.requireTracedWrites(writes, gapStatus, mode...)
 	}
 }
+
+func TestReplayFromCheckpointsKeepsOrderWithoutEdges(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	writes := f.recordChannelRun("job", 0)
+	f.RequireSuccess("checkpoint", "job", "--interval", "100")
+	output := f.RunCommand("replay", "job", "--from", "0s").Stdout
+	writes = slices.DeleteFunc(writes, func(write tracedAccess) bool { return !strings.Contains(output, string(write.Payload)) })
+	if summary := f.RequireSuccess("replay", "job", "--from", "0s", "--json"); !strings.Contains(summary, "skipped_count") || len(writes) == 0 {
+		t.Fatalf("the replay printed %q with the summary %s, expected steps after a checkpoint", output, summary)
+	}
+	for _, mode := range []string{"--run-ahead=false", "--run-ahead"} {
+		f.requireWrites(writes, 0, "replay", "job", "--from", "0s", mode)
+		f.requireTracedWrites(writes, 0, "replay", "job", "--from", "0s", mode)
+	}
+}
