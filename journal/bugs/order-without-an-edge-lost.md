@@ -11,4 +11,4 @@
 - **Rejected:** holding every access in every replay. It would serialize the scripts, and keep all concurrent ones in memory, also where nothing shows their order.
 - **Failed attempt:** with `--run-ahead`, the parent of a `vfork` kept the time of its entry and so held its own child. It now advances to the time of the exit.
 - **Cost:** with `--trace` or `--until` the scripts take turns. At a load average above 200, a traced mixed run took over 100 s instead of 38 s.
-- **Tests:** `TestReplayKeepsOrderThroughChannelsWithoutEdges` and `TestGapDoesNotStopScriptsThatOnlyFollowItInTime` in `test/workers`; `TestSorter...` in `internal/replay`.
+- **Tests:** `TestReplayKeepsOrderThroughChannelsWithoutEdges` and `TestGapDoesNotStopScriptsThatOnlyFollowItInTime` in `test/workers`; `TestReplayFromCheckpointsKeepsOrderWithoutEdges` there too; `TestSorter...` in `internal/replay`.

@@ -56,7 +56,7 @@ func (c *Coordinator) newAttempt(local replay.Options) *attempt {
 	processes := c.options.Recording.ListProcesses()
 	a := &attempt{options: c.options, ordinals: slices.Repeat([]int{-1}, len(processes)), accessCount: &c.accessCount, isSettled: make(chan struct{})}
 	// On several workers with gates, the order of the times would cost a network delay for each access of a trace.
-	isDistributedTrace := len(c.workers) > 1 && c.options.UsesAllWorkers && !local.RunsAhead && c.options.Until == nil
+	isDistributedTrace := len(c.options.Addresses) > 1 && c.options.UsesAllWorkers && !local.RunsAhead && c.options.Until == nil
 	if planned := local; local.OrdersAccesses() && !isDistributedTrace {
 		local.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
 			return replay.StreamTimeGates(ctx, &planned, c.options.Until, deliver)
