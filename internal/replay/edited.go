@@ -27,11 +27,15 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		}
 		p.checks.push(check{kind: checkSkipped, thread: owner, event: e})
 		return true, true, nil
-	case e.Call == event.CallSignal || e.Kind == event.KindExit && (e.Call == unix.SYS_RT_SIGTIMEDWAIT || e.Call == unix.SYS_READ || e.Call.IsKernelTransfer()):
+	case e.Call == event.CallSignal || e.Kind == event.KindExit &&
+		(edit.MayChangeServedFile(e.Call) || e.Call == unix.SYS_RT_SIGTIMEDWAIT || e.Call == unix.SYS_READ || e.Call.IsKernelTransfer()):
 		if !p.checks.isEmpty() {
 			return true, false, nil
 		}
 		err := cmp.Or(p.compareMasks(owner, e), p.compareTransfer(owner, e))
+		if err == nil && edit.MayChangeServedFile(e.Call) {
+			err = p.editor.ApplyFileCall(&owner.fedEntry, e, p.table)
+		}
 		return err != nil, false, err
 	case e.Kind == event.KindExit || !p.isMadeByScript(e) || e.Call == event.CallResume:
 		return false, false, nil
@@ -268,7 +272,7 @@ func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed boo
 			return true, false, err
 		}
 	}
-	p.editor.ApplyCommonCall(e, p.table)
+	p.editor.ApplyCommonCall(e)
 	if e.Kind == event.KindInput {
 		p.editor.Remember(e)
 		p.editor.RememberLink(e, p.table)

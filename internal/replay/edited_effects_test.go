@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -81,6 +82,8 @@ func TestUneditedDirectoryReplaysAsRecorded(t *testing.T) {
 		"absent file":      `[ -e hosts ]; if [ -e marker ]; then echo present; else echo absent; fi; : >marker; [ -e marker ] && echo created`,
 		"written file":     `echo started >state; read -r line <state; echo $line; cat state; echo finished >state`,
 		"written by child": `(echo started >new; mv new state); read -r line <state; echo $line; echo finished >state`,
+		"new log":          `echo started >>log; read -r line <log; echo $line; cat log; echo finished >>log`,
+		"appended":         `echo core-3 >>hosts; cat hosts`,
 		"shared offset":    `{ read -r line; head -1 >/dev/null; read -r line; echo $line; } <hosts`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -93,5 +96,23 @@ func TestUneditedDirectoryReplaysAsRecorded(t *testing.T) {
 				t.Errorf("replayed %q, recorded %q", replayed, recorded)
 			}
 		})
+	}
+}
+
+func TestEditOfFileWhoseContentSurvivesIsNotDropped(t *testing.T) {
+	cluster := testcluster.Start(t)
+	for index, testCase := range [][2]string{
+		{"mv lib.new lib.sh", "vlan 999"}, {"echo : >default; mv -n default lib.sh", "vlan 999"}, {"mv lib.sh saved; mv saved lib.sh", "vlan 999"},
+		{": >>lib.sh", "vlan 999"}, {"echo '# ran' >>lib.sh", "has changed a part"}, {"echo -n e 1<>lib.sh", "has changed a part"},
+	} {
+		run, directory, editedDirectory := fmt.Sprint("job", index), t.TempDir(), t.TempDir()
+		script := "cd ${0%/*}\n" + testCase[0] + "\n. ./lib.sh\n"
+		writeFile(t, editedDirectory+"/main.sh", script)
+		writeFile(t, editedDirectory+"/lib.sh", "echo vlan 999 >out # edited\n")
+		writeFile(t, directory+"/lib.sh", "echo vlan 100 >out\n")
+		cluster.RequireSuccess("record", "--required", "--run", run, "bash", writeFile(t, directory+"/main.sh", script))
+		if replayed := cluster.RunCommand("replay", run, "--source", directory+"="+editedDirectory); replayed.ExitStatus == 0 || !strings.Contains(replayed.Stderr, testCase[1]) {
+			t.Errorf("after %q the replay is %+v, expected a failure with %q", testCase[0], replayed, testCase[1])
+		}
 	}
 }

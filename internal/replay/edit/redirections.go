@@ -70,8 +70,7 @@ func (p *Process) EmulateRedirection(call *event.Event, table *descriptor.Table)
 }
 
 // ApplyCommonCall takes a call that both sides make. A descriptor that it replaces or closes is as recorded again.
-func (p *Process) ApplyCommonCall(call *event.Event, table *descriptor.Table) {
-	p.rememberWrites(call, table)
+func (p *Process) ApplyCommonCall(call *event.Event) {
 	switch call.Call {
 	case unix.SYS_CLOSE:
 		delete(p.added, int(call.Arguments[0]))

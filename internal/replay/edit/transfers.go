@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -56,7 +55,7 @@ func (p *Process) isUnchanged(path string, content []byte) (bool, error) {
 	}
 	localPath, _ := p.findLocalPath(path)
 	for _, candidate := range []string{path, localPath} {
-		if status, err := os.Stat(candidate); err == nil && status.Mode().IsRegular() && status.Size() == recorded.Size && status.ModTime().UnixNano() == recorded.ModificationTime {
+		if hasRecordedStatus(candidate, recorded) {
 			if original := p.sources.readFile(candidate); original != nil {
 				return bytes.Equal(original, content), nil
 			}
