@@ -177,7 +177,7 @@ os.write(1, b"\n"); os.read(0, 1); os.open(os.devnull, os.O_RDONLY); os._exit(0)
 func TestExcludedScriptInPipeIsNotRecorded(t *testing.T) {
 	cluster := testcluster.Start(t, "[recording]\nexclude = [\"rotate_keys*\"]")
 	directory := t.TempDir()
-	for name, content := range map[string]string{"rotate_keys.sh": "/bin/echo done # private-text\n", "rotate_keys.py": "print('done') # private-text\n"} {
+	for name, content := range map[string]string{"rotate_keys.sh": "/bin/true private-text; echo done\n", "rotate_keys.py": "print('done') # private-text\n"} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
