@@ -262,7 +262,7 @@ func (o *scriptOutput) writeNext() (isWritten bool) {
 	if forward := o.options.ForwardOutput; forward != nil {
 		forward(Output{o.scriptIndex, chunk.process, chunk.access, chunk.stream, chunk.content})
 	} else if o.sorter != nil {
-		o.err = o.sorter.addChunk(o.scriptIndex, &chunk.outputChunk)
+		o.sorter.addChunk(o.scriptIndex, &chunk.outputChunk)
 	} else {
 		o.err = o.options.WriteOutput(o.scriptIndex, chunk.stream, chunk.content)
 	}

@@ -122,10 +122,10 @@ func (q *OutputQueue) writeChunk(script *queuedScript, chunk *outputChunk) error
 	if script.sorter == nil {
 		return q.WriteOutput(script.scriptIndex, chunk.stream, chunk.content)
 	}
-	err := script.sorter.addChunk(script.scriptIndex, chunk)
+	script.sorter.addChunk(script.scriptIndex, chunk)
 	script.writtenCount++
 	script.applyOutputTimes()
-	return err
+	return nil
 }
 
 // FlushOutput drops the notices whose output has not arrived, and writes the rest.

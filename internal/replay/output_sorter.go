@@ -99,17 +99,17 @@ func (s *sortedScript) updateTime() {
 }
 
 // addChunk takes the chunks of each script in their final order, and those of all in an order that honors the gates.
-func (s *outputSorter) addChunk(scriptIndex int, chunk *outputChunk) error {
+func (s *outputSorter) addChunk(scriptIndex int, chunk *outputChunk) {
 	script := s.scripts[scriptIndex]
 	s.arrivalCount++
 	added := sortedChunk{time: chunk.time, arrival: s.arrivalCount, size: uint32(len(chunk.content)), process: uint32(chunk.process), access: uint32(chunk.access), stream: chunk.stream}
-	if err := s.storeContent(&added, chunk.content); err != nil {
-		return fmt.Errorf("buffer the output in a temporary file: %w", err)
+	// Without a usable temporary file, the content stays in memory.
+	if s.bufferedSize+len(chunk.content) <= s.bufferLimit || s.spillContent(&added, chunk.content) != nil {
+		added.content, s.bufferedSize = append([]byte{}, chunk.content...), s.bufferedSize+len(chunk.content)
 	}
 	if script.chunks, script.outputTime = append(script.chunks, added), max(script.outputTime, chunk.time); len(script.chunks) == 1 {
 		script.updateTime()
 	}
-	return nil
 }
 
 // setOutputTime says that no later chunk of a script is older than time, which is math.MaxInt64 after the last.
@@ -213,11 +213,7 @@ func (s *outputSorter) mayFollow(later *sortedScript, scripts timeHeap[*sortedSc
 	return s.mayFollow(later, scripts, 2*heapIndex+1, usesIndex) || s.mayFollow(later, scripts, 2*heapIndex+2, usesIndex)
 }
 
-func (s *outputSorter) storeContent(chunk *sortedChunk, content []byte) (err error) {
-	if s.bufferedSize+len(content) <= s.bufferLimit {
-		chunk.content, s.bufferedSize = append([]byte{}, content...), s.bufferedSize+len(content)
-		return nil
-	}
+func (s *outputSorter) spillContent(chunk *sortedChunk, content []byte) (err error) {
 	if s.spillFile == nil {
 		if s.spillFile, err = os.CreateTemp("", "reprise-output-"); err != nil {
 			return err
@@ -226,9 +222,11 @@ func (s *outputSorter) storeContent(chunk *sortedChunk, content []byte) (err err
 			return err
 		}
 	}
-	_, err = s.spillFile.WriteAt(content, s.spillSize)
+	if _, err := s.spillFile.WriteAt(content, s.spillSize); err != nil {
+		return err
+	}
 	chunk.spillOffset, s.spillSize, s.spilledCount = s.spillSize, s.spillSize+int64(len(content)), s.spilledCount+1
-	return err
+	return nil
 }
 
 func (s *outputSorter) takeContent(chunk *sortedChunk) ([]byte, error) {

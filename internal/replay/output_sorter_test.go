@@ -36,7 +36,8 @@ func newTestSorter(written *[]byte, bootIDs ...string) *outputSorter {
 }
 
 func (s *outputSorter) addText(script int, time int64, text string) error {
-	return errors.Join(s.addChunk(script, &outputChunk{time: time, content: []byte(text), process: script, access: 1}), s.writeSorted())
+	s.addChunk(script, &outputChunk{time: time, content: []byte(text), process: script, access: 1})
+	return s.writeSorted()
 }
 
 func TestSorterHoldsOutputOnlyUntilOtherScriptsPassItsTime(t *testing.T) {
@@ -64,5 +65,15 @@ func TestSorterKeepsEdgesWithinTheClockError(t *testing.T) {
 	err := errors.Join(sorter.addText(1, 1020, "b"), sorter.addText(2, 1000, "c"), sorter.addText(0, 1010, "a"), sorter.writeRemaining())
 	if err != nil || string(written) != "abc" {
 		t.Errorf("the output is %q with the error %v, expected abc", written, err)
+	}
+}
+
+func TestSorterUsesMemoryWithoutTemporaryDirectory(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir()+"/absent")
+	var written []byte
+	sorter := newTestSorter(&written, "first", "first")
+	sorter.bufferLimit = 0
+	if err := errors.Join(sorter.addText(0, 20, "b"), sorter.addText(1, 10, "a"), sorter.writeRemaining()); err != nil || string(written) != "ab" {
+		t.Errorf("the output is %q with the error %v, expected ab", written, err)
 	}
 }

@@ -10,5 +10,14 @@
   - For those flags on workers, `time_gates.go` simulates that replay and emits it as gates between entries.
 - **Rejected:** holding every access in every replay. It would serialize the scripts, and keep all concurrent ones in memory, also where nothing shows their order.
 - **Failed attempt:** with `--run-ahead`, the parent of a `vfork` kept the time of its entry and so held its own child. It now advances to the time of the exit.
-- **Cost:** with `--trace` or `--until` the scripts take turns. At a load average above 200, a traced mixed run took over 100 s instead of 38 s.
+- **Cost:** with `--trace` or `--until` the scripts take turns, and all concurrent ones are alive at once. The recording of `make mixed-run WORKLOAD_FLAGS="--hosts 6 --duration 40 --rate 50"`
+  has 709,144 accesses of 390 processes. These are single replays of it on 4 cores of a shared machine with a load average near 80:
+
+  | Flags | Without the order | With it |
+  |---|---|---|
+  | None | 28.6 s | 24.6 s |
+  | `--trace` | 20.9 s | 45.1 s |
+  | `--trace --run-ahead` | 15.2 s | 15.4 s |
+
+  At a load average above 200, `--trace` had not ended after 100 s, against 38 s.
 - **Tests:** `TestReplayKeepsOrderThroughChannelsWithoutEdges` and `TestGapDoesNotStopScriptsThatOnlyFollowItInTime` in `test/workers`; `TestReplayFromCheckpointsKeepsOrderWithoutEdges` there too; `TestSorter...` in `internal/replay`.
