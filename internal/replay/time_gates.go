@@ -19,7 +19,7 @@ import (
 const eventsPerDelivery = 1 << 16
 
 // timePlanner is timeOrder for processes in several sessions. It visits the events in the order of their estimated times, as far as the
-// gates and gaps allow, and makes each Entry wait for the previous one. The visit is a possible replay, so those gates close no cycle.
+// gates and gaps allow, and makes each wait for the previous Entry. The visit is a possible replay, so those gates close no cycle.
 type timePlanner struct {
 	options   *Options
 	source    *access.Source
@@ -40,6 +40,9 @@ type plannedProcess struct {
 	children map[uint64]*plannedProcess
 	reader   *access.Reader // nil before the start and after the end
 	next     plan.Gate      // only its Access and Phase
+	// isSendExit says that next may release output. No gate can await an Exit, so a gate at this one could delay it beyond an Until.
+	isSendExit   bool
+	lastTimeGate plan.Gate
 
 	gates                      []plan.Gate
 	coveredCount, enteredCount uint32
@@ -135,10 +138,16 @@ func (t *timePlanner) visitEvent(ctx context.Context, p *plannedProcess, until *
 	if isOpen, err := t.passGates(p); !isOpen {
 		return false, err
 	}
+	isUntilReached = until != nil && until.Process == p.index && until.Access == uint64(p.next.Access) && (p.next.Phase == causal.PhaseExit || until.HasNoExit)
+	if last := t.lastEntered; last != nil && last != p && (!p.isSendExit || isUntilReached) {
+		if gate := (plan.Gate{Process: int32(last.index), EnteredAccess: last.enteredCount, IsInferred: true}); gate != p.lastTimeGate {
+			p.lastTimeGate = gate
+			t.addGate(p, gate)
+		}
+	}
 	if p.next.Phase == causal.PhaseEntry {
 		t.enterAccess(p)
 	}
-	isUntilReached = until != nil && until.Process == p.index && until.Access == uint64(p.next.Access) && (p.next.Phase == causal.PhaseExit || until.HasNoExit)
 	return isUntilReached, t.readNextEvent(p)
 }
 
@@ -171,9 +180,6 @@ func (t *timePlanner) passGates(p *plannedProcess) (isOpen bool, err error) {
 }
 
 func (t *timePlanner) enterAccess(p *plannedProcess) {
-	if last := t.lastEntered; last != nil && last != p {
-		t.addGate(p, plan.Gate{Process: int32(last.index), EnteredAccess: last.enteredCount, IsInferred: true})
-	}
 	t.lastEntered, p.enteredCount, t.getUpdate(p).CoveredCount = p, p.next.Access, p.next.Access
 	p.waiters = slices.DeleteFunc(p.waiters, func(waiter *plannedProcess) bool {
 		if waiter.awaitedCount <= p.enteredCount {
@@ -202,6 +208,7 @@ func (t *timePlanner) readNextEvent(p *plannedProcess) error {
 		}
 		if e.Kind == event.KindEntry || e.Kind == event.KindExit {
 			p.next = plan.Gate{Access: uint32(e.Access), Phase: getPhase(e)}
+			p.isSendExit = e.Kind == event.KindExit && (e.Call.GetSpec().Flags&event.FlagSend != 0 || e.Call.IsKernelTransfer())
 			t.scheduleProcess(p, e.Time)
 			return nil
 		}

@@ -7,7 +7,7 @@
 - **Fix:** replay keeps the order that the recorded times prove, wherever order can be observed. The index is unchanged, so `edges`, `why` and `history` do not show this order.
   - `output_sorter.go` buffers each script's output until the others have passed its time. Within the clock error the gates decide.
   - With `--trace` or `--until`, `time_order.go` holds each entry and exit until the earlier ones have taken effect. A process at a closed gate or a gap holds nothing.
-  - For those flags on workers, `time_gates.go` simulates that replay and emits it as gates between entries.
+  - For those flags on workers, `time_gates.go` simulates that replay and emits it as gates.
 - **Rejected:** holding every access in every replay. It would serialize the scripts, and keep all concurrent ones in memory, also where nothing shows their order.
 - **Failed attempt:** with `--run-ahead`, the parent of a `vfork` kept the time of its entry and so held its own child. It now advances to the time of the exit.
 - **Cost:** with `--trace` or `--until` the scripts take turns, and all concurrent ones are alive at once. The recording of `make mixed-run WORKLOAD_FLAGS="--hosts 6 --duration 40 --rate 50"`

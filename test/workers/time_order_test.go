@@ -162,3 +162,24 @@ func TestReplayFromCheckpointsKeepsOrderWithoutEdges(t *testing.T) {
 		f.requireTracedWrites(writes, 0, "replay", "job", "--from", "0s", mode)
 	}
 }
+
+func TestUntilIncludesWhatPrecedesTheEndOfABlockingAccess(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	reader := f.NewCommand("record", "--required", "--run", "job", "--name", "reader", "perl", "-e", "sysread STDIN, $line, 5")
+	input, err := reader.StdinPipe()
+	requireNoError(t, err)
+	requireNoError(t, reader.Start())
+	testcluster.WaitUntil(t, "the read has been entered", func() bool {
+		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", reader.Process.Pid))
+		return strings.HasPrefix(string(call), "0 0x0 ")
+	})
+	f.RequireSuccess("record", "--required", "--run", "job", "--name", "printer", "perl", "-e", `$count++ while $count < 1e7; print "earlier\n"`)
+	_, err = fmt.Fprint(input, "token")
+	requireNoError(t, err)
+	requireNoError(t, reader.Wait())
+	accesses := parseAccesses(t, f.RequireSuccess("dump", "job", "--json", "-p", "reader"))
+	read := accesses[slices.IndexFunc(accesses, func(access tracedAccess) bool { return string(access.Payload) == "token" })]
+	for _, mode := range f.listReplayModes("job") {
+		f.requireWrites([]tracedAccess{{Process: "printer", Payload: []byte("earlier\n")}}, 0, append(mode, "--until", read.formatName())...)
+	}
+}
