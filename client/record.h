@@ -236,7 +236,7 @@ bool create_view(const struct call *call, const struct stat *status, const char 
 // record_exclusion.c
 long map_exclusion(int ring_descriptor);
 bool is_exec_excluded(const char *path, uint64_t argv);
-void check_piped_script(struct record_thread *thread);
+void check_piped_script(struct record_thread *thread, int descriptor);
 void check_opened_script(struct record_thread *thread, const struct call *call);
 
 // record_seccomp.c

@@ -188,22 +188,47 @@ OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct 
   exclude_process(thread, is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT);
 }
 
-// Returns whether the arguments name neither a script nor code.
-static bool has_script_on_input(void) {
-  char **argument = (char **)initial_stack + 2;
-  for (; measure_checked((uint64_t)*argument, SIZE_MAX) > 0 && **argument == '-'; argument++)
-    if (is_equal(*argument, "-") || is_equal(*argument, "-s"))
-      return true;
-  return !*argument;
+// Returns the descriptor that a path such as /dev/fd/63 names, or -1.
+static int parse_descriptor_path(const char *path) {
+  if (!has_prefix(path, "/dev/fd/") && !has_prefix(path, "/proc/self/fd/"))
+    return is_equal(path, "-") || is_equal(path, "/dev/stdin") ? 0 : -1;
+  unsigned descriptor = 0;
+  for (path = get_file_name(path); *path >= '0' && *path <= '9'; path++)
+    descriptor = descriptor * 10 + *path - '0';
+  return *path ? -1 : (int)descriptor;
 }
 
-// Follows a read of the standard input, and precedes the record of its payload.
-OUT_OF_LINE void check_piped_script(struct record_thread *thread) {
+// Returns the descriptor that has the script, or -1 if the arguments name a file or code.
+static int find_script_descriptor(void) {
+  char **argument = (char **)initial_stack + 2;
+  for (; measure_checked((uint64_t)*argument, SIZE_MAX) > 0; argument++) {
+    const char *option = *argument;
+    if ((*option != '-' && *option != '+') || !option[1])
+      return parse_descriptor_path(option);
+    // A name follows each of --, -m and -M.
+    while (*++option && *option != '-' && *option != 'm' && *option != 'M') {
+      if (*option == 's')
+        return 0;
+      if (*option == 'o' || *option == 'O' || *option == 'W' || *option == 'X') {
+        // The value, as in -o pipefail, is no path. Python's -O has none.
+        argument += !option[1] && measure_checked((uint64_t)argument[1], SIZE_MAX) > 0 &&
+                    *argument[1] != '-' && get_file_name(argument[1]) == argument[1] &&
+                    !match_query(QUERY_EXTENSION, argument[1], (uint64_t)(initial_stack + 1));
+        break;
+      }
+    }
+  }
+  return *argument ? -1 : 0;
+}
+
+// Follows a read of descriptor, and precedes the record of its payload.
+OUT_OF_LINE void check_piped_script(struct record_thread *thread, int descriptor) {
   const uint32_t *pipes = ring->excluded_pipes;
-  uint32_t inode = (pipes[0] | pipes[1] | pipes[2] | pipes[3]) && !thread->process->is_excluded &&
-                           has_script_on_input()
-                       ? get_pipe_inode(0)
-                       : 0;
-  if (inode && LOAD(EXCLUDED_PIPE(inode)) == inode && is_interpreter())
+  if (!(pipes[0] | pipes[1] | pipes[2] | pipes[3]) || thread->process->is_excluded)
+    return;
+  int script_descriptor = find_script_descriptor();
+  uint32_t inode = script_descriptor >= 0 ? get_pipe_inode(script_descriptor) : 0;
+  if (inode && LOAD(EXCLUDED_PIPE(inode)) == inode && is_interpreter() &&
+      get_pipe_inode(descriptor) == inode)
     exclude_process(thread, 0);
 }
