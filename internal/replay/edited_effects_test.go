@@ -54,6 +54,15 @@ func TestEditThatUnblocksSignalHaltsOnlyIfItMayBePending(t *testing.T) {
 	}
 }
 
+func TestEditThatUnblocksSignalOfEndedThreadHalts(t *testing.T) {
+	const block = "signal.pthread_sigmask(signal.SIG_BLOCK, [10])"
+	const script = "import threading, time\ndef send_signal(): " + block + "; signal.raise_signal(10)\n" +
+		"thread = threading.Thread(target=send_signal); thread.start(); thread.join()\n" +
+		"while os.access(f'/proc/self/task/{thread.native_id}', 0): time.sleep(0.01)\npass"
+	replayEdit(t, script, "[10]", "[  ]").requireStatus(t, replay.StatusGap)
+	replayEdit(t, script, "pass", "print('added')").requireStatus(t, replay.StatusReproduced)
+}
+
 func TestKernelTransferOfEditedFileDiverges(t *testing.T) {
 	for name, statement := range map[string]string{
 		"socket": `pair = socket.socketpair(); pair[0].sendfile(open("request", "rb"))`,

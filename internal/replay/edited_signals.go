@@ -164,6 +164,8 @@ func (p *process) findDiscardedSignalGap(e *event.Event) (gap event.Gap, isGap b
 	switch {
 	case e.Kind == event.KindEnd && e.Arguments[event.EndPendingSignals] == 0:
 		signals = p.getUnblockedByEdit()
+	case e.Kind != event.KindEnd && e.Call == unix.SYS_EXIT:
+		signals = p.threads[e.Thread].masks.unblockedByEdit & blockableSignals
 	case e.Kind != event.KindEnd && e.Call == unix.SYS_RT_SIGACTION && e.Arguments[1] != 0:
 		if disposition, _ := p.findSetting(e); len(disposition) > 0 && disposition[0] == ignoreAction { // compareSetting has waited for it
 			signals = p.getUnblockedByEdit() & getSignalBit(int64(e.Arguments[0]))

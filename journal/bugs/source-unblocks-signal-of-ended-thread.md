@@ -1,4 +1,4 @@
-# Open: `source-unblocks-signal-of-ended-thread`
+# `--source` accepted an edit that unblocks the pending signal of an ended thread
 
 **Found by** an independent test of the fixes of the client.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The exit of a thread discards its pending signals, and `findDiscardedSignalGap` has no case for that.
 
-**Fix.** Not attempted.
+**Fix.** The replay halts at a gap when a thread exits with a signal that only the edit has unblocked.
 
-**Test.** `TestKnownIssues/source-unblocks-signal-of-ended-thread` in `test/reproducers` is expected to fail.
+**Cost.** It also halts if no signal was pending, since the recording does not say.
+
+**Test.** `TestEditThatUnblocksSignalOfEndedThreadHalts`.
