@@ -78,8 +78,8 @@ func TestRegistrationsAndRefusalsAreInTheGroupOfTheRunsRecords(t *testing.T) {
 	a.uploader.goroutines.Wait()
 	eraseSecondGroup(cluster)
 	runs, _, err := admin.ListRuns(t.Context())
-	if err != nil || len(runs) == 0 {
-		t.Fatalf("%d runs are listed, with error %v", len(runs), err)
+	if err != nil || !slices.ContainsFunc(runs, func(listed *quorum.Run) bool { return len(listed.Streams) > 0 }) {
+		t.Fatalf("none of the %d listed runs has a stream; error: %v", len(runs), err)
 	}
 	for _, listed := range runs {
 		listed.Records = slices.DeleteFunc(listed.Records, func(record quorum.Object) bool { return storerpc.IsWitness(record.Key) })
