@@ -5,4 +5,4 @@
 - **Cause:** In code, a bare word counted as a variable, as it is in Python.
 - **Fix:** In the code that a shell reads, it is a value.
 - **Test:** `TestBareWordIsASecretOnlyInAShell`.
-- **Cost:** A setting such as `ASK_PASSWORD=never` masks that word, as it already did in the environment.
+- **Cost:** The first version [masked ordinary words](ordinary-words-masked.md).

@@ -24,6 +24,7 @@ type httpSecretScanner struct {
 	target                                   string
 	// hasSecretPath means that the path of the last HTTP request ends in the name of a secret.
 	hasSecretPath bool
+	path          string
 }
 
 func (s *httpSecretScanner) addPayload(payload []byte, isSent bool) {
@@ -51,7 +52,8 @@ func (s *httpSecretScanner) addPayload(payload []byte, isSent bool) {
 func (s *httpSecretScanner) noteRequestPath(sent []byte) {
 	if http1.IsMessageStart(sent) {
 		_, target, _ := bytes.Cut(sent, []byte(" "))
-		s.hasSecretPath = display.IsSecretName(string(target[:max(bytes.IndexAny(target, "? "), 0)]))
+		s.path = strings.TrimSuffix(string(target[:max(bytes.IndexAny(target, "? "), 0)]), "/")
+		s.hasSecretPath = display.IsSecretName(s.path)
 	}
 }
 
@@ -122,7 +124,9 @@ func (s *httpSecretScanner) closeConnection() {
 func (s *httpSecretScanner) appendBodySecrets(values []string, bodies []http1.Body) []string {
 	for _, body := range bodies {
 		if s.hasSecretPath && body.IsValue && !bytes.ContainsAny(body.Content[:min(len(body.Content), 1)], "{[<") {
-			values = append(values, listAnswerValues(bytes.Trim(body.Content, "\"\r\n"), false)...)
+			if answers := listAnswerValues(bytes.Trim(body.Content, "\"\r\n"), false); len(answers) > 0 && !display.IsFlag(s.path, answers[0]) {
+				values = append(values, answers[0])
+			}
 		}
 		values = append(values, display.ListChunkedSecrets(body.Content, body.ChunkEnds)...)
 		values = append(values, display.ListFormSecrets(body.Query)...)

@@ -128,6 +128,15 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 	}
 }
 
+func TestFlagsAndStatusRepliesAreNoSecrets(t *testing.T) {
+	log := eventtest.NewLog()
+	script := log.AddScript("a", "10.0.0.1").ExecProgram("/bin/bash", "/work/a.sh").OpenFile(3, "/work/a.sh", unix.O_RDONLY)
+	script.ReadPayload(3, "PROXY_AUTH=disabled\nHAVE_TOKEN=maybe\n").ConnectSocket(4, "10.0.0.1:5000", "10.0.0.9:80")
+	script.SendPayload(4, "GET /check_token HTTP/1.1\r\nHost: a\r\n\r\n").ReceivePayload(4, "HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\nhealthy")
+	script.WritePayload(1, "disabled maybe healthy\n").ExitProcess(0)
+	requireMaskedEcho(t, log, 0, "disabled maybe healthy")
+}
+
 func TestBareWordIsASecretOnlyInAShell(t *testing.T) {
 	for program, test := range map[string]struct{ path, word, expected string }{
 		"/bin/bash":        {"/work/a.sh", "SECRETword", "got ***"},
