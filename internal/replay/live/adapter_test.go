@@ -145,7 +145,7 @@ func TestEtcdRevisionsAndLeasesAreTranslated(t *testing.T) {
 func TestEtcdTokenAndCreateRevisionAreTranslated(t *testing.T) {
 	const login = `{"name":"root","password":"secret"}`
 	scratch, client := startEtcd(t), newDialog()
-	for _, call := range [][2]string{{"kv/put", `{"key":"aw=="}`}, {"kv/put", `{"key":"aw=="}`}, {"auth/user/add", login},
+	for _, call := range [][2]string{{"kv/put", `{"key":"aw=="}`}, {"kv/put", `{"key":"aw=="}`}, {"kv/put", `{"key":"YQ=="}`}, {"auth/user/add", login},
 		{"auth/role/add", `{"name":"root"}`}, {"auth/user/grant", `{"user":"root","role":"root"}`}, {"auth/enable", "{}"}} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+scratch+"/v3/"+call[0], strings.NewReader(call[1]))
 		requireNoError(t, err)
@@ -156,13 +156,15 @@ func TestEtcdTokenAndCreateRevisionAreTranslated(t *testing.T) {
 	header := ""
 	for _, call := range [][3]string{
 		{"auth/authenticate", login, `{"header":{"revision":"90"},"token":"recorded.7"}`},
+		// One recorded transaction created both keys.
+		{"kv/range", `{"key":"YQ=="}`, `{"header":{"revision":"90"},"kvs":[{"key":"YQ==","create_revision":"50","mod_revision":"50","version":"1"}],"count":"1"}`},
 		{"kv/range", `{"key":"aw=="}`, `{"header":{"revision":"90"},"kvs":[{"key":"aw==","create_revision":"50","mod_revision":"60","version":"2"}],"count":"1"}`},
-		{"kv/txn", `{"compare":[{"key":"aw==","target":"CREATE","create_revision":50}]}`, `{"header":{"revision":"90"},"succeeded":true}`},
+		{"kv/txn", `{"compare":[{"key":"aw==","target":"CREATE","create_revision":50},{"key":"YQ==","target":"MOD","mod_revision":50}]}`, `{"header":{"revision":"90"},"succeeded":true}`},
 	} {
 		client.addMessages(fmt.Sprintf("POST /v3/%s HTTP/1.1\r\nHost: etcd\r\n%sContent-Length: %d\r\n\r\n%s", call[0], header, len(call[1]), call[1]), formatResponse("", call[2]))
 		header = "Authorization: recorded.7\r\n"
 	}
-	requireReproduced(t, newOptions(t, client.log, scratch, 0), 3)
+	requireReproduced(t, newOptions(t, client.log, scratch, 0), 4)
 }
 
 func TestHTTP2IsForwardedInTheVersionOfTheScratchService(t *testing.T) {

@@ -146,12 +146,20 @@ func (c *call) listCounts() (counts []int64) {
 	return counts
 }
 
+// keyRevision is the create_revision of a key if isCreation is set, and otherwise its mod_revision.
+type keyRevision struct {
+	key        string
+	revision   int64
+	isCreation bool
+}
+
 // listKeyRevisions returns the revisions at which each key in the response was created and modified.
-func (c *call) listKeyRevisions() (revisions []int64) {
+func (c *call) listKeyRevisions() (revisions []keyRevision) {
 	visitResponses(c.method, c.response, 0, func(method string, response message) {
 		if keyValues, exists := map[string]field{methodRange: rangeKeyValues, methodPut: putReplaced, methodDeleteRange: deleteRemoved}[method]; exists {
 			for _, keyValue := range response.listMessages(keyValues) {
-				revisions = append(revisions, keyValue.getInteger(keyValueCreateRevision), keyValue.getInteger(keyValueRevision))
+				key := string(keyValue.getBytes(commonKey))
+				revisions = append(revisions, keyRevision{key, keyValue.getInteger(keyValueCreateRevision), true}, keyRevision{key, keyValue.getInteger(keyValueRevision), false})
 			}
 		}
 	})
@@ -172,11 +180,18 @@ type adapter struct {
 	keyLeases map[string]int64
 	// tokens maps those that the recorded service issued to those of the scratch service.
 	tokens map[string]string
+	// keyRevisions overrides revisions in a comparison: keys that share a recorded revision may have different ones in the scratch service.
+	keyRevisions map[keyRevision]int64
+	// isModRevision marks the entries of revisions that a create_revision must not replace.
+	isModRevision map[int64]bool
 }
 
 // NewAdapter returns the protocol.Adapter of HTTP. It changes only the requests to etcd.
 func NewAdapter(func(string) []byte) protocol.Adapter {
-	return &adapter{revisions: map[int64]int64{}, leases: map[int64]lease{}, keyLeases: map[string]int64{}, tokens: map[string]string{}}
+	return &adapter{
+		revisions: map[int64]int64{}, leases: map[int64]lease{}, keyLeases: map[string]int64{}, tokens: map[string]string{},
+		keyRevisions: map[keyRevision]int64{}, isModRevision: map[int64]bool{},
+	}
 }
 
 func (a *adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, comparedIndex int) {
@@ -276,6 +291,19 @@ func (a *adapter) translateRevision(sent message, f field) message {
 	return sent
 }
 
+// translateComparison prefers the revisions that a reply has shown for the compared key.
+func (a *adapter) translateComparison(comparison message) message {
+	key := string(comparison.getBytes(compareKey))
+	for _, target := range []field{compareRevision, compareCreateRevision} {
+		if translated, isKnown := a.keyRevisions[keyRevision{key, comparison.getInteger(target), target == compareCreateRevision}]; isKnown {
+			comparison = comparison.setInteger(target, translated)
+		} else {
+			comparison = a.translateRevision(comparison, target)
+		}
+	}
+	return comparison
+}
+
 // translateBound translates an inclusive bound. Clients derive one from the revision that it excludes, which is the bound plus step.
 func (a *adapter) translateBound(sent message, f field, step int64) message {
 	if excluded, isKnown := a.revisions[sent.getInteger(f)+step]; isKnown && sent.getInteger(f) != 0 {
@@ -294,9 +322,7 @@ func (a *adapter) translateMessage(method string, sent message, depth int) messa
 	if method != methodTransaction || depth > maxTransactionDepth {
 		return sent
 	}
-	sent = sent.mapMessages(transactionCompare, func(comparison message) message {
-		return a.translateRevision(a.translateRevision(comparison, compareRevision), compareCreateRevision)
-	})
+	sent = sent.mapMessages(transactionCompare, a.translateComparison)
 	for _, branch := range []field{transactionSuccess, transactionFailure} {
 		sent = sent.mapMessages(branch, func(step message) message {
 			for _, alternative := range transactionSteps {
@@ -335,8 +361,14 @@ func (a *adapter) AddReply(recorded *protocol.Recorded, actual []byte) {
 		}
 	}
 	revisions, scratchRevisions := expected.listKeyRevisions(), received.listKeyRevisions()
-	for index, revision := range revisions[:min(len(revisions), len(scratchRevisions))] {
-		a.revisions[revision] = scratchRevisions[index]
+	for index, current := range revisions[:min(len(revisions), len(scratchRevisions))] {
+		if current.revision == 0 {
+			continue
+		}
+		a.keyRevisions[current] = scratchRevisions[index].revision
+		if !current.isCreation || !a.isModRevision[current.revision] {
+			a.revisions[current.revision], a.isModRevision[current.revision] = scratchRevisions[index].revision, !current.isCreation
+		}
 	}
 	if delete(a.revisions, 0); expected.method == methodAuthenticate {
 		a.tokens[getToken(expected.response)] = getToken(received.response)
