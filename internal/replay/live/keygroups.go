@@ -73,10 +73,18 @@ func listKeyGroups(effects []*effect) (groups []*keyGroup) {
 		}
 	}
 	return slices.DeleteFunc(groups, func(group *keyGroup) bool {
-		return !slices.ContainsFunc(group.requests, func(request *keyRequest) bool { return request.unknown != nil }) ||
+		return !slices.ContainsFunc(group.requests, func(request *keyRequest) bool { return request.unknown != nil }) || group.dependsOnFlushedKeys() ||
 			slices.ContainsFunc(group.requests, func(request *keyRequest) bool {
 				return request.IsIrreversible || request.mayBeStale || request.hasReply == (request.unknown != nil)
 			})
+	})
+}
+
+// dependsOnFlushedKeys reports whether a reply or the final state may depend on the flush of keys outside g.keys, which an outcomeSearch does not delete.
+func (g *keyGroup) dependsOnFlushedKeys() bool {
+	readsAllKeys := slices.ContainsFunc(g.requests, func(request *keyRequest) bool { return request.UsesAllKeys && !request.FlushesDatabase })
+	return slices.ContainsFunc(g.requests, func(request *keyRequest) bool {
+		return request.FlushesDatabase && (readsAllKeys || request.unknown != nil)
 	})
 }
 
