@@ -60,6 +60,7 @@ type Maintainer struct {
 	getTime     func() time.Time
 	// probeTimeout bounds the wait for the status of a store, after which the others maintain its runs.
 	probeTimeout    time.Duration
+	feedGraceTime   time.Duration
 	minIndexedCount int
 	index           atomic.Pointer[index]
 	// holdSemaphore keeps concurrent expiries from saving the same holds.
@@ -106,7 +107,7 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 	m := &Maintainer{
 		policy: policy{catalog.GetOptions().Retention}, catalog: catalog, client: catalog.GetOptions().Client,
 		publisher: recording.NewPublisher(catalog, options.Deriver, options.Logger), storeName: options.StoreName, logger: options.Logger,
-		getTime: options.GetTime, probeTimeout: time.Second, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
+		getTime: options.GetTime, probeTimeout: time.Second, feedGraceTime: feedGraceTime, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
 		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}}, holdSemaphore: semaphore.NewWeighted(1),
 		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount), minLowSpaceCount: 2,
 	}

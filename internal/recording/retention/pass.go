@@ -48,7 +48,7 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 		m.index.Store(newEmptyIndex(m.index.Load().disk, m.policy))
 	}
 	p := &pass{Maintainer: m, current: m.index.Load(), storeNames: m.listAvailableStores(ctx), startTime: m.getTime()}
-	if err := p.current.readChanges(ctx, m.client, feedGraceTime); errors.Is(err, quorum.ErrNoQuorum) {
+	if err := p.current.readChanges(ctx, m.client, m.feedGraceTime); errors.Is(err, quorum.ErrNoQuorum) {
 		return nil, nil // doctor and the stores' own logs report that
 	} else if err != nil {
 		return nil, err
