@@ -6,4 +6,4 @@
 - **Fix:** They skip the usual words of a flag, and a short word under a name that starts with a verb such as `have` or `check`.
 - **Rejected:** Skipping every short word, which would show `DB_PASS=changeme`.
 - **Test:** `TestFlagsAndStatusRepliesAreNoSecrets`.
-- **Cost:** None. An unusual word of a flag is still masked.
+- **Cost:** A short password under such a name, as in `REQUIRE_PASS`, is not learned. An unusual word of a flag is still masked.
