@@ -1,13 +1,11 @@
-# An added `echo` reordered the environment of bash's children
+# Open: `added-bash-echo-reorders-environment`
 
 **Found by** an independent test of the fixes of the client.
 
-**Symptom.** `--source` diverged if an `echo` was added before the first external command of a bash script.
+**Symptom.** `--source` diverges if an `echo` is added before the first external command of a bash script.
 
-**Cause.** After a builtin, bash moves `_` to the end of the environment. Replay compared the variables in order.
+**Cause.** After a builtin, bash moves `_` to the end of the environment. Replay compares the variables in order, and does not say which differs.
 
-**Fix.** For an edited script the position of `_` is ignored. Its value and the order of the others still count.
+**Fix.** Not attempted.
 
-**Cost.** The child sees the recorded position.
-
-**Test.** `TestEditedShellScriptMayRedirectOnlyItsAddedOutput`.
+**Test.** `TestKnownIssues/added-bash-echo-reorders-environment` in `test/reproducers` is expected to fail.

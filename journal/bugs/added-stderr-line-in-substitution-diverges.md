@@ -1,13 +1,11 @@
-# An added `echo >&2` diverged in a command substitution
+# Open: `added-stderr-line-in-substitution-diverges`
 
 **Found by** an independent test of the fixes of the client.
 
-**Symptom.** `--source` diverged at an added `echo >&2` while standard output was captured or redirected, as in `$(...)`.
+**Symptom.** `--source` diverges at an added `echo >&2` while standard output is captured or redirected, as in `$(...)`.
 
-**Cause.** The shell saves and replaces descriptor 1. It is not a stream of the script there, so replay required those calls to be in the recording.
+**Cause.** The shell saves and replaces descriptor 1. It is not a stream of the script there, so replay requires those calls to be in the recording.
 
-**Fix.** They are emulated while the recording stands still. Until descriptor 1 is restored and its duplicate is closed, any required call and any use of that duplicate is a divergence.
+**Fix.** Not attempted.
 
-**Cost.** None.
-
-**Test.** `TestEditedShellScriptMayRedirectOnlyItsAddedOutput` and `TestEditThatUsesSavedPipeDiverges`.
+**Test.** `TestKnownIssues/added-stderr-line-in-substitution-diverges` in `test/reproducers` is expected to fail.

@@ -1,11 +1,11 @@
-# `live-withholds-write-that-sismember-shows`
+# Open: `live-withholds-write-that-sismember-shows`
 
 **Found by** an independent test of the fixes of live replay.
 
 **Symptom.** A live replay withholds an unanswered `SADD` that took effect late, and diverges, if only `SISMEMBER` shows it.
 
-**Cause.** From reading: the reply of `SISMEMBER` counted as no evidence of the write, so that of an earlier read stood.
+**Cause.** Not traced. A `SISMEMBER` probably gives no evidence of the write, so that of an earlier read stands.
 
-**Fix.** The replay [tries the outcomes on the scratch server](live-forwards-write-after-its-count.md).
+**Fix.** Not attempted.
 
-**Test.** `TestLaterRepliesDecideAnUnansweredRedisWrite` and `TestGeneratedHistoriesNeitherDivergeNorLeaveAFalseState`.
+**Test.** `TestKnownIssues/live-withholds-write-that-sismember-shows` in `test/reproducers` is expected to fail.

@@ -45,8 +45,6 @@ type datagram struct {
 	isByPath bool
 	// isUnsolicited marks a receive on a socket whose first transfer was one.
 	isUnsolicited bool
-	// isToUnknownHost marks a send to an address that no recorded host had at the start of a script. Only matchMovedAddresses uses it.
-	isToUnknownHost bool
 	// mayBeTruncated marks a receive that filled its buffer.
 	mayBeTruncated bool
 	// queueKey hashes the destination of a message. The next fields are those of a transfer, if a send can wait there.
@@ -98,27 +96,15 @@ func (messageMatcher) Load(p *Pass) {
 	p.datagrams.Flush(0)
 }
 
-// Carry implements Matcher. It keeps nearly everything, since equal messages are paired by counting from the first.
-func (messageMatcher) Carry(p *Pass) (repeatedCount int) {
-	settledTimes := make([]int64, len(p.state.scans))
-	for index, scanIndex := range p.ScanIndexes {
-		settledTimes[scanIndex] = p.settledTimes[index]
-	}
-	p.state.retainedDatagrams = slices.DeleteFunc(p.state.retainedDatagrams, func(message datagram) bool {
-		if !message.isToUnknownHost {
-			repeatedCount++
-		}
-		return message.isToUnknownHost && message.time < settledTimes[message.process]
-	})
-	return repeatedCount
-}
+// Carry implements Matcher. It keeps everything, since equal messages are paired by counting from the first.
+func (messageMatcher) Carry(p *Pass) int { return len(p.state.retainedDatagrams) }
 
 func (p *Pass) allDatagrams() iter.Seq[*datagram] {
 	return func(yield func(*datagram) bool) {
 		for partition := range p.datagrams.GetPartitionCount() {
 			for batch := range p.datagrams.AllBatches(partition, 0, 1) {
 				for index := range batch {
-					if !batch[index].isToUnknownHost && !yield(&batch[index]) {
+					if !yield(&batch[index]) {
 						return
 					}
 				}
@@ -157,7 +143,7 @@ func (s *Scanner) addMessages(made *access.Access, messages []access.Message, ad
 			s.addSharedDatagram(description, peer, added)
 		}
 		record, hasDestination := s.newDatagram(description, peer, isSend)
-		if !hasDestination && !record.isToUnknownHost {
+		if !hasDestination {
 			continue
 		}
 		record.accessTime, record.readyTime, record.readyAccess = accessTime{added.time, s.process, added.access}, ready.time, ready.access
@@ -182,7 +168,7 @@ func (s *Scanner) addMessages(made *access.Access, messages []access.Message, ad
 	}
 }
 
-// newDatagram returns a record with the addresses of a message to or from peer. hasDestination is false if no recorded host is known to have that address.
+// newDatagram returns a record with the addresses of a message to or from peer. hasDestination is false if no recorded host can receive it.
 func (s *Scanner) newDatagram(description *descriptor.Description, peer descriptor.Address, isSend bool) (record datagram, hasDestination bool) {
 	source, destination, host := peer, description.Local, traffic.GetHostScope(s.script)
 	if isSend {
@@ -197,9 +183,7 @@ func (s *Scanner) newDatagram(description *descriptor.Description, peer descript
 		record.key = infer.CombineHashes(id.Access<<1|uint64(id.Ordinal), uint64(id.Process))
 		record.destinationHost = hashName(traffic.GetHostScope(s.script))
 	case host == "" && !s.isBroadcast(description, destination.IP.Addr()):
-		record.key, record.isToUnknownHost = hashPort(destination), true
-		s.hosts.identifySource(s.script, &record, source)
-		return record, false
+		return datagram{}, false
 	case destination.Path != "":
 		record.key = infer.CombineHashes(xxhash.Sum64String(host), xxhash.Sum64String(path.Base(destination.Path)))
 		record.destinationHost, record.isByPath = hashName(path.Dir(destination.Path)), true
@@ -304,8 +288,7 @@ func (p *Pass) matchDatagrams(worker, partition int, onUnmatched func(*datagram)
 			p.matchSemaphoreSet(worker, group)
 			continue
 		}
-		p.matchMovedAddresses(worker, group)
-		if group = slices.DeleteFunc(group, func(message datagram) bool { return message.isToUnknownHost }); hasOneDirection(group) {
+		if hasOneDirection(group) {
 			for index := range group {
 				onUnmatched(&group[index])
 			}
@@ -471,7 +454,10 @@ func (p *Pass) matchFinalPolls(worker int) {
 		}
 	}
 	for key, candidates := range sends {
-		p.sortByCommonTime(candidates)
+		slices.SortFunc(candidates, func(first, second datagram) int {
+			delay, _ := p.measureDelay(first.accessTime, second.accessTime)
+			return cmp.Or(cmp.Compare(0, delay), cmp.Compare(first.process, second.process), cmp.Compare(first.access, second.access))
+		})
 		for _, poll := range polls[key] {
 			if count := sort.Search(len(candidates), func(index int) bool { return !p.isEarlier(candidates[index].accessTime, poll) }); count > 0 {
 				p.addAccessEdge(worker, candidates[count-1].accessTime, poll, infer.Edge{Label: candidates[count-1].label, Rule: infer.RuleSendReady, Confidence: infer.Guess})

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
@@ -138,9 +137,7 @@ func (a *Agent) cleanUp(now time.Time) {
 	a.removeIdleRuns(now)
 	a.removeOldMappedFiles(now)
 	a.sources.mounts.updateIfDue(now)
-	a.files.removeUnused(now, !slices.ContainsFunc(a.scripts, func(s *script) bool {
-		return s.processes != nil && s.reader.GetReferences().Count != s.references.saved.Count
-	}))
+	a.files.removeUnused(now)
 }
 
 // trimRings trims each ring about once per cleanupInterval. It leaves most of a pass to the events.

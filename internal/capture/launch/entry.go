@@ -85,7 +85,8 @@ func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	const tooLow = " is too low"
 	probeOwnCalls()
 	inherited.save(stack.getEnvironment())
-	preserveCommandSignals()
+	mask := discardedSignals
+	exchangeMask(unix.SIG_BLOCK, &mask, nil)
 	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
 		execWithoutRuntime(stack, lowLimit, tooLow)
 	}

@@ -299,10 +299,13 @@ func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
 		err := p.movePlayer(func() error {
 			breakpoints := p.limitToNextHits()
 			err := p.runToTargets(ctx, bestTargets, targetsAhead)
-			if earlier, isEarlier := errors.AsType[*earlierHitError](err); isEarlier {
-				best = breakpoints[earlier.processIndex]
+			earlier, isEarlier := errors.AsType[*earlierHitError](err)
+			if !isEarlier {
+				return err
 			}
-			return p.stopAtEarlierHit(err)
+			hit := causal.AccessID{Process: earlier.processIndex, Number: p.limits[earlier.processIndex].nextHit}
+			best, p.isReported[hit], p.stop.current, p.stop.targets = breakpoints[hit.Process], true, hit.Process, []causal.AccessID{hit}
+			return nil
 		})
 		conflict, isConflict := errors.AsType[*pinConflictError](err)
 		if !isConflict {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"reprise/internal/recording"
-	"reprise/internal/recording/related"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -53,12 +52,10 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 	starts, now := make([]start, len(result.starts)), m.getTime()
 	for index, scanned := range result.starts {
 		age := time.Duration(math.MaxInt64)
-		var highestAges []time.Duration
 		for _, name := range scanned.StreamNames {
-			age, highestAges = min(age, ages.Saved[name]), append(highestAges, ages.Highest[name])
+			age = min(age, ages.Saved[name])
 		}
-		savedLifetime := related.ComputeSavedLifetime(&scanned.Summary, highestAges, now, m.getOverlapMargin())
-		starts[index] = start{Start: scanned, savedTime: now.Add(-age), savedLifetime: savedLifetime}
+		starts[index] = start{Start: scanned, savedTime: now.Add(-age)}
 	}
 	return starts, nil
 }
@@ -73,7 +70,7 @@ func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *rec
 	if !isKept || known.Status.HasRepeatedScript {
 		failures = current.findRetainingFailures(known)
 	}
-	return failures, isKept || len(failures) > 0 || len(m.findSurplusFailures(current, known)) > 0
+	return failures, isKept || len(failures) > 0
 }
 
 // mayExpire reports, without asking a store, whether a start of run may have been saved before deadline and be expirable. known may be nil.
@@ -123,7 +120,7 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if err != nil {
 		return nil, err
 	}
-	expired := m.selectExpired(starts, deadline, slices.Concat(held, current.findRetainingFailures(known), m.findSurplusFailures(current, known)))
+	expired := m.selectExpired(starts, deadline, append(held, current.findRetainingFailures(known)...))
 	if err := current.getError(); err != nil { // a failure or a combination may have been missed
 		return nil, err
 	}

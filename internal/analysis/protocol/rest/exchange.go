@@ -22,7 +22,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/zstd"
 
 	"reprise/internal/analysis/protocol"
@@ -176,8 +175,6 @@ func newDecompressor(coding string, encoded io.Reader) (io.ReadCloser, error) {
 		return gzip.NewReader(encoded)
 	case "deflate":
 		return zlib.NewReader(encoded)
-	case "br":
-		return io.NopCloser(brotli.NewReader(encoded)), nil
 	case "zstd":
 		decoder, err := zstd.NewReader(encoded, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(protocol.MaxBufferedSize))
 		if err != nil {

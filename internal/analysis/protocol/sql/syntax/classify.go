@@ -86,7 +86,7 @@ func classifyTable(table *Table) protocol.Action {
 		action |= protocol.ActionSkipLocked
 	}
 	for _, assignment := range table.Assignments {
-		if assignment.DeltaSign != 0 || assignment.IsRelative {
+		if assignment.DeltaSign != 0 {
 			action |= protocol.ActionRelative
 		}
 	}
