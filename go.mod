@@ -3,6 +3,7 @@ module reprise
 go 1.26.8
 
 require (
+	github.com/andybalholm/brotli v1.3.0
 	github.com/cespare/xxhash/v2 v2.3.0
 	github.com/chromedp/chromedp v0.25.0
 	github.com/cpuguy83/go-md2man/v2 v2.0.6

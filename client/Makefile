@@ -8,9 +8,9 @@ COMMON := entry.S runtime.c calls.c patch.c hooks.c instruction.c signal_frame.c
 # The shim runs between two instructions of the script, so it leaves the vector
 # registers alone, and it has no libc, no thread-local storage and no relocations.
 SHIM_FLAGS := -std=gnu11 -O2 -flto -flto-partition=one -fpie -ffreestanding -fno-stack-protector -fcf-protection=none \
-	-fno-asynchronous-unwind-tables -fno-strict-aliasing -fvisibility=hidden -mgeneral-regs-only \
+	-fasynchronous-unwind-tables -fno-strict-aliasing -fvisibility=hidden -mgeneral-regs-only \
 	-U_FORTIFY_SOURCE -D_GNU_SOURCE -Wall -Wextra -Wshadow -Werror \
-	-nostdlib -Wl,--build-id=none,-z,noexecstack,-z,norelro,-z,noseparate-code,--no-relax,--sort-section=name
+	-nostdlib -Wl,--build-id=none,--eh-frame-hdr,-z,noexecstack,-z,norelro,-z,noseparate-code,--no-relax,--sort-section=name
 
 all: $(OUTPUT)/record $(OUTPUT)/replay
 

@@ -47,7 +47,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0x3fffff
+#define ALL_FEATURES 0x1ffffff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -101,6 +101,7 @@
 #define FEATURE_FILE_RANGES 0x100000
 #define ROLE_FILE_RANGE 0x1f
 #define REQUEST_KEEP_SOURCE 0x3
+#define REQUEST_RELEASE_FILE 0x5
 #define REQUEST_CLOSE_FILES 0x4
 #define CHECKSUM_SEED 0x243f6a8885a308d3
 #define CHECKSUM_MULTIPLIER 0x9e3779b97f4a7c15
@@ -110,6 +111,7 @@
 #define CALL_DESCRIPTOR_STATE 0x217
 #define FEATURE_EXTENDED_STATE 0x2000
 #define FEATURE_COPY_CALLS 0x4000
+#define FEATURE_CHECKED_COPIES 0x400000
 #define FEATURE_AES_KEYS 0x200000
 #define FEATURE_SERIAL_BLAS 0x8000
 #define PSEUDO_CALL_BIT 0x20
@@ -216,6 +218,7 @@
 #define COMMAND_CLONE 0x6
 #define COMMAND_START 0x7
 #define COMMAND_CLEAR_BITS 0xa
+#define COMMAND_SET_COPY_SIZE 0xb
 #define COMMAND_HOOK 0x8
 #define FRAME_PENDING 0x1
 #define FRAME_TRAPPED 0x2
@@ -344,6 +347,8 @@
 #define THREAD_BREAKPOINT_SCRATCH 216
 #define PARAMETER_PREFIX "REPRISE_SHIM="
 #define CHILD_FLAG "--child"
+#define TRANSLATOR_SUFFIX "-amd64-linux"
+#define TRANSLATOR_LAUNCHER_PREFIX "valgrind"
 #define SUDO_SUFFIX "/sudo"
 #define USER_CHANGER_SUFFIX "/runuser"
 #define SHIM_FILE_NAME "reprise-shim"
@@ -450,8 +455,10 @@ struct ring_header {
   uint32_t max_sent_file_count;
   uint64_t needs_sources;
   uint32_t exclusion_generation;
+  uint32_t has_write_lease;
+  uint32_t excluded_pipes[4];
 };
-_Static_assert(sizeof(struct ring_header) == 3816, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 3832, "layout differs from Go");
 
 struct automaton_state {
   uint16_t first;
@@ -1550,6 +1557,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   long execute_unmount(struct record_thread *, struct call *); \
   long execute_isolation(struct record_thread *, uint64_t); \
   void detect_sqlite_lock(struct record_thread *, struct call *); \
+  long execute_write_lease(struct record_thread *, uint64_t); \
   long execute_header_read(struct record_thread *, struct call *); \
   long execute_shared_mmap(struct record_thread *, struct call *); \
   long execute_memfd_create(struct record_thread *, uint64_t, uint64_t); \
@@ -1599,7 +1607,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 58: /* vfork */ if (HAS_FEATURE(0x0)) { return execute_clone(thread, call); } break; \
   case 59: /* execve */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
   case 60: /* exit */ if (HAS_FEATURE(0x0)) { exit_thread(thread, call->arguments[0]); } break; \
-  case 72: /* fcntl */ if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 6) { detect_sqlite_lock(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 37) { detect_sqlite_lock(thread, call); } break; \
+  case 72: /* fcntl */ if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 6) { detect_sqlite_lock(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 37) { detect_sqlite_lock(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 1024 && (int)call->arguments[2] == 1 && HAS_CAPABILITIES(0x18)) { return execute_write_lease(thread, call->arguments[0]); } break; \
   case 82: /* rename */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, AT_FDCWD, call->arguments[0]); } if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, AT_FDCWD, call->arguments[1]); } break; \
   case 87: /* unlink */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, AT_FDCWD, call->arguments[0]); } break; \
   case 89: /* readlink */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
@@ -2053,6 +2061,9 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(CUSTOM, getenv, "getenv", true && HAS_FEATURE(0x0), ) \
   X(LOOKUP, mmap, "mmap", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, copy_file_range, "copy_file_range", true && HAS_FEATURE(0x4000), ) \
+  X(CUSTOM, _dl_find_object, "_dl_find_object", true && HAS_FEATURE(0x800000), ) \
+  X(ARGUMENT, dladdr, "dladdr", true && HAS_FEATURE(0x1000000), resolve_hook_stub(a), b, c, d, e) \
+  X(ARGUMENT, dladdr1, "dladdr1", true && HAS_FEATURE(0x1000000), resolve_hook_stub(a), b, c, d, e) \
   X(PARALLEL, deflate, "deflate", true && HAS_FEATURE(0x20), a ? ((uint32_t *)a)[2] : 0, 0) \
   X(ARGUMENT, gdbm_open, "gdbm_open", true && HAS_FEATURE(0x200), a, b, c | 0x80, d, e) \
   X(ARGUMENT, gdbm_fd_open, "gdbm_fd_open", true && HAS_FEATURE(0x200), a, b, c, d | 0x80, e) \

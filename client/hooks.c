@@ -128,7 +128,7 @@ static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; 
     long result = issue_pseudo_call(a, clock, deadline, 0, call);                                  \
     if (!result)                                                                                   \
       return 0;                                                                                    \
-    if (result == -ECANCELED) /* a tail call, since the shim has no unwind tables */               \
+    if (result == -ECANCELED) /* a tail call, which needs no unwind tables */                      \
       return original_pthread_testcancel(0, 0, 0, 0);                                              \
     *(int *)original___errno_location(0, 0, 0, 0) = -result;                                       \
     return -1;                                                                                     \
@@ -190,6 +190,17 @@ static const char *hook_getenv(const char *name) {
   return (char *)original_getenv((long)name, 0, 0, 0) ?: DEFAULT_VARIABLES(MATCH_VARIABLE) NULL;
 }
 
+// The unwinder of libgcc gets the tables for an address from this function of glibc 2.35.
+static int hook__dl_find_object(uint64_t address, uint64_t *result) {
+  if (!is_shim_address(address))
+    return original__dl_find_object(address, (long)result, 0, 0);
+  uint64_t start = (uint64_t)__ehdr_start,
+           table = start + find_segment(__ehdr_start, PT_GNU_EH_FRAME)->p_offset,
+           found[] = {0, start, (uint64_t)_end, 0, table}; // struct dl_find_object
+  memcpy(result, found, sizeof found);
+  return 0;
+}
+
 static long set_errno(long result) {
   if (result < 0)
     *(int *)original___errno_location(0, 0, 0, 0) = -result;
@@ -227,29 +238,36 @@ static long copy_bytes(int source, long *source_offset, int target, long *target
   return total ?: result;
 }
 
-// The system call is disabled, since no event would have its bytes.
+size_t recorded_copy_size;
+
+// The system call is disabled, since no event would have its bytes. The pseudo-call copies none.
 static long hook_copy_file_range(int source, long *source_offset, int target, long *target_offset,
                                  size_t size, unsigned flags) {
   struct stat from, to;
   if (issue_pseudo_call(source, (long)&from, 0, 0, SYS_fstat) ||
       issue_pseudo_call(target, (long)&to, 0, 0, SYS_fstat))
     return set_errno(-EBADF);
+  if (!flags && HAS_FEATURE(FEATURE_CHECKED_COPIES) &&
+      set_errno(issue_pseudo_call(source, (long)source_offset, target, (long)target_offset,
+                                  SYS_copy_file_range)))
+    return -1;
   if (flags || !S_ISREG(from.st_mode) || !S_ISREG(to.st_mode))
     return set_errno(-EINVAL);
   long start =
       source_offset ? *source_offset : issue_pseudo_call(source, 0, SEEK_CUR, 0, SYS_lseek);
+  size_t limit = from.st_size ?: COPY_BUFFER_SIZE, remaining_size = limit;
   if (from.st_ino == to.st_ino && from.st_dev == to.st_dev) {
     long distance = start - (target_offset ? *target_offset
                                            : issue_pseudo_call(target, 0, SEEK_CUR, 0, SYS_lseek));
     if ((size_t)MAX(distance, -distance) < MIN(size, (size_t)MAX(from.st_size - start, 0)))
       return set_errno(-EINVAL);
     if (distance < 0 && from.st_size - start >= COPY_BUFFER_SIZE) // or a later read gets the copy
-      size = MIN(size, (size_t)(from.st_size - start));
+      remaining_size = from.st_size - start;
   }
   if (issue_pseudo_call(target, F_GETFL, 0, 0, SYS_fcntl) & O_APPEND)
     return set_errno(-EBADF);
-  return set_errno(copy_bytes(source, source_offset, target, target_offset,
-                              MIN(size, (size_t)from.st_size ?: COPY_BUFFER_SIZE)));
+  limit = MIN(limit, MAX(remaining_size, recorded_copy_size));
+  return set_errno(copy_bytes(source, source_offset, target, target_offset, MIN(size, limit)));
 }
 
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
@@ -272,9 +290,9 @@ static void hook_function(char *image, size_t size, function **original, const c
     unhooked_image = NULL;
     if (!*original) {
       *original = (function *)(image + symbol->st_value);
-      stub = hook ? create_hook_stub(hook) : NULL;
+      stub = hook ? create_hook_stub(hook, *original) : NULL;
       if (hook == hook_memcpy)
-        copy_stub = create_hook_stub(hook_copy);
+        copy_stub = create_hook_stub(hook_copy, *original);
     }
     if (hook && *original == (function *)(image + symbol->st_value))
       symbol->st_value = stub - image;

@@ -96,6 +96,7 @@ static bool set_protection(uint8_t *start, uint8_t *end, int protection) {
          !INVOKE(SYS_mprotect, start, end - start, protection);
 }
 
+#define HOOK_JUMP 0x0225ff // jmp *2(%rip)
 static bool can_create_hook_stubs;
 
 void begin_hook_stubs(void) {
@@ -106,13 +107,22 @@ void begin_hook_stubs(void) {
 
 // Returns an address of hook for the script. That of a stub is the same at replay, where the shim
 // is elsewhere.
-void *create_hook_stub(void *hook) {
+void *create_hook_stub(void *hook, void *original) {
   if (!can_create_hook_stubs || stub_count == MAX_STUB_COUNT)
     return hook;
   uint64_t *stub = (uint64_t *)(stub_area + stub_count++ * STUB_SIZE);
-  stub[0] = 0x0225ff; // jmp *2(%rip)
+  stub[0] = HOOK_JUMP;
   stub[1] = (uint64_t)hook;
+  stub[2] = (uint64_t)original;
   return stub;
+}
+
+// Returns the library's function if address is the stub of its hook, and otherwise address.
+long resolve_hook_stub(long address) {
+  const uint64_t *stub = (uint64_t *)address, offset = (char *)address - stub_area;
+  return offset < stub_count * STUB_SIZE && !(offset % STUB_SIZE) && stub[0] == HOOK_JUMP
+             ? (long)stub[2]
+             : address;
 }
 
 void end_hook_stubs(void) {

@@ -97,6 +97,7 @@ struct record_thread {
   bool has_released_run_lock;                  // for that call
   bool is_at_barrier;                          // see observe_mutex
   bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call
+  bool was_preemption_requested;               // at any time
   bool is_parallel;                            // it executes the script without the run lock
   bool is_strict;                              // in seccomp's strict mode
   int preempt_timer; // its ID plus 1 while a signal is deferred or a view is polled
@@ -235,6 +236,7 @@ bool create_view(const struct call *call, const struct stat *status, const char 
 // record_exclusion.c
 long map_exclusion(int ring_descriptor);
 bool is_exec_excluded(const char *path, uint64_t argv);
+void check_piped_script(struct record_thread *thread, int descriptor);
 void check_opened_script(struct record_thread *thread, const struct call *call);
 
 // record_seccomp.c

@@ -202,7 +202,10 @@ OUT_OF_LINE void run_helper(long flags, struct thread *helper, void (*start)(str
 OUT_OF_LINE void exit_process(struct record_thread *thread, uint64_t status) {
   set_kernel_mask(~0ul, NULL);
   STORE(thread->process->chunk->exit_status, (status & 0xff) << 8);
-  write_event(thread, KIND_END, 0, 0, NULL,
+  uint64_t pending = 0; // see event.EndPendingSignals
+  if (!thread->mask || !INVOKE(SYS_rt_sigpending, &pending, sizeof pending))
+    pending = ((pending | thread->postponed_signals) & thread->mask) | SIGNAL_BIT(SIGKILL);
+  write_event(thread, KIND_END, 0, 2, ARGUMENTS(0, pending),
               (status & 0xff) << 8); // the agent may now free the chunk
   for (;;)
     INVOKE(SYS_exit_group, status);

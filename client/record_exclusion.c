@@ -159,6 +159,19 @@ bool is_exec_excluded(const char *path, uint64_t argv) {
   return is_excluded;
 }
 
+static void exclude_process(struct record_thread *thread, int gap_reason) {
+  write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(gap_reason), 0);
+  thread->process->is_excluded = true;
+  thread->process->private_chunk.pid = thread->process->chunk->pid;
+  attach_chunk(thread->process, &thread->process->private_chunk);
+}
+
+#define EXCLUDED_PIPE(inode) ring->excluded_pipes[(inode) % 4]
+static uint32_t get_pipe_inode(int descriptor) {
+  struct stat status;
+  return identify_descriptor(descriptor, &status) && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
+}
+
 // Follows an open. A program may interpret a script that its arguments name, and an interpreter may
 // run any script without an exec. Neither is recorded from then on.
 OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct call *call) {
@@ -169,9 +182,53 @@ OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct 
       !(is_argument || (is_interpreter() && !match_query(QUERY_LIBRARY, path, 0))) ||
       !is_script_excluded(call->result, path))
     return;
-  write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1,
-              ARGUMENTS(is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT), 0);
-  thread->process->is_excluded = true;
-  thread->process->private_chunk.pid = thread->process->chunk->pid;
-  attach_chunk(thread->process, &thread->process->private_chunk);
+  uint32_t inode = is_argument && !is_interpreter() ? get_pipe_inode(1) : 0;
+  if (inode) // as for cat
+    STORE(EXCLUDED_PIPE(inode), inode);
+  exclude_process(thread, is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT);
+}
+
+// Returns the descriptor that a path such as /dev/fd/63 names, or -1.
+static int parse_descriptor_path(const char *path) {
+  if (!has_prefix(path, "/dev/fd/") && !has_prefix(path, "/proc/self/fd/"))
+    return is_equal(path, "-") || is_equal(path, "/dev/stdin") ? 0 : -1;
+  unsigned descriptor = 0;
+  for (path = get_file_name(path); *path >= '0' && *path <= '9'; path++)
+    descriptor = descriptor * 10 + *path - '0';
+  return *path ? -1 : (int)descriptor;
+}
+
+// Returns the descriptor that has the script, or -1 if the arguments name a file or code.
+static int find_script_descriptor(void) {
+  char **argument = (char **)initial_stack + 2;
+  for (; measure_checked((uint64_t)*argument, SIZE_MAX) > 0; argument++) {
+    const char *option = *argument;
+    if ((*option != '-' && *option != '+') || !option[1])
+      return parse_descriptor_path(option);
+    // A name follows each of --, -m and -M.
+    while (*++option && *option != '-' && *option != 'm' && *option != 'M') {
+      if (*option == 's')
+        return 0;
+      if (*option == 'o' || *option == 'O' || *option == 'W' || *option == 'X') {
+        // The value, as in -o pipefail, is no path. Python's -O has none.
+        argument += !option[1] && measure_checked((uint64_t)argument[1], SIZE_MAX) > 0 &&
+                    *argument[1] != '-' && get_file_name(argument[1]) == argument[1] &&
+                    !match_query(QUERY_EXTENSION, argument[1], (uint64_t)(initial_stack + 1));
+        break;
+      }
+    }
+  }
+  return *argument ? -1 : 0;
+}
+
+// Follows a read of descriptor, and precedes the record of its payload.
+OUT_OF_LINE void check_piped_script(struct record_thread *thread, int descriptor) {
+  const uint32_t *pipes = ring->excluded_pipes;
+  if (!(pipes[0] | pipes[1] | pipes[2] | pipes[3]) || thread->process->is_excluded)
+    return;
+  int script_descriptor = find_script_descriptor();
+  uint32_t inode = script_descriptor >= 0 ? get_pipe_inode(script_descriptor) : 0;
+  if (inode && LOAD(EXCLUDED_PIPE(inode)) == inode && is_interpreter() &&
+      get_pipe_inode(descriptor) == inode)
+    exclude_process(thread, 0);
 }

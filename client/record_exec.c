@@ -131,6 +131,9 @@ static long open_program(const char *path, struct exec_plan *plan) {
                                                                  : result;
     if (!S_ISREG(status.st_mode) || !may_execute(path) || is_exec_denied(path, plan))
       break;
+    if (has_suffix(path, TRANSLATOR_SUFFIX) &&
+        has_prefix(get_file_name(executable_path), TRANSLATOR_LAUNCHER_PREFIX))
+      return report_gap(plan, -ENOTSUP);
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
     if (descriptor < 0 && descriptor != -EACCES)
       return report_gap(plan, descriptor);

@@ -149,7 +149,10 @@ long execute_call(struct record_thread *thread, struct call *call) {
       !(thread->base.frame.accumulator >> PSEUDO_CALL_BIT))
     kill_strict_thread(thread);
   if (call->spec->flags & FLAG_DISABLED)
-    return -call->spec->error;
+    return thread->base.frame.accumulator == PSEUDO_CALL(SYS_copy_file_range)
+               ? INVOKE(SYS_copy_file_range, call->arguments[0], call->arguments[1],
+                        call->arguments[2], call->arguments[3])
+               : -call->spec->error;
   switch (call->number) { HANDLER_CASES }
   return invoke_call(thread);
 }

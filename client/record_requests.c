@@ -88,8 +88,15 @@ bool send_to_agent(int descriptor, char request, bool was_sent) {
   return is_sent;
 }
 
-// A file that was sent keeps its mount busy, and an unrecorded umount does not retry. After a
-// timeout no process of the script sends or waits again until the agent runs.
+// After a timeout no process of the script sends or waits again until the agent runs.
+static void wait_for_sent_pipe(const int *ends, uint32_t limit) {
+  INVOKE(SYS_close, ends[1]);
+  if (!wait_for_close(ends[0], TIMESPEC(ring->scan_timeout)))
+    STORE(ring->sent_file_count, limit);
+  INVOKE(SYS_close, ends[0]);
+}
+
+// A file that was sent keeps its mount busy, and an unrecorded umount does not retry.
 void wait_for_sent_files(void) {
   int ends[2], server = get_kept_connection();
   uint32_t limit = LOAD(ring->max_sent_file_count);
@@ -98,8 +105,27 @@ void wait_for_sent_files(void) {
       LOAD(ring->sent_file_count) >= limit || INVOKE(SYS_pipe2, ends, O_CLOEXEC))
     return;
   send_request(server, &ends[1], 1, &(char){REQUEST_CLOSE_FILES}, 1);
-  INVOKE(SYS_close, ends[1]);
-  if (!wait_for_close(ends[0], TIMESPEC(ring->scan_timeout)))
-    STORE(ring->sent_file_count, limit);
-  INVOKE(SYS_close, ends[0]);
+  wait_for_sent_pipe(ends, limit);
+}
+
+// The agent's open of a mapped file would break the lease, and its open descriptor prevents one.
+OUT_OF_LINE long execute_write_lease(struct record_thread *thread, uint64_t descriptor) {
+  char path[MAX_PATH_SIZE];
+  int ends[2];
+  STORE(ring->has_write_lease, true);
+  if (INVOKE(SYS_fcntl, descriptor, F_GETLEASE) != F_WRLCK &&
+      read_descriptor_path(descriptor, path) > 0)
+    copy_unsaved_file(thread, AT_FDCWD, (uint64_t)path);
+  long result = invoke_call(thread);
+  uint32_t limit = LOAD(ring->max_sent_file_count);
+  if (result != -EAGAIN || !ring->scan_timeout || LOAD(ring->sent_file_count) >= limit ||
+      INVOKE(SYS_pipe2, ends, O_CLOEXEC))
+    return result;
+  int server = connect_to_agent(), sent[] = {open_path_handle(descriptor), ends[1]};
+  if (send_request(server, sent, 2, &(char){REQUEST_RELEASE_FILE}, 1) < 0)
+    send_request(get_kept_connection(), sent, 2, &(char){REQUEST_RELEASE_FILE}, 1);
+  INVOKE(SYS_close, sent[0]);
+  INVOKE(SYS_close, server);
+  wait_for_sent_pipe(ends, limit);
+  return invoke_call(thread);
 }

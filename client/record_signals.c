@@ -36,6 +36,7 @@ static void queue_signal(struct record_thread *thread, const siginfo_t *info) {
 }
 
 void request_preemption(struct record_thread *thread) {
+  STORE(thread->was_preemption_requested, true);
   queue_signal(thread, &(siginfo_t){.si_signo = PREEMPT_SIGNAL,
                                     .si_code = SI_QUEUE,
                                     .si_ptr = (void *)REQUESTED_PREEMPT_VALUE});
@@ -264,6 +265,12 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   bool is_fault = bit & FAULT_SIGNALS && info->si_code > 0;
   bool is_forced = is_fault || (number == SIGSYS && info->si_code > 0);
   thread->has_caught_signal = true;
+  // The kernel delivers a signal without its siginfo if RLIMIT_SIGPENDING is exhausted.
+  if (number == PREEMPT_SIGNAL && info->si_code == SI_USER && !info->si_pid && !info->si_uid &&
+      LOAD(thread->was_preemption_requested)) {
+    info->si_code = SI_QUEUE;
+    info->si_ptr = (void *)REQUESTED_PREEMPT_VALUE;
+  }
 
   if (number == PREEMPT_SIGNAL && info->si_code < 0 && info->si_int == PREEMPT_VALUE) {
     if (thread->pending_signal)

@@ -1,6 +1,7 @@
 // Records the bytes that sendfile, splice and tee move inside the kernel.
 //
-// The call itself is the kernel's. A file is read after it, and a pipe is copied before it.
+// The call itself is the kernel's. A file is read after it, and a pipe or a stream socket is copied
+// before it.
 #include "record.h"
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -89,14 +90,35 @@ static bool is_nonblocking(int descriptor) {
   return INVOKE(SYS_fcntl, descriptor, F_GETFL) & O_NONBLOCK;
 }
 
+static int read_socket_option(int descriptor, int name) {
+  int value = 0;
+  INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, name, &value, &(socklen_t){sizeof value});
+  return value;
+}
+
+static bool has_stream_source(const struct call *call) {
+  return read_socket_option(get_source(call), SO_TYPE) == SOCK_STREAM;
+}
+
+// Does what peek_pipe does, for as many bytes as fit in the target.
+static long peek_socket(struct record_thread *thread, const struct call *call, size_t size) {
+  size_t capacity = INVOKE(SYS_fcntl, get_target(call), F_GETPIPE_SZ);
+  size = MIN(size, capacity);
+  return reserve_scratch(thread, size) ? INVOKE(SYS_recvfrom, get_source(call), thread->scratch,
+                                                size, MSG_PEEK | MSG_DONTWAIT)
+                                       : -ENOMEM;
+}
+
 // Leaves thread->transfer empty if the source has no bytes yet, or cannot be copied.
 static long send_pipe(struct record_thread *thread, struct call *call) {
   int source = get_source(call), initial_size = measure_pipe(source);
   uint64_t arguments[6], *size = &arguments[call->number == SYS_tee ? 2 : 4];
   memcpy(arguments, call->arguments, sizeof arguments);
-  long result = *size = peek_pipe(thread, source, *size);
+  bool is_socket = has_stream_source(call);
+  long result = *size =
+      is_socket ? peek_socket(thread, call, *size) : peek_pipe(thread, source, *size);
   if (result <= 0)
-    return !result || result == -EAGAIN || result == -EBADF ? result : -EINVAL;
+    return is_socket || !result || result == -EAGAIN || result == -EBADF ? result : -EINVAL;
   result = invoke_for_script(thread, call->number, arguments);
   // If the pipe has lost more bytes, another process has read some of those that were copied.
   thread->transfer = (struct transfer){.kind = TRANSFER_PIPE,
@@ -113,13 +135,23 @@ static long splice_pipe_to_output(struct record_thread *thread, struct call *cal
   bool may_wait = !(call->arguments[call->number == SYS_tee ? 3 : 5] & SPLICE_F_NONBLOCK) &&
                   !is_nonblocking(get_source(call)) &&
                   !(S_ISFIFO(target.st_mode) && is_nonblocking(get_target(call)));
-  if (!S_ISFIFO(target.st_mode) &&
-      (call->number == SYS_tee || INVOKE(SYS_fcntl, get_target(call), F_GETFL) & O_APPEND))
+  bool is_socket = has_stream_source(call);
+  if (is_socket && read_socket_option(get_source(call), SO_DOMAIN) != AF_UNIX)
+    may_wait = true; // unless the socket itself is nonblocking
+  if (!S_ISFIFO(target.st_mode) && (is_socket || call->number == SYS_tee ||
+                                    INVOKE(SYS_fcntl, get_target(call), F_GETFL) & O_APPEND))
     return invoke_call(thread); // which fails
   for (;;) {
-    long result = write_output(thread, call, send_pipe);
-    if (thread->transfer.kind || result != -EAGAIN || !may_wait ||
-        (result = wait_for_descriptor(thread, get_source(call), POLLIN)))
+    long result = thread->descriptor_flags & DESCRIPTOR_STREAM
+                      ? write_output(thread, call, send_pipe)
+                      : send_pipe(thread, call);
+    if (thread->transfer.kind || result != -EAGAIN || !may_wait)
+      return result;
+    // Unlike a poll, a receive ends at the socket's timeout.
+    result = is_socket ? invoke_for_script(thread, SYS_recvfrom,
+                                           ARGUMENTS(get_source(call), &(char){0}, 1, MSG_PEEK))
+                       : wait_for_descriptor(thread, get_source(call), POLLIN);
+    if (result < 0)
       return result;
   }
 }
@@ -140,12 +172,13 @@ OUT_OF_LINE long execute_splice(struct record_thread *thread, struct call *call)
   if (HAS_FEATURE(FEATURE_COPY_CALLS) && IS_PERMITTED(UNFILTERED) &&
       !identify_descriptor(get_source(call), &source))
     return invoke_call(thread); // which fails
-  if (!is_output)
-    return !source.st_ino || S_ISSOCK(source.st_mode) ||
-                   thread->descriptor_flags & DESCRIPTOR_SOCKET
-               ? -EINVAL
-               : invoke_call(thread);
-  if (S_ISFIFO(source.st_mode))
+  struct stat status = {0};     // also under a seccomp filter
+  if (!is_output && !(thread->descriptor_flags & DESCRIPTOR_SOCKET) &&
+      identify_descriptor(get_source(call), &status) && !S_ISSOCK(status.st_mode))
+    return invoke_call(thread);
+  if (S_ISSOCK(source.st_mode) && (call->number == SYS_tee || !call->arguments[4]))
+    return invoke_call(thread); // which moves nothing
+  if (S_ISFIFO(source.st_mode) || (S_ISSOCK(source.st_mode) && has_stream_source(call)))
     return splice_pipe_to_output(thread, call);
   if (call->number == SYS_splice && S_ISREG(source.st_mode) && is_mappable(get_source(call)))
     return write_output(thread, call, send_file);
@@ -176,8 +209,9 @@ static bool reserve_transfer_quota(struct process *process, size_t size) {
 OUT_OF_LINE void add_transfer(struct record_thread *thread, const struct call *call) {
   struct transfer transfer = thread->transfer;
   thread->transfer.kind = TRANSFER_NONE;
-  if (call->result <= 0 || !(thread->descriptor_flags & DESCRIPTOR_STREAM ||
-                             reserve_transfer_quota(thread->process, call->result)))
+  if (call->result <= 0 ||
+      !(thread->descriptor_flags & DESCRIPTOR_STREAM || transfer.kind == TRANSFER_PIPE ||
+        reserve_transfer_quota(thread->process, call->result)))
     return;
   if (transfer.kind == TRANSFER_PIPE) {
     write_buffer(&thread->base, ROLE_PAYLOAD_REST, thread->scratch, call->result);

@@ -242,6 +242,9 @@ static void run_commands(struct replay_thread *thread) {
     case COMMAND_CLEAR_BITS:
       *(uint32_t *)arguments[0] &= ~arguments[1];
       break;
+    case COMMAND_SET_COPY_SIZE:
+      recorded_copy_size = arguments[0];
+      break;
     case COMMAND_HOOK:
       hook_library((char *)arguments[0], arguments[1], arguments[2]);
       break;

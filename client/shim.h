@@ -210,13 +210,15 @@ extern char *stub_area;
 extern size_t stub_count;
 void find_common_pages(char *image, size_t size);
 void begin_hook_stubs(void), end_hook_stubs(void);
-void *create_hook_stub(void *hook);
+void *create_hook_stub(void *hook, void *original);
+long resolve_hook_stub(long address);
 void count_trap(struct frame *frame);
 void return_to_site(struct frame *frame);
 _Noreturn void leave_shim(struct thread *thread);
 
 // hooks.c
 extern void (*mutex_observer)(void); // precedes pthread_mutex_lock, and preserves all registers
+extern size_t recorded_copy_size;    // see shm.CommandSetCopySize
 void *find_address(char *image, size_t size, const char *name);
 bool hook_library(char *address, size_t length, uint64_t offset);
 

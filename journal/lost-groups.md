@@ -27,4 +27,4 @@ but only for a sealed run that has not passed, which is 1 in 2,000, and only one
 
 ## Limits
 
-A script that was entirely in the lost group leaves no trace if it had passed, or if its run was not yet sealed. A later script of the same name then looks like the first of a new run.
+That left no trace of a script that had passed or was not yet sealed, so [each start now has a witness](bugs/lost-group-leaves-no-gap.md).

@@ -126,7 +126,7 @@ func (f *replayFlags) replaySelection(ctx context.Context, command *cobra.Comman
 	if err != nil {
 		return err
 	}
-	if options.Sources != nil && result.Status == replay.StatusReproduced {
+	if options.Sources != nil && result.Status.HasMatched() {
 		if unused := options.Sources.ListUnused(); len(unused) > 0 {
 			return newUsageError("no replayed script read the recorded path of --source %s", strings.Join(unused, ", "))
 		}
@@ -143,7 +143,7 @@ func (f *replayFlags) replaySelection(ctx context.Context, command *cobra.Comman
 	} else {
 		err = summary.WriteText(command.ErrOrStderr())
 	}
-	if status := map[replay.Status]int{replay.StatusDiverged: exitDiverged, replay.StatusGap: exitGap}[result.Status]; err == nil && status != 0 {
+	if status := map[replay.Status]int{replay.StatusDiverged: exitDiverged, replay.StatusGap: exitGap, replay.StatusUndecided: exitGap}[result.Status]; err == nil && status != 0 {
 		return &exitError{status: status}
 	}
 	return err
@@ -189,6 +189,7 @@ func (f *replayFlags) addGates(ctx context.Context, options *replay.Options, ind
 	options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
 		return plan.StreamGates(ctx, index, options.Selected, !f.omitsInferred, deliver)
 	}
+	options.KeepsTimeOrder = !f.omitsInferred && len(f.live.routes) == 0
 	order := plan.NewEnforcedOrder(index, !f.omitsInferred)
 	options.IsOrdered = func(before, after causal.AccessID) bool { return order.IsOrdered(ctx, before, after) }
 	return f.live.prepareStandIn(ctx, options, index, !f.omitsInferred)

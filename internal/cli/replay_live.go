@@ -79,6 +79,9 @@ func (l *liveReplay) completeSummary(summary *report.Summary, processes []event.
 	for _, send := range withheld {
 		summary.LiveWithheldWrites = append(summary.LiveWithheldWrites, send.Format(processes))
 	}
+	for _, send := range l.standIn.ListUndecidedWrites() {
+		summary.LiveUndecidedWrites = append(summary.LiveUndecidedWrites, send.Format(processes))
+	}
 	for _, send := range unconfirmed {
 		summary.LiveUnconfirmedWrites = append(summary.LiveUnconfirmedWrites, send.Format(processes))
 	}

@@ -40,7 +40,13 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 	if err := c.confirmCombinationKept(ctx, &summary, runs); err != nil {
 		return Summary{}, err
 	}
+	recordPrefix := summaryPrefix + summary.Recording.String()
+	// The restore of one group from an earlier backup must release no run.
+	copyRecords := func(ctx context.Context, index int) error {
+		return c.client.CopyRecords(ctx, runs[index].Name, recordPrefix)
+	}
 	if isAlias && len(runs) == 1 {
+		recordPrefix = getCoveragePrefix(name)
 		if err := c.keepOnlyMember(ctx, name, runs[0]); err != nil {
 			return Summary{}, err
 		}
@@ -49,8 +55,14 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 		return summary, nil
 	} else if !isAlias {
 		return summary, forEach(ctx, len(runs), func(ctx context.Context, index int) error {
-			return c.client.PutRecord(ctx, runs[index].Name, getUnnamedRecordName(summary.Recording), nil)
+			if err := c.client.PutRecord(ctx, runs[index].Name, getUnnamedRecordName(summary.Recording), nil); err != nil {
+				return err
+			}
+			return copyRecords(ctx, index)
 		})
+	}
+	if err := forEach(ctx, len(runs), copyRecords); err != nil {
+		return Summary{}, err
 	}
 	named, err := c.getVerifiedRun(ctx, name)
 	if err == nil && named.IsPinned && hasRecord(named, aliasPrefix) { // the name must go on to open
@@ -198,7 +210,10 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 			return err
 		}
 		pins := listPins(run, func(pinName string) bool { return strings.HasPrefix(pinName, getCombinationPinTag(named.Name)) })
-		return c.client.RemoveObjects(ctx, slices.Concat(objects, listRecords(run, getCoveragePrefix(named.Name)), pins))
+		coverage := slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { // each group has a copy
+			return listed.Kind != object.KindRecord || !strings.HasPrefix(listed.Name, getCoveragePrefix(named.Name))
+		})
+		return c.client.RemoveObjects(ctx, slices.Concat(objects, coverage, pins))
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
+	"reprise/testbed/knownissue"
 )
 
 func TestStreamOfAnotherAgentShowsItsOrigin(t *testing.T) {
@@ -48,4 +49,14 @@ func TestUndecodableStreamOfAnotherAgentCanBeExcluded(t *testing.T) {
 		_, err = catalog.OpenRecording(f.ctx, run) // the name still stands for all streams
 		requireError(t, err, "--exclude-agent host-2")
 	}
+}
+
+func TestRunWithAnUndecodableStreamOpensByName(t *testing.T) {
+	f, log := startFixture(t), eventtest.NewLog()
+	added := recordingtest.NewStream("stream", recordingtest.NewScript(log, "added", 1, 0))
+	added.Segments[1].Data = nil
+	f.SaveAsAgent("host-1", "run", recordingtest.NewStream("stream", recordingtest.NewScript(log, "original", 1, 1)))
+	f.SaveAsAgent("host-2", "run", added)
+	_, err := f.newCatalog().OpenRecording(f.ctx, "run")
+	knownissue.ExpectFailure(t, "undecodable-stream-blocks-run-name", "--exclude-agent host-2", err)
 }

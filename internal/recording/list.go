@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -404,11 +406,22 @@ func (c *Catalog) matchesPeers(ctx context.Context, status *RunStatus, patterns 
 	return slices.ContainsFunc(manifest.listPeers(), isMatch), nil
 }
 
+// matchSocketPath reports whether pattern is a path that may name the Unix socket peer. A relative path may start in any directory.
+func matchSocketPath(pattern, peer string) bool {
+	if _, err := netip.ParsePrefix(pattern); err == nil || strings.HasPrefix(pattern, "@") || strings.HasPrefix(peer, "@") {
+		return false
+	}
+	endsWithRelativePath := func(full, relative string) bool {
+		return !path.IsAbs(relative) && strings.HasSuffix(path.Clean("/"+full), path.Clean("/"+relative))
+	}
+	return path.Clean(pattern) == path.Clean(peer) || endsWithRelativePath(pattern, peer) || endsWithRelativePath(peer, pattern)
+}
+
 // MatchPeer reports whether peer matches an element of Filter.Peers.
 func MatchPeer(pattern, peer string) bool {
 	address, err := netip.ParseAddrPort(peer)
 	if err != nil || pattern == peer {
-		return pattern == peer
+		return pattern == peer || matchSocketPath(pattern, peer)
 	}
 	if prefix, err := netip.ParsePrefix(pattern); err == nil {
 		return prefix.Contains(address.Addr())

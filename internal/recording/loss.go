@@ -261,3 +261,16 @@ func (s *runScanner) saveLossRecord(ctx context.Context) error {
 	}
 	return s.client.PutRecord(ctx, s.run.Name, fmt.Sprintf("%s%x", lossPrefix, sha256.Sum256(encoded)), encoded)
 }
+
+// needsLossRecord reports whether a witness names a lost stream of run that no lossRecord has.
+func (c *Catalog) needsLossRecord(ctx context.Context, run *quorum.Run) (bool, error) {
+	lengths := map[string]uint64{}
+	for _, name := range listAbsentWitnessedStreams(run) {
+		lengths[name] = 1
+	}
+	if len(lengths) == 0 {
+		return false, nil
+	}
+	lost, err := c.listLostStreams(ctx, run.Name, slices.Collect(maps.Keys(computeLoss(run, lengths, nil, codeLoss{}).missing)))
+	return err == nil && len(lost) > 0, err
+}

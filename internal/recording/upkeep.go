@@ -19,13 +19,18 @@ import (
 // AdvanceRun seals a run that has stopped growing, and checkpoints one that has grown much.
 func (c *Catalog) AdvanceRun(ctx context.Context, run *quorum.Run, isUnchanged bool) error {
 	if !isUnchanged && !needsCheckpoint(run, c.checkpointInterval) {
-		return nil
+		if isNeeded, err := c.needsLossRecord(ctx, run); !isNeeded {
+			return err
+		}
 	}
 	sealer := c.newSealer(1)
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return err
 	}
 	if !isUnchanged {
+		if err := sealer.scanners[0].saveLossRecord(ctx); err != nil { // a busy name is never sealed, and its later starts must expire
+			return err
+		}
 		return sealer.scanners[0].saveCheckpoint(ctx, c.checkpointInterval)
 	}
 	sealed, err := sealer.saveManifest(ctx, sealer.buildManifest(isNeverLive))

@@ -1,8 +1,8 @@
 package recording
 
-// A script may be entirely in one group, together with all that refers to it. After the loss of that group, the other or later scripts of
-// its run would look like a complete run. The stores therefore name a stream of a sealed run's failed scripts in a second group.
-// They do the same for the first script of a run that a user has marked, pinned or combined.
+// A script may be entirely in one group, together with all that refers to it. After the loss of that group, the other or later scripts of its run would
+// look like a complete run. An agent therefore names each stream of registrations in a second group. Since that may fail, the stores do the same for
+// a stream of a sealed run's failed scripts, for the first script of a run that a user has marked, pinned or combined, and for a run without any witness.
 
 import (
 	"context"
@@ -11,20 +11,17 @@ import (
 	"strings"
 
 	"reprise/internal/model/event"
-	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
-// witnessPrefix and the name of a stream name an empty record, which says that the stream has existed.
-const witnessPrefix = "witness1/"
+const witnessPrefix = storerpc.WitnessPrefix
 
 func getWitnessedStream(record quorum.Object) string {
 	return strings.TrimPrefix(record.Name, witnessPrefix)
 }
 
-func isWitness(listed quorum.Object) bool {
-	return listed.Kind == object.KindRecord && strings.HasPrefix(listed.Name, witnessPrefix)
-}
+func isWitness(listed quorum.Object) bool { return storerpc.IsWitness(listed.Key) }
 
 // listAbsentWitnessedStreams returns the names of the streams of which run has only the witness.
 func listAbsentWitnessedStreams(run *quorum.Run) (names []string) {
@@ -36,21 +33,40 @@ func listAbsentWitnessedStreams(run *quorum.Run) (names []string) {
 	return names
 }
 
-// SaveWitnesses saves the witnesses that a run lacks. A run that has simply passed needs none, so most runs cost nothing.
+// SaveWitnesses saves the witnesses that a run lacks.
 func (c *Catalog) SaveWitnesses(ctx context.Context, run *quorum.Run) error {
 	if !c.hasSeveralGroups() {
 		return nil
 	}
 	status := DescribeRun(run)
-	isKeptByUser := status.IsMarked || status.IsPinned || len(status.Combinations) > 0
-	if !status.IsSealed || status.HasSucceeded && !isKeptByUser {
+	if !status.IsSealed || len(run.Streams) == 0 {
 		return nil
+	}
+	streams, err := c.selectStreamsOfKeptScripts(ctx, run, &status)
+	if err != nil {
+		return err
+	}
+	hasWitness := map[string]bool{}
+	for _, record := range listRecords(run, witnessPrefix) {
+		hasWitness[getWitnessedStream(record)] = true
+	}
+	if len(streams) == 0 && len(hasWitness) == 0 {
+		streams = run.Streams[:1]
+	}
+	return c.client.SaveWitnesses(ctx, streams, func(name string) bool { return hasWitness[name] })
+}
+
+// selectStreamsOfKeptScripts returns the first stream of each failed script of a sealed run, and that of its first script if a user has kept it.
+func (c *Catalog) selectStreamsOfKeptScripts(ctx context.Context, run *quorum.Run, status *RunStatus) ([]quorum.Object, error) {
+	isKeptByUser := status.IsMarked || status.IsPinned || len(status.Combinations) > 0
+	if status.HasSucceeded && !isKeptByUser {
+		return nil, nil
 	}
 	manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording))
 	if errors.Is(err, quorum.ErrNotFound) { // see CompleteStatus; the seal of that recording had witnesses
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	needsWitness := map[string]bool{}
 	for _, process := range manifest.Processes {
@@ -58,12 +74,7 @@ func (c *Catalog) SaveWitnesses(ctx context.Context, run *quorum.Run) error {
 			needsWitness[manifest.Streams[process.Spans[0].Stream].Name] = true
 		}
 	}
-	hasWitness := map[string]bool{}
-	for _, record := range listRecords(run, witnessPrefix) {
-		hasWitness[getWitnessedStream(record)] = true
-	}
-	streams := slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool { return !needsWitness[stream.Name] })
-	return c.client.SaveWitnesses(ctx, streams, witnessPrefix, func(name string) bool { return hasWitness[name] })
+	return slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool { return !needsWitness[stream.Name] }), nil
 }
 
 // selectStrayWitnesses returns the witnesses whose stream has been removed on purpose.

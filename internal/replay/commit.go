@@ -24,6 +24,7 @@ const (
 type verifiedEvent struct {
 	outcome    *outcome // nil for most
 	outputTime int64    // the process enters no write before it, from this event on
+	time       int64
 	access     uint32
 	call       event.Call
 	phase      causal.Phase
@@ -74,7 +75,7 @@ func (q *commitQueue) getEvent(position uint64) *verifiedEvent {
 }
 
 func (q *commitQueue) addEvent(e *event.Event, outputTime int64, result *outcome) {
-	*q.getEvent(q.addedCount) = verifiedEvent{result, outputTime, uint32(e.Access), e.Call, getPhase(e)}
+	*q.getEvent(q.addedCount) = verifiedEvent{result, outputTime, e.Time, uint32(e.Access), e.Call, getPhase(e)}
 	q.addedCount++
 }
 
@@ -164,14 +165,22 @@ func (c *committer) commitAvailable() (hasProgress bool) {
 		return false
 	}
 	defer c.mutex.Unlock()
+	c.commitPending()
+	for roundCount := 0; c.session.timeOrder != nil && c.hasPending.Load() && roundCount < commitBatchSize; roundCount++ { // each permit is a round
+		c.commitPending()
+	}
+	return true
+}
+
+func (c *committer) commitPending() {
 	c.pendingMutex.Lock()
 	c.pendingProcesses, c.pendingBuffer = c.pendingBuffer[:0], c.pendingProcesses
 	c.hasPending.Store(false)
 	c.pendingMutex.Unlock()
 	for _, index := range c.pendingBuffer {
-		if source := c.session.processes[index]; source == nil {
+		if index >= len(c.session.processes) || c.session.processes[index] == nil {
 			c.releaseWaiters(index)
-		} else if source.commits.state == StateNotStarted {
+		} else if source := c.session.processes[index]; source.commits.state == StateNotStarted {
 			source.commits.state, c.ready = StateRunning, append(c.ready, source)
 		}
 	}
@@ -184,7 +193,6 @@ func (c *committer) commitAvailable() (hasProgress bool) {
 		c.ready = c.ready[:len(c.ready)-1]
 		c.commitProcess(next)
 	}
-	return true
 }
 
 func (c *committer) releaseWaiters(processIndex int) {
@@ -209,9 +217,9 @@ func (c *committer) commitProcess(p *process) {
 	for queue.state = StateNotStarted; queue.committedCount < verifiedCount; queue.committedCount++ {
 		next := queue.getEvent(queue.committedCount)
 		outputTime = max(outputTime, next.outputTime)
-		isPermitted, state := p.checkGates(next.access, next.phase, enteredCount)
+		isPermitted, state := p.checkOrder(next.access, next.phase, enteredCount, next.time)
 		c.described.Kind, c.described.Access, c.described.Call = event.KindEntry+event.Kind(next.phase), uint64(next.access), next.call
-		if isPermitted {
+		if c.described.Time = next.time; isPermitted {
 			isPermitted, state = p.askControl(&c.described)
 		}
 		if !isPermitted {
@@ -272,7 +280,7 @@ func (p *process) applyOutcome(e *event.Event, result *outcome) error {
 		}
 	}
 	if p.isLastOutputEvent(e) { // before the gates that wait for the end open
-		p.output.terminateLines(p)
+		p.output.terminateLines(p, e.Time)
 	}
 	if observe := p.session.options.Observe; observe != nil {
 		return observe(p.index, e)

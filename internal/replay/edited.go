@@ -1,13 +1,16 @@
 package replay
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/shm"
@@ -19,14 +22,20 @@ import (
 func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bool, err error) {
 	switch {
 	case e.Kind == event.KindExit && owner.isSkipping:
-		owner.isSkipping = false
+		if owner.isSkipping = false; owner.skippedDuplicate < 0 {
+			owner.skippedDuplicate = max(e.Result, 0)
+		}
 		p.checks.push(check{kind: checkSkipped, thread: owner, event: e})
 		return true, true, nil
-	case e.Call == event.CallSignal || e.Kind == event.KindExit && (e.Call == unix.SYS_RT_SIGTIMEDWAIT || e.Call.IsKernelTransfer()):
+	case e.Call == event.CallSignal || e.Kind == event.KindExit &&
+		(edit.MayChangeServedFile(e.Call) || e.Call == unix.SYS_RT_SIGTIMEDWAIT || e.Call == unix.SYS_READ || e.Call.IsKernelTransfer()):
 		if !p.checks.isEmpty() {
 			return true, false, nil
 		}
 		err := cmp.Or(p.compareMasks(owner, e), p.compareTransfer(owner, e))
+		if err == nil && edit.MayChangeServedFile(e.Call) {
+			err = p.editor.ApplyFileCall(&owner.fedEntry, e, p.table)
+		}
 		return err != nil, false, err
 	case e.Kind == event.KindExit || !p.isMadeByScript(e) || e.Call == event.CallResume:
 		return false, false, nil
@@ -45,9 +54,27 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 	p.rememberTimestamp(e)
 	alignDeadline(owner, e)
 	actual := &owner.call
+	if p.editor.ForgetRestoredStreams(p.table); p.editor.IsRedirecting(p.table) || p.editor.ClosesSavedOutput(actual, p.table) {
+		return true, false, p.continueRedirection(owner, e)
+	}
+	alignEnvironment(actual, e)
 	actualTolerance, recordedTolerance := p.classifyCall(actual), p.classifyCall(e)
 	if recordedTolerance == edit.Replaced {
 		p.editor.RememberStatus(e, p.table)
+	}
+	// A served file keeps the recorded failure of a status call, so the recording first catches up with that call.
+	if actualTolerance == edit.Replaced && edit.IsStatusCall(actual) {
+		if recordedTolerance == edit.Replaced && !edit.IsStatusCall(e) && len(p.threads) == 1 {
+			p.skipEvent(owner, e)
+			return true, true, nil
+		}
+		if recordedTolerance == edit.Replaced && isEqualCall(e, actual, true) {
+			p.skipEvent(owner, e)
+			return true, true, p.emulateCall(owner)
+		}
+		if recordedTolerance == edit.Required && isEqualCall(e, actual, true) {
+			actualTolerance = edit.Required
+		}
 	}
 	if owner.masks.synchronizeMasks(e); actual.Call == unix.SYS_RT_SIGPROCMASK && owner.masks.getDifference() != 0 {
 		actualTolerance = edit.Replaced // the recorded answer is another mask
@@ -59,6 +86,9 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		actualTolerance = edit.Required
 	}
 	switch {
+	case p.isCloseOfSkippedRedirection(owner, e):
+		p.skipEvent(owner, e)
+		return true, true, nil
 	case actualTolerance == edit.Replaced || p.editor.IsRedirected(actual):
 		return true, false, p.emulateCall(owner)
 	case recordedTolerance == edit.Replaced:
@@ -70,10 +100,13 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 				p.alignment.stall = stallTimer{} // the script is waiting for the reference
 				return true, false, err
 			}
-			owner.masks.lastDifference = owner.masks.getDifference()
+			owner.masks.noteCommonCall()
+			if gap, isGap := p.findDiscardedSignalGap(e); isGap {
+				return true, p.haltAtGap(gap), nil
+			}
 		}
 		return p.feedMatch(owner, e)
-	case isFutexWait(e) && (isFutexWait(actual) || actualTolerance == edit.Required):
+	case isFutexWait(e) && !p.isFutexSleep(e) && (isFutexWait(actual) || actualTolerance == edit.Required):
 		p.skipEvent(owner, e)
 		return true, true, nil
 	case actualTolerance == edit.Optional && (recordedTolerance == edit.Required || !isMemoryCall(e)):
@@ -85,7 +118,62 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		p.skipEvent(owner, e)
 		return true, true, nil
 	}
-	return false, false, nil
+	return p.emulateRedirection(owner), false, nil
+}
+
+// isCloseOfSkippedRedirection reports whether the recorded event e belongs to an `echo >&2` whose start the edit has not repeated:
+// it closes the duplicate of which the edit does not know, or descriptor 1 just before a dup2 reopens that.
+func (p *process) isCloseOfSkippedRedirection(owner *thread, e *event.Event) bool {
+	number := int(e.Arguments[0])
+	if owner.skippedDuplicate <= 0 || e.Call != unix.SYS_CLOSE || p.table.Get(number).GetOutput() == descriptor.NoStream {
+		return false
+	}
+	if number != unix.Stdout {
+		return int64(number) == owner.skippedDuplicate
+	}
+	p.decodeWholeBlock()
+	next := slices.IndexFunc(p.batch, func(other event.Event) bool { return other.Kind == event.KindEntry && other.Access > e.Access })
+	return next >= 0 && p.batch[next].Call == unix.SYS_DUP2 && int(p.batch[next].Arguments[1]) == number
+}
+
+// emulateRedirection answers the owner's call, and returns true, if it is a step of an added redirection of descriptor 1.
+func (p *process) emulateRedirection(owner *thread) bool {
+	result, isEmulated := p.editor.EmulateRedirection(&owner.call, p.table)
+	if isEmulated {
+		p.finishCall(owner, result, nil)
+	}
+	return isEmulated
+}
+
+// continueRedirection answers a call during an added redirection. next is the recorded event that follows that.
+func (p *process) continueRedirection(owner *thread, next *event.Event) error {
+	switch {
+	case p.emulateRedirection(owner):
+		return nil
+	case p.classifyCall(&owner.call) == edit.Required || p.editor.UsesOtherFile(&owner.call):
+		return p.newDivergence(next, &owner.call, "the edit has closed, replaced or duplicated descriptor 1, and has not restored it")
+	default:
+		return p.emulateCall(owner)
+	}
+}
+
+// alignEnvironment gives the exec actual the buffers of the recorded one, if only the position of the variable _ differs.
+// bash moves that after its first builtin.
+func alignEnvironment(actual, recorded *event.Event) {
+	moveVariableToEnd := func(buffers event.Buffers) []byte {
+		var others, moved event.Buffers
+		for role, content := range buffers.All() {
+			if role == event.RoleEnvironment && bytes.HasPrefix(content, []byte("_=")) {
+				moved = moved.Append(role, content)
+			} else {
+				others = others.Append(role, content)
+			}
+		}
+		return append(others, moved...)
+	}
+	if recorded.Call.IsExec() && bytes.Equal(moveVariableToEnd(actual.Buffers), moveVariableToEnd(recorded.Buffers)) {
+		copy(actual.Buffers, recorded.Buffers)
+	}
 }
 
 // compareTransfer returns a divergence if exit is that of a kernel transfer from a file that the edit has changed.
@@ -127,8 +215,12 @@ func (p *process) rememberNextQuery(query *event.Event) {
 
 // parseTimespec returns the nanoseconds of the RoleStruct in buffers, or 0.
 func parseTimespec(buffers event.Buffers) int64 {
+	return decodeTimespec(buffers.Find(event.RoleStruct))
+}
+
+func decodeTimespec(encoded []byte) int64 {
 	var value unix.Timespec
-	_, _ = binary.Decode(buffers.Find(event.RoleStruct), binary.LittleEndian, &value)
+	_, _ = binary.Decode(encoded, binary.LittleEndian, &value)
 	return value.Nano()
 }
 
@@ -162,6 +254,8 @@ func (p *process) classifyCall(call *event.Event) edit.Tolerance {
 		return edit.Replaced
 	case isMemoryCall(call), call.Call == event.CallInstruction:
 		return edit.Optional
+	case p.isFutexSleep(call):
+		return edit.Required
 	default:
 		return p.editor.Classify(call, p.table)
 	}
@@ -178,6 +272,7 @@ func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed boo
 			return true, false, err
 		}
 	}
+	p.editor.ApplyCommonCall(e)
 	if e.Kind == event.KindInput {
 		p.editor.Remember(e)
 		p.editor.RememberLink(e, p.table)
@@ -201,6 +296,11 @@ func (p *process) skipEvent(owner *thread, e *event.Event) {
 	}
 	if e.Kind == event.KindEntry {
 		owner.isSkipping, p.fedCount = true, e.Access
+		if e.Call == unix.SYS_FCNTL && e.Arguments[0] == uint64(unix.Stdout) && (e.Arguments[1] == unix.F_DUPFD || e.Arguments[1] == unix.F_DUPFD_CLOEXEC) {
+			owner.skippedDuplicate = -1
+		} else if e.Call == unix.SYS_CLOSE && int64(e.Arguments[0]) == owner.skippedDuplicate {
+			owner.skippedDuplicate = 0
+		}
 	} else {
 		p.editor.Remember(e)
 	}
@@ -258,5 +358,9 @@ func (p *process) emulateCall(owner *thread) error {
 	if len(answer.Output) == 0 {
 		return nil
 	}
-	return p.output.addChunk(outputChunk{time: p.recordedTime, stream: answer.Stream, content: answer.Output})
+	writeTime := p.recordedTime
+	if len(p.batch) > 0 && p.batch[0].Kind == event.KindEntry { // an input without a time may have observed another script until then
+		writeTime = max(writeTime, p.batch[0].Time)
+	}
+	return p.output.addChunk(outputChunk{time: writeTime, stream: answer.Stream, content: answer.Output})
 }

@@ -1,11 +1,13 @@
 package replay_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/fleet/testcluster"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
 )
@@ -19,6 +21,12 @@ func TestEditOfCallWithEffectDiverges(t *testing.T) {
 		"blocked signal":       {handler + "pass\n" + restore + send, "pass", block},
 		"blocked fatal signal": {"pass\n" + send, "pass", block},
 		"unblocked signal":     {handler + block + "\n" + send + "\n" + unblock, block, "pass"},
+		"pending at exit":      {block + "\n" + send, block, "pass"},
+		"pending after exec":   {block + "\n" + send + "; os.execv('/bin/true', ['true'])", block, "pass"},
+		"pending from child":   {block + "\nif not os.fork(): os.kill(os.getppid(), 10); os._exit(0)\nos.wait()", block, "pass"},
+		"blocked later":        {block + "\n" + send + "\nos.chdir('/'); " + unblock, block + "\n" + send, send + "\n" + block},
+		"briefly unblocked":    {block + "\n" + send + "\npass", "pass", unblock + "; " + block},
+		"signalfd":             {block + "\n" + send + "\nos.read(ctypes.CDLL(None).signalfd(-1, (512).to_bytes(128, 'little'), 0), 128)", block, "pass"},
 		"link to time zone":    {`if 1: os.symlink("/usr/share/zoneinfo/UTC", __file__ + ".zone")`, "if 1", "if 0"},
 		"removal of cache":     {cache + "os.rmdir('__pycache__')", "os.rmdir", "str"},
 		"redirection":          {"os.dup2(2, os.pipe()[1])", "os.dup2", "max"},
@@ -32,6 +40,27 @@ func TestEditOfCallWithEffectDiverges(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEditThatUnblocksSignalHaltsOnlyIfItMayBePending(t *testing.T) {
+	const block = "signal.pthread_sigmask(signal.SIG_BLOCK, [10])\n"
+	for ending, expected := range map[string]replay.Status{
+		"os.chdir('/')": replay.StatusReproduced,
+		"os.kill(os.getpid(), 10); os.kill(os.getpid(), 9)":           replay.StatusGap,
+		"os.kill(os.getpid(), 10); signal.signal(10, signal.SIG_IGN)": replay.StatusGap,
+	} {
+		replayEdit(t, block+ending, block, "").requireStatus(t, expected)
+		replayEdit(t, block+ending, block, block+"print('added', flush=True)\n").requireStatus(t, replay.StatusReproduced)
+	}
+}
+
+func TestEditThatUnblocksSignalOfEndedThreadHalts(t *testing.T) {
+	const block = "signal.pthread_sigmask(signal.SIG_BLOCK, [10])"
+	const script = "import threading, time\ndef send_signal(): " + block + "; signal.raise_signal(10)\n" +
+		"thread = threading.Thread(target=send_signal); thread.start(); thread.join()\n" +
+		"while os.access(f'/proc/self/task/{thread.native_id}', 0): time.sleep(0.01)\npass"
+	replayEdit(t, script, "[10]", "[  ]").requireStatus(t, replay.StatusGap)
+	replayEdit(t, script, "pass", "print('added')").requireStatus(t, replay.StatusReproduced)
 }
 
 func TestKernelTransferOfEditedFileDiverges(t *testing.T) {
@@ -54,5 +83,45 @@ func TestKernelTransferOfEditedFileDiverges(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestUneditedDirectoryReplaysAsRecorded(t *testing.T) {
+	for name, script := range map[string]string{
+		"absent file":      `[ -e hosts ]; if [ -e marker ]; then echo present; else echo absent; fi; : >marker; [ -e marker ] && echo created`,
+		"written file":     `echo started >state; read -r line <state; echo $line; cat state; echo finished >state`,
+		"written by child": `(echo started >new; mv new state); read -r line <state; echo $line; echo finished >state`,
+		"new log":          `echo started >>log; read -r line <log; echo $line; cat log; echo finished >>log`,
+		"appended":         `echo core-3 >>hosts; cat hosts`,
+		"shared offset":    `{ read -r line; head -1 >/dev/null; read -r line; echo $line; } <hosts`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, directory := testcluster.Start(t), t.TempDir()
+			writeFile(t, filepath.Join(directory, "hosts"), "name\ncore-1\ncore-2\n")
+			path := writeFile(t, filepath.Join(directory, "main.sh"), "cd ${0%/*}\n"+script)
+			recorded := cluster.RequireSuccess("record", "--required", "--run", "job", "bash", path)
+			if replayed := cluster.RequireSuccess("replay", "job", "--source", directory+"="+directory); replayed != recorded {
+				t.Errorf("replayed %q, recorded %q", replayed, recorded)
+			}
+		})
+	}
+}
+
+func TestEditOfFileWhoseContentSurvivesIsNotDropped(t *testing.T) {
+	cluster := testcluster.Start(t)
+	for index, testCase := range [][2]string{
+		{"mv lib.new lib.sh", "vlan 999"}, {"echo : >default; mv -n default lib.sh", "vlan 999"}, {"mv lib.sh saved; mv saved lib.sh", "vlan 999"},
+		{": >>lib.sh", "vlan 999"}, {"echo '# ran' >>lib.sh", "has changed a part"}, {"echo -n e 1<>lib.sh", "has changed a part"},
+	} {
+		run, directory, editedDirectory := fmt.Sprint("job", index), t.TempDir(), t.TempDir()
+		script := "cd ${0%/*}\n" + testCase[0] + "\n. ./lib.sh\n"
+		writeFile(t, editedDirectory+"/main.sh", script)
+		writeFile(t, editedDirectory+"/lib.sh", "echo vlan 999 >out # edited\n")
+		writeFile(t, directory+"/lib.sh", "echo vlan 100 >out\n")
+		cluster.RequireSuccess("record", "--required", "--run", run, "bash", writeFile(t, directory+"/main.sh", script))
+		if replayed := cluster.RunCommand("replay", run, "--source", directory+"="+editedDirectory); replayed.ExitStatus == 0 || !strings.Contains(replayed.Stderr, testCase[1]) {
+			t.Errorf("after %q the replay is %+v, expected a failure with %q", testCase[0], replayed, testCase[1])
+		}
 	}
 }

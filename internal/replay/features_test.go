@@ -75,3 +75,38 @@ int main(void) {
 	exit.Buffers = exit.Buffers.Append(event.RoleSharedMemory, binary.LittleEndian.AppendUint64(nil, uint64(exit.Result)))
 	requireReproduced(t, log, outcome)
 }
+
+// Release 0.3.0 made the same reads for a copy within one file as between two. Its successor had the same features.
+func TestCopyWithinFileOfEarlierReleasesReplays(t *testing.T) {
+	t.Parallel()
+	program := runCompiler(t, `printf %s "$1" | gcc -w -D_GNU_SOURCE -xc -o "$0" -`, `
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <unistd.h>
+int main(int count, char **arguments) {
+  int source = memfd_create("source", 0), target = atoi(arguments[1]) == 1 ? source : memfd_create("target", 0);
+  for (int remaining_size = 512 << 10; remaining_size > 0; remaining_size -= 96 << 10) {
+    ftruncate(source, 1 << 20);
+    printf("%ld\n", copy_file_range(source, &(off_t){(1 << 20) - remaining_size}, target, &(off_t){1 << 20}, 1 << 30, 0));
+  }
+}`)
+	options := shimtest.Options{Ring: ring.DefaultParameters}
+	options.Ring.Features = event.FeatureCheckedCopies - 1
+	for _, fileCount := range []string{"1", "2"} {
+		log, outcome := shimtest.RecordWith(t, options, program, fileCount)
+		events := log.Events[0]
+		for index := range events {
+			if status, _ := events[index].GetFileStatus(); status.Size == 1<<20 && events[index].Call == unix.SYS_FSTAT && events[index+1].Call == unix.SYS_FSTAT {
+				events[index+1].Buffers = events[index].Buffers
+			}
+		}
+		requireReproduced(t, log, outcome)
+	}
+}
+
+func TestLoaderStatisticsHaltAtAGap(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, "env", "LD_DEBUG=statistics", "/bin/true")
+	startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap)
+}

@@ -64,6 +64,9 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 		} else if err != nil { // earlier events are verified first
 			return false, nil
 		}
+		if gap, isGap := p.findDiscardedSignalGap(e); isGap {
+			return p.haltAtGap(gap), nil
+		}
 		return p.feedEnd(e)
 	default:
 	}
@@ -111,7 +114,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	}
 	if e.Kind != event.KindInput && !p.session.options.RunsAhead {
 		var isPermitted bool
-		if isPermitted, p.state = p.checkGates(uint32(e.Access), getPhase(e), p.fedCount); isPermitted {
+		if isPermitted, p.state = p.checkOrder(uint32(e.Access), getPhase(e), p.fedCount, e.Time); isPermitted {
 			isPermitted, p.state = p.askControl(e)
 		}
 		if !isPermitted {
@@ -162,6 +165,7 @@ func (p *process) haltAtGap(gap event.Gap) bool {
 	}
 	p.setOutputTime(math.MaxInt64)
 	p.abandonWrites()
+	p.session.timeOrder.removeProcess(p)
 	return true
 }
 
@@ -301,6 +305,8 @@ func (p *process) applyInput(owner *thread, e *event.Event) error {
 		if isRawClockRead(e) {
 			p.rawClockRead = new(*e)
 		}
+	case unix.SYS_FSTAT, unix.SYS_FCNTL:
+		return p.trackFileCopy(owner, e)
 	case unix.SYS_SET_TID_ADDRESS:
 		owner.exitFutex = call.Arguments[0]
 	case unix.SYS_ARCH_PRCTL:

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
 	"slices"
@@ -87,6 +88,8 @@ func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
 		return newGap(p.emulation.DescribeMissingFeatures())
 	case passed != nil && strings.Contains(passed.Detail, unscannedDetailPrefix): // those instructions look like generated ones
 		return passed
+	case p.memory.hasLoaderStatistics && expected != nil && expected.Call == unix.SYS_WRITEV:
+		return newGap("LD_DEBUG makes the dynamic loader print the results of rdtsc, which is not recorded there")
 	case p.memory.hasGeneratedCode && p.channel != nil && p.channel.HasEmulatedTimestamp():
 		return newGap("code that the program generated executed rdtsc, which is not recorded there")
 	case p.memory.hasGeneratedCode && p.memory.lacksCPUIDFaults:
@@ -96,4 +99,11 @@ func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
 	default:
 		return passed
 	}
+}
+
+// requestsLoaderStatistics reports whether the environment in initialStack makes the dynamic loader print its timings.
+func requestsLoaderStatistics(initialStack []byte) bool {
+	_, rest, _ := bytes.Cut(initialStack, []byte("\x00LD_DEBUG="))
+	value, _, _ := bytes.Cut(rest, []byte{0})
+	return bytes.Contains(value, []byte("statistics"))
 }

@@ -176,6 +176,7 @@ func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uin
 func (p *process) askControl(e *event.Event) (isPermitted bool, state State) {
 	if control := p.session.options.Control; control != nil {
 		if decision := control(p.index, e); decision == Hold {
+			p.session.hasHeld.Store(true)
 			return false, StateHeld
 		} else if decision == Wait {
 			p.session.hasDelayed.Store(true)

@@ -80,7 +80,7 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 	child.inheritGaps(p, entry)
 	p.passSharedAddressSpace(child, entry)
 	if p.editor != nil {
-		child.editor, child.thread.masks = p.editor.Fork(child.summary.PID), owner.masks
+		child.editor, child.thread.masks = p.editor.Fork(child.summary.PID), owner.masks.copyForChild()
 	}
 	if stack := arguments[cloneStack]; stack != 0 {
 		child.writeUint64(child.channel.GetFrameAddress()+uint64(unsafe.Offsetof(shm.Frame{}.StackPointer)), stack)
@@ -116,6 +116,7 @@ func (p *process) isForkComplete(owner *thread, exit *event.Event) bool {
 			p.isAwaitingVfork = true
 			p.state, p.gates.closed = StateWaiting, plan.Gate{Access: uint32(exit.Access), Phase: causal.PhaseExit, Process: int32(child.index), EnteredAccess: uint32(child.counter.enteredCount.Load() + 1)}
 			p.advanceOutputTime(exit.Time)
+			p.session.timeOrder.advanceProcess(p, exit.Time)
 			return false
 		}
 		delete(p.vforkChildren, owner)
@@ -163,5 +164,6 @@ func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
 	if p.events.releaseEvents(); p.summary.Parent == event.NoParent {
 		p.session.startScripts(1)
 	}
+	defer p.session.timeOrder.removeProcess(p)
 	return true, p.output.removeProcess(p)
 }

@@ -38,17 +38,18 @@ type addressSpace struct {
 	mappingEnd                         uint64 // of the highest mapping so far below the stack
 	scratchSize                        uint64 // the used part of the area at channel.ScratchAddress
 	// isLayoutChanged is set once an edited script has kept memory that the recorded one released.
-	isLayoutChanged  bool
-	objects          []mappedObject // shared with forked children, so never appended to in place
-	regions          regions        // shared mappings, and files whose content is inline
-	locked           regions
-	patched          regions // mappings with sites
-	generated        regions // executable memory without a file
-	smallShared      smallSharedMappings
-	stores           mappedStores
-	hasDiscardedCode bool // some of generated was unmapped
-	isRestored       bool // from a checkpoint, which may have mappings that the recording shim has since removed
-	hasForkAdvice    bool // a fork may not copy every mapping
+	isLayoutChanged     bool
+	objects             []mappedObject // shared with forked children, so never appended to in place
+	regions             regions        // shared mappings, and files whose content is inline
+	locked              regions
+	patched             regions // mappings with sites
+	generated           regions // executable memory without a file
+	smallShared         smallSharedMappings
+	stores              mappedStores
+	hasDiscardedCode    bool // some of generated was unmapped
+	isRestored          bool // from a checkpoint, which may have mappings that the recording shim has since removed
+	hasLoaderStatistics bool // see requestsLoaderStatistics
+	hasForkAdvice       bool // a fork may not copy every mapping
 }
 
 // mappedObject is the start of a mapped file, which may be a program or a library.
@@ -198,6 +199,7 @@ func (p *process) startImage(image *event.Event) error {
 	p.patchKeySites(image)
 	entry, stackPointer, programBreak, stackLimit, stubArea := image.Arguments[0], image.Arguments[1], image.Arguments[2], image.Arguments[3], image.Arguments[4]
 	content := image.Buffers.Find(event.RoleStruct)
+	p.memory.hasLoaderStatistics = requestsLoaderStatistics(content)
 	stackEnd, stackSize := roundUpToPage(stackPointer+uint64(len(content))), roundUpToPage(min(max(stackLimit, minStackSize), maxStackSize))
 	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite|uint64(image.Result)&unix.PROT_EXEC, unix.MAP_FIXED_NOREPLACE)
 	p.memory.stackStart, p.memory.stackEnd, p.memory.stackProtection = stackEnd-stackSize, stackEnd, uint64(image.Result)&unix.PROT_EXEC

@@ -24,6 +24,9 @@ type outputMerger struct {
 	deferring []*scriptOutput // those with a deferred fork
 	err       error
 
+	sorter     *outputSorter   // nil unless Options.SortsOutput
+	unfinished []*scriptOutput // those whose times publishOutputTimes reports
+
 	arrivalCount uint64
 	openWrites   []openWrite                              // by arrival
 	isOrdered    func(before, after causal.AccessID) bool // Options.IsOrdered
@@ -47,7 +50,11 @@ type scriptOutput struct {
 	overlapCount int
 	// terminators has, for each stream whose latest write ends within a line, the chunk that completes it.
 	terminators [descriptor.Stderr + 1]outputChunk
+	finishTime  int64 // of the terminators
 	relayed     relayedOutput
+	// These are set only if the order of the recorded times is kept.
+	startTime, publishedTime int64
+	isUnstarted              bool
 }
 
 type outputChunk struct {
@@ -76,14 +83,14 @@ func (o *scriptOutput) addProcess(added *process, startTime int64) {
 	defer o.mutex.Unlock()
 	added.outputTime.Store(startTime)
 	added.hasFinishedOutput = false // a snapshot may have restored it
-	o.processes = append(o.processes, added)
+	o.processes, o.isUnstarted = append(o.processes, added), false
 }
 
-// terminateLines takes a process that writes and forks no more, and has an effect if it is the last of its script to do so.
-func (o *scriptOutput) terminateLines(finished *process) {
+// terminateLines takes a process that writes and forks no more after time, and has an effect if it is the last of its script to do so.
+func (o *scriptOutput) terminateLines(finished *process, time int64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	finished.hasFinishedOutput = true
+	finished.hasFinishedOutput, o.finishTime = true, max(o.finishTime, time)
 	if !o.options.TerminatesLines || slices.ContainsFunc(o.processes, func(live *process) bool { return !live.hasFinishedOutput && live.summary.AccessCount > 0 }) {
 		return
 	}
@@ -92,7 +99,7 @@ func (o *scriptOutput) terminateLines(finished *process) {
 		if o.options.ForwardOutput != nil {
 			terminator.access = 0 // the receiver waits for the end of the script
 		}
-		if terminator.content != nil {
+		if terminator.time = max(terminator.time, o.finishTime); terminator.content != nil {
 			o.queueChunk(terminator)
 		}
 	}
@@ -109,7 +116,7 @@ func (p *process) isLastOutputEvent(e *event.Event) bool {
 }
 
 func (o *scriptOutput) removeProcess(removed *process) error {
-	o.terminateLines(removed)
+	o.terminateLines(removed, 0)
 	o.mutex.Lock()
 	o.processes = slices.DeleteFunc(o.processes, func(other *process) bool { return other == removed })
 	o.mutex.Unlock()
@@ -254,6 +261,8 @@ func (o *scriptOutput) writeNext() (isWritten bool) {
 	}
 	if forward := o.options.ForwardOutput; forward != nil {
 		forward(Output{o.scriptIndex, chunk.process, chunk.access, chunk.stream, chunk.content})
+	} else if o.sorter != nil {
+		o.sorter.addChunk(o.scriptIndex, &chunk.outputChunk)
 	} else {
 		o.err = o.options.WriteOutput(o.scriptIndex, chunk.stream, chunk.content)
 	}

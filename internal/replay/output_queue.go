@@ -26,10 +26,45 @@ type OutputQueue struct {
 type queuedScript struct {
 	scriptOutput
 	released []Output
+	// outputTimes wait until writtenCount has reached their counts.
+	outputTimes  []queuedOutputTime
+	writtenCount int
 }
 
-// SetOrder passes on Options.IsOrdered.
-func (q *OutputQueue) SetOrder(options *Options) { q.merger.isOrdered = options.IsOrdered }
+type queuedOutputTime struct {
+	time        int64
+	outputCount int
+}
+
+// SetOrder passes on Options.IsOrdered and Options.SortsOutput.
+func (q *OutputQueue) SetOrder(options *Options) {
+	q.merger.isOrdered, q.merger.sorter = options.IsOrdered, newOutputSorter(options)
+}
+
+// AddOutputTime takes the arguments of Options.ForwardOutputTime. heldCount earlier outputs of the script have yet to reach AddOutput.
+func (q *OutputQueue) AddOutputTime(scriptIndex int, time int64, heldCount int) {
+	script := q.getScript(scriptIndex)
+	added := queuedOutputTime{time, script.writtenCount + len(script.released) + heldCount}
+	if last := len(script.outputTimes) - 1; last >= 0 && script.outputTimes[last].outputCount == added.outputCount {
+		script.outputTimes = script.outputTimes[:last]
+	}
+	script.outputTimes = append(script.outputTimes, added)
+	script.applyOutputTimes()
+}
+
+func (s *queuedScript) applyOutputTimes() {
+	for ; len(s.outputTimes) > 0 && s.outputTimes[0].outputCount <= s.writtenCount; s.outputTimes = s.outputTimes[1:] {
+		s.sorter.setOutputTime(s.scriptIndex, s.outputTimes[0].time)
+	}
+}
+
+// WriteSorted writes the output that has waited for the recorded times of other scripts.
+func (q *OutputQueue) WriteSorted() error {
+	if q.merger.sorter == nil {
+		return nil
+	}
+	return q.merger.sorter.writeSorted()
+}
 
 func (q *OutputQueue) getScript(scriptIndex int) *queuedScript {
 	if q.scripts == nil {
@@ -72,13 +107,24 @@ func (q *OutputQueue) writeReleased() error {
 		if len(script.released) == 0 || script.followsOpenWrite() {
 			break
 		}
-		next := script.released[0]
+		next := script.pending[0].outputChunk
+		next.stream, next.content = script.released[0].Stream, script.released[0].Content
 		script.released[0], script.released = Output{}, script.released[1:]
 		script.setPending(script.pending[1:])
-		if err := q.WriteOutput(script.scriptIndex, next.Stream, next.Content); err != nil {
+		if err := q.writeChunk(script, &next); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (q *OutputQueue) writeChunk(script *queuedScript, chunk *outputChunk) error {
+	if script.sorter == nil {
+		return q.WriteOutput(script.scriptIndex, chunk.stream, chunk.content)
+	}
+	script.sorter.addChunk(script.scriptIndex, chunk)
+	script.writtenCount++
+	script.applyOutputTimes()
 	return nil
 }
 
@@ -88,5 +134,8 @@ func (q *OutputQueue) FlushOutput() error {
 	for _, script := range q.scripts {
 		script.setPending(script.pending[:len(script.released)])
 	}
-	return q.writeReleased()
+	if err := q.writeReleased(); err != nil || q.merger.sorter == nil {
+		return err
+	}
+	return q.merger.sorter.writeRemaining()
 }

@@ -41,8 +41,9 @@ type process struct {
 	firstIndex, skippedCount uint64
 	suspended                *suspendedProcess // its copy in the last Snapshot, or nil
 
-	commits commitQueue // used only if the script runs ahead
-	gates   gateList    // then the committer's, and otherwise the feeder's
+	commits  commitQueue // used only if the script runs ahead
+	gates    gateList    // then the committer's, and otherwise the feeder's
+	position timePosition
 
 	core      int // to which channel's process is pinned, or cpu.NoCore
 	stopCount int // how often it has lately run out of commands; see minStopCount
@@ -99,11 +100,13 @@ type thread struct {
 	hasExited               bool
 	followsCPUID            bool              // its last recorded call was cpuid, and the processor is emulated
 	isSkipping              bool              // an edited script did not make the access in progress
+	skippedDuplicate        int64             // of descriptor 1, which an edited script did not create; -1 until its Exit, or 0
 	isCountingSteps         bool              // towards the preemption that is being fed
 	search                  *preemptionSearch // for that preemption
 	// The last read of CLOCK_MONOTONIC in the recording, and the answer to that of an edited script.
 	recordedTime, answeredTime int64
-	masks                      signalMasks // only of an edited script
+	masks                      signalMasks         // only of an edited script
+	copyOperands               [2]event.FileStatus // the results of the last two fstat calls; see trackFileCopy
 }
 
 func newProcess(session *Session, index int, summary *event.Process) *process {
@@ -209,7 +212,11 @@ func (p *process) getStatus() ProcessStatus {
 	} else if p.state == StateWaiting || p.state == StateHeld {
 		status.Next = new(p.batch[0])
 	}
-	if status.State == StateWaiting {
+	if status.State == StateWaiting && int(p.gates.closed.Process) == p.getPermitIndex() {
+		if status.State = StateRunning; p.session.hasHeld.Load() {
+			status.State = StateHeld
+		}
+	} else if status.State == StateWaiting {
 		status.Gate = p.gates.closed
 	}
 	return status

@@ -107,6 +107,9 @@ func (p *process) compareSetting(owner *thread, e *event.Event) (isCompared bool
 		return false, err
 	}
 	read := edit.FindSettingReader(e)
+	if p.isFutexSleep(e) {
+		read = edit.ReadFutexTimeout
+	}
 	if read == nil || !p.checks.isEmpty() {
 		return read == nil, nil
 	}
@@ -122,7 +125,7 @@ func (p *process) compareSetting(owner *thread, e *event.Event) (isCompared bool
 		return false, nil
 	}
 	actual, err := p.readSetting(owner, read)
-	if err == nil && !bytes.Equal(actual, expected) {
+	if err == nil && !bytes.Equal(actual, expected) && (!p.isFutexSleep(e) || !isEquivalentTimeout(owner, e, actual, expected)) {
 		divergence := p.newDivergence(nil, nil, fmt.Sprintf("the call differs: it passes the bytes [% x]", actual))
 		divergence.ExpectedText = fmt.Sprintf("%v, passing the bytes [% x]", e.Call, expected)
 		return false, divergence

@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,15 +27,19 @@ func replayEdit(t *testing.T, script, oldText, newText string) *replayer {
 
 func TestEditOfUnrecordedArgumentDiverges(t *testing.T) {
 	for name, texts := range map[string][3]string{
-		"mode":        {`os.open(__file__ + ".key", os.O_CREAT | os.O_WRONLY, 0o600)`, "0o600", "0o666"},
-		"disposition": {`signal.signal(signal.SIGTERM, signal.SIG_IGN)`, "SIG_IGN", "SIG_DFL"},
-		"timer":       {`signal.setitimer(signal.ITIMER_REAL, 500)`, "500", "600"},
-		"epoll":       {`select.epoll().register(os.pipe()[0], select.EPOLLIN)`, "EPOLLIN", "EPOLLOUT"},
-		"file times":  {`os.utime(__file__, (100, 200))`, "200", "300"},
-		"ioctl":       {`socket.socket().setblocking(False)`, "False", "True"},
-		"in a thread": {`threading.Thread(target=socket.socket().setsockopt, args=(socket.IPPROTO_IP, socket.IP_TTL, 17)).start()`, "17", "18"},
-		"file offset": {`os.sendfile(os.pipe()[1], os.open(os.__file__, os.O_RDONLY), 10, 4)`, "10", "20"},
-		"crash":       {`ctypes.string_at(0); os.mkdir("/")`, "ctypes.string_at(0)", "pass"},
+		"mode":          {`os.open(__file__ + ".key", os.O_CREAT | os.O_WRONLY, 0o600)`, "0o600", "0o666"},
+		"disposition":   {`signal.signal(signal.SIGTERM, signal.SIG_IGN)`, "SIG_IGN", "SIG_DFL"},
+		"timer":         {`signal.setitimer(signal.ITIMER_REAL, 500)`, "500", "600"},
+		"epoll":         {`select.epoll().register(os.pipe()[0], select.EPOLLIN)`, "EPOLLIN", "EPOLLOUT"},
+		"file times":    {`os.utime(__file__, (100, 200))`, "200", "300"},
+		"ioctl":         {`socket.socket().setblocking(False)`, "False", "True"},
+		"in a thread":   {`threading.Thread(target=socket.socket().setsockopt, args=(socket.IPPROTO_IP, socket.IP_TTL, 17)).start()`, "17", "18"},
+		"file offset":   {`os.sendfile(os.pipe()[1], os.open(os.__file__, os.O_RDONLY), 10, 4)`, "10", "20"},
+		"MD5 key":       {`socket.socket().setsockopt(6, 14, b"\2\0\0\0\x7f\0\0\1" + bytes(122) + b"\3" + bytes(5) + b"old" + bytes(77))`, `"old"`, `"new"`},
+		"priority":      {`os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))`, "param(0)", "param(5)"},
+		"futex timeout": {`threading.Event().wait(0.1)`, "0.1", "900"},
+		"removed wait":  {`threading.Event().wait(0.1)`, ".wait(0.1)", ""},
+		"crash":         {`ctypes.string_at(0); os.mkdir("/")`, "ctypes.string_at(0)", "pass"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -152,11 +157,70 @@ func TestRemovedOutputKeepsAMonotonicRead(t *testing.T) {
 	knownissue.ExpectIntermittentFailure(t, "source-edit-shifts-monotonic-reads", "the call differs", err)
 }
 
-func TestEditedDashScriptMayRedirectItsOutput(t *testing.T) {
-	session, _ := recordAndEdit(t, "dash", [][2]string{{"main.sh", "#EDIT\necho $$ | cat\n"}}, "echo added >&2", replay.Options{})
-	result, err := session.Run(t.Context())
-	if requireNoError(t, err); result.Divergence != nil {
-		err = result.Divergence
+func TestEditedShellScriptMayRedirectOnlyItsAddedOutput(t *testing.T) {
+	const function = "get_vlan() {\n#EDIT\necho 100\n}\n"
+	for _, shell := range []string{"bash", "dash"} {
+		for name, script := range map[string]string{
+			"first line":   "#EDIT\n/bin/true\necho 100\n",
+			"substitution": function + "echo $(get_vlan)\n",
+			"pipeline":     function + "get_vlan | cat\n",
+			"file":         function + "get_vlan >$0.out; cat $0.out\n",
+		} {
+			t.Run(shell+" "+name, func(t *testing.T) {
+				t.Parallel()
+				files := [][2]string{{"main.sh", script}}
+				session, _ := recordAndEdit(t, shell, files, "echo added >&2; echo again >/dev/stderr", replay.Options{})
+				if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed.Stdout != "100\n" || replayed.Stderr != "added\nagain\n" {
+					t.Errorf("replayed %+v, expected the recorded stdout and the added stderr", replayed)
+				}
+				lines := []string{"exec >&-", "echo added >&- || :"}
+				if name != "first line" {
+					lines = append(lines, "exec >&2", "echo added", "{ echo 100; return; } >&2", "{ echo added >&3; } 3>&1 >&2")
+				}
+				for _, line := range lines {
+					session, _ := recordAndEdit(t, shell, files, line, replay.Options{})
+					if result, err := session.Run(t.Context()); err != nil || result.Divergence == nil {
+						t.Errorf("adding %q gives no divergence (error %v)", line, err)
+					}
+				}
+			})
+		}
 	}
-	knownissue.ExpectFailure(t, "added-dash-redirection-diverges", "the call differs", err)
+}
+
+func TestEditThatUsesSavedPipeDiverges(t *testing.T) {
+	for _, statement := range []string{"os.dup(1)", "saved = os.dup(1); os.write(saved, b'x'); os.close(saved)"} {
+		replayEdit(t, "os.dup2(os.pipe()[1], 1); pass", "pass", statement).requireStatus(t, replay.StatusDiverged)
+	}
+}
+
+func TestEditedTimeoutOfProcessWithThreadsDiverges(t *testing.T) {
+	const script = "thread = threading.Thread(target=int); thread.start(); thread.join(); threading.Event().wait(0.1)"
+	result, err := replayEdit(t, script, "0.1", "900").Run(t.Context())
+	if requireNoError(t, err); result.Divergence == nil {
+		err = errors.New("the edit is reproduced")
+	}
+	knownissue.ExpectIntermittentFailure(t, "source-edit-of-thread-timeout-reproduced", "is reproduced", err)
+}
+
+func TestEditedOutputBesideRecordedRedirection(t *testing.T) {
+	const script = "echo a\necho b >&2\necho c >$0.out\n/bin/true\nexec >&-\necho d 2>/dev/null\nexit 0"
+	for _, shell := range []string{"bash", "dash"} {
+		path := writeFile(t, filepath.Join(t.TempDir(), "main.sh"), script)
+		log, _ := shimtest.Record(t, shell, path)
+		for texts, expected := range map[[2]string]string{
+			{"echo a", "echo x"}: "x\n|b\n", {"echo b", "echo x"}: "a\n|x\n", {"echo a", ""}: "|b\n", {"echo b >&2", ""}: "a\n|",
+			{"echo a", "echo x >&2; echo a"}: "a\n|x\nb\n", {"exec >&-", ""}: "",
+		} {
+			editedPath := writeFile(t, path+".edited", strings.Replace(script, texts[0], texts[1], 1))
+			sources, err := edit.ParseSources([]string{path + "=" + editedPath}, nil)
+			requireNoError(t, err)
+			session := startReplay(t, log, replay.Options{Sources: sources})
+			if expected == "" {
+				session.requireStatus(t, replay.StatusDiverged)
+			} else if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed.Stdout+"|"+replayed.Stderr != expected {
+				t.Errorf("%s with the edit %q replayed %+v, expected %q", shell, texts, replayed, expected)
+			}
+		}
+	}
 }

@@ -18,7 +18,12 @@ const (
 	StatusDiverged   Status = "diverged"
 	StatusGap        Status = "gap"
 	StatusStopped    Status = "stopped" // Options.Control holds a process
+	// StatusUndecided is that of a live replay that matched, but whose scratch service may lack the recorded state.
+	StatusUndecided Status = "undecided"
 )
+
+// HasMatched reports whether every process ran to its end as recorded.
+func (s Status) HasMatched() bool { return s == StatusReproduced || s == StatusUndecided }
 
 // Divergence is the first difference between a replayed process and its recording.
 type Divergence struct {

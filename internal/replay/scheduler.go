@@ -63,7 +63,7 @@ func countPollers(options *Options) (totalCount, initialCount int) {
 func (s *Session) runPollers(ctx context.Context) {
 	s.runStartedScripts(ctx)
 	for ctx.Err() == nil && !s.hasFailed.Load() {
-		if !s.permitForks() && !s.openIndirectGates() {
+		if !s.permitForks() && !s.openIndirectGates() && !s.timeOrder.removeStalledProcesses() {
 			if !s.mayNeedScript() {
 				return
 			}

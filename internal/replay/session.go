@@ -11,7 +11,9 @@
 // its own log, so it may compute early, in long bursts. Its verified calls are queued, and
 // the gates decide when each takes effect (commit.go). See journal/replay-scale.md.
 //
-// There is no sequencer. Pollers step processes without blocking, and a gate is one atomic load of
+// Order that no edge describes is kept by the recorded times (output_sorter.go, time_order.go).
+//
+// Gates need no sequencer. Pollers step processes without blocking, and a gate is one atomic load of
 // another process's counter. A process whose gate has opened is taken by any poller that is free
 // (scheduler.go), and a script that stops often runs on the core of that poller (pinning.go).
 package replay
@@ -64,6 +66,9 @@ type Options struct {
 	StreamGates func(ctx context.Context, deliver func([]plan.GateUpdate) error) error
 	// IsOrdered, if not nil, decides between two writes that the clocks cannot order. It may block, and is not called concurrently.
 	IsOrdered func(before, after causal.AccessID) bool
+	// KeepsTimeOrder also keeps the order that the recorded times prove, wherever it can be observed: in the output
+	// with TerminatesLines, and in the accesses with Observe or Control. It excludes IsPartial, snapshots, and a Control that returns Wait.
+	KeepsTimeOrder bool
 	// Origin, if not nil, starts processes from checkpoints. It excludes Sources and snapshots.
 	Origin *Origin
 	// KeepsGates keeps the gates that processes have passed, which a Snapshot needs.
@@ -111,6 +116,8 @@ type Options struct {
 	ForwardNotice func(WriteNotice)
 	// ForwardOpenWrite likewise receives each write before Observe receives its Entry.
 	ForwardOpenWrite func(OpenWriteNotice)
+	// ForwardOutputTime says that no later output of a script is older than time, for an OutputQueue.
+	ForwardOutputTime func(scriptIndex int, time int64)
 }
 
 // Output is what one access wrote to a standard stream of the script whose first process is Script.
@@ -127,7 +134,8 @@ type Session struct {
 	options   Options
 	sandbox   *sandbox.Sandbox
 	processes []*process // by index; nil if not selected
-	counters  []counter  // by index
+	counters  []counter  // by index, followed by those of timeOrder
+	timeOrder *timeOrder // may be nil
 	pollers   []*poller
 	startTime time.Time
 	scheduler scheduler
@@ -151,6 +159,7 @@ type Session struct {
 	liveCount  atomic.Int32
 	isStopping atomic.Bool
 	hasFailed  atomic.Bool
+	hasHeld    atomic.Bool // Options.Control has returned Hold
 
 	// Since the last checkDelay, Options.Control has returned Wait, and the watchdog has seen a script run.
 	hasDelayed, hasRun atomic.Bool
@@ -190,9 +199,9 @@ func Start(options Options) (*Session, error) {
 	}
 	session := &Session{options: options, sandbox: started, startTime: time.Now(), processes: make([]*process, len(options.Log.ListProcesses()))}
 	session.lifetime, session.cancel = context.WithCancel(context.Background())
-	session.merger.isOrdered = options.IsOrdered
-	session.counters = make([]counter, len(session.processes))
-	session.committer.session, session.committer.waiters = session, make([][]*process, len(session.processes))
+	session.merger.isOrdered, session.merger.sorter = options.IsOrdered, newOutputSorter(&session.options)
+	session.counters = make([]counter, 2*len(session.processes))
+	session.committer.session, session.committer.waiters = session, make([][]*process, len(session.counters))
 	pollerCount, initialCount := countPollers(&options)
 	for index := range pollerCount {
 		session.pollers = append(session.pollers, &poller{session: session, doorbell: started.Arena.GetDoorbell(index)})
@@ -237,7 +246,8 @@ func (s *Session) createProcesses(pollers []*poller) error {
 	if err := s.applyOrigin(); err != nil {
 		return err
 	}
-	s.unstarted = slices.DeleteFunc(scripts, func(script *process) bool { return script.state != StateNotStarted })
+	s.unstarted = slices.DeleteFunc(slices.Clone(scripts), func(script *process) bool { return script.state != StateNotStarted })
+	s.prepareTimeOrder(scripts)
 	if s.options.StartsAllScripts || s.options.KeepsGates {
 		s.startScripts(len(s.unstarted))
 		return nil
@@ -318,6 +328,9 @@ func (s *Session) Close() error {
 		if process != nil && process.summary.Parent == event.NoParent {
 			err = errors.Join(err, process.output.flushAll())
 		}
+	}
+	if s.merger.sorter != nil && err == nil {
+		err = s.merger.sorter.writeRemaining()
 	}
 	return errors.Join(err, s.sandbox.Close())
 }

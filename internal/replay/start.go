@@ -32,6 +32,19 @@ func (s *Session) startScripts(count int) bool {
 	return len(started) > 0
 }
 
+// startAwaitedScript starts a script unless it has started.
+func (s *Session) startAwaitedScript(script *process) {
+	s.mutex.Lock()
+	index := slices.Index(s.unstarted, script)
+	if index >= 0 {
+		s.unstarted = slices.Delete(s.unstarted, index, index+1)
+	}
+	s.mutex.Unlock()
+	if index >= 0 {
+		script.startScript()
+	}
+}
+
 // startScript takes the first process of a script that has been removed from Session.unstarted.
 func (p *process) startScript() {
 	if p.isPausedAtExec.Swap(false) {

@@ -52,9 +52,9 @@ type streamWrite struct {
 }
 
 // findOutputGap reports an access that wrote to a standard stream and whose bytes are not all recorded.
-func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
+func findOutputGap(table *descriptor.Table, entry, exit *event.Event) (event.Gap, bool) {
 	lacksPayload := entry.Call == unix.SYS_SENDMMSG || entry.Call.IsKernelTransfer() && exit.Buffers.Find(event.RolePayloadRest) == nil
-	if !lacksPayload || exit.Result <= 0 || p.table.Get(entry.GetTargetDescriptor()).GetOutput() == descriptor.NoStream {
+	if !lacksPayload || exit.Result <= 0 || table.Get(entry.GetTargetDescriptor()).GetOutput() == descriptor.NoStream {
 		return event.Gap{}, false
 	}
 	detail := fmt.Sprintf("%v wrote output that is not recorded", entry.Call)

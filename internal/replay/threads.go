@@ -32,7 +32,7 @@ func (p *process) createThread(creator *thread, call *event.Event, threadID uint
 	if len(p.threads) == sandbox.MaxThreadCount {
 		return p.describeDamage(call, "the program created too many threads")
 	}
-	created, flags := &thread{number: uint32(len(p.threads)), masks: creator.masks}, call.Arguments[cloneFlags]
+	created, flags := &thread{number: uint32(len(p.threads)), masks: creator.masks.copyForChild()}, call.Arguments[cloneFlags]
 	p.threads, p.hasCompetingThreads = append(p.threads, created), true
 	context := getContextAddress(created)
 	p.switchTo(creator)

@@ -173,7 +173,7 @@ func (p *process) acceptEvent(verified *check) error {
 		}
 		p.table.ApplyEntry(e)
 	case event.KindExit:
-		if gap, isGap := p.findOutputGap(entry, e); isGap {
+		if gap, isGap := findOutputGap(p.table, entry, e); isGap {
 			p.state, p.gap, p.checks = StateAtGap, gap, checkQueue{}
 			return p.output.cancelWrites(causal.AccessID{Process: p.index, Number: e.Access})
 		}

@@ -52,6 +52,7 @@ func (p *poller) runWatchdog(ctx context.Context, interval time.Duration) {
 	}
 	if p == p.session.pollers[0] {
 		defer p.session.checkDelay()
+		defer p.session.publishOutputTimes()
 	}
 	for _, process := range p.processes {
 		if process.hasProgress || process.isAwaitingRecord() {

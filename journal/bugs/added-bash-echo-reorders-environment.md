@@ -1,11 +1,13 @@
-# Open: `added-bash-echo-reorders-environment`
+# An added `echo` reordered the environment of bash's children
 
 **Found by** an independent test of the fixes of the client.
 
-**Symptom.** `--source` diverges if an `echo` is added before the first external command of a bash script.
+**Symptom.** `--source` diverged if an `echo` was added before the first external command of a bash script.
 
-**Cause.** After a builtin, bash moves `_` to the end of the environment. Replay compares the variables in order, and does not say which differs.
+**Cause.** After a builtin, bash moves `_` to the end of the environment. Replay compared the variables in order.
 
-**Fix.** Not attempted.
+**Fix.** For an edited script the position of `_` is ignored. Its value and the order of the others still count.
 
-**Test.** `TestKnownIssues/added-bash-echo-reorders-environment` in `test/reproducers` is expected to fail.
+**Cost.** The child sees the recorded position.
+
+**Test.** `TestEditedShellScriptMayRedirectOnlyItsAddedOutput`.

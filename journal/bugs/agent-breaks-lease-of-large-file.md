@@ -5,4 +5,4 @@
 - **Cause:** the agent opened the file, although the ring had the payload.
 - **Fix:** it opens a file only for omitted payloads. The shim omits none under a write lease, and copies the mapping of such a file to the ring.
 - **Test:** `TestAgentBreaksNoLease`.
-- **Not covered:** a lease that is taken after the mapping, or after reads that exceeded the ring, and before the agent has saved them.
+- **Not covered:** a lease that is taken after reads that exceeded the ring, and before the agent has saved them. One after a mapping has [its own fix](lease-after-mapping.md).

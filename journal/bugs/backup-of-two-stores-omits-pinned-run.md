@@ -1,4 +1,4 @@
-# Open: `backup-of-two-stores-omits-pinned-run`
+# A backup of two stores omitted a restored run
 
 **Found by** an independent test of the fixes of the stores.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `copyTombstone` asks for a confirmation only if all three stores answer.
 
-**Fix.** `76144b8f` fixed the case in which all three stores run. This one was not attempted.
+**Fix.** That of [two-merged-backups-expire-pinned-run](two-merged-backups-expire-pinned-run.md), which also has the cost. The merged store catches up only after the run has been copied, so the tombstone is harmless.
 
-**Test.** `TestKnownIssues/backup-of-two-stores-omits-pinned-run` in `test/reproducers` is expected to fail.
+**Test.** `TestExpiryInALaterBackupDeletesNoRestoredRun`.

@@ -5,4 +5,4 @@
 - **Cause:** A run had one clock offset, measured at its end.
 - **Fix:** A failed start for which that may not hold also selects neighbors by the stores' times of its registration and its last segment.
 - **Test:** `TestFailureKeepsItsNeighborIfItsClockIsSetBackWhileItRuns`, `TestFailedStartKeepsItsNeighborIfItsClockIsCorrectedLater`.
-- **Cost:** Each store scans the headers of a failed run once. `ls` may show an expiry time for such a neighbor until the stores have saved its hold. A clock that is set during the passing run is still not covered.
+- **Cost:** Each store scans the headers of a failed run once. `ls` may show an expiry time for such a neighbor until the stores have saved its hold.

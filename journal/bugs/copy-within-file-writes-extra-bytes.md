@@ -5,4 +5,4 @@
 - **Cause:** the hook limited the count to the file's size instead of its rest, so it read what it had just written.
 - **Fix:** such a copy is limited to the rest. Other copies keep their reads, which earlier recordings hold.
 - **Test:** the case `copy_rest_to_same_file` of `TestShimKeepsNativeSemantics`.
-- **Cost:** an earlier recording of such a copy diverges there. A new shim feature would have avoided that, but earlier workers would then refuse every new recording.
+- **Cost:** it caused [a regression](earlier-copy-within-file-diverges.md), which is fixed.

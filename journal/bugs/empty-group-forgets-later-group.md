@@ -1,4 +1,4 @@
-# A group without any disk forgets a later group that is down
+# Open: a group without any disk forgets a later group that is down
 
 **Found by** an independent test of the administrator's commands.
 
@@ -8,4 +8,4 @@
 
 **Label.** A store reports the groups that only its cache names, and `ls` and `doctor` warn of them without waiting.
 
-**Test.** `TestRestoredGroupStillKnowsLaterGroupsAndRevocations`.
+**Test.** `TestRestoredGroupStillKnowsLaterGroupsAndRevocations`. `TestEmptyGroupWithAnOldConfigurationKnowsOfALaterGroup` is expected to fail.

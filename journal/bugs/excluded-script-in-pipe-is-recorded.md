@@ -1,11 +1,15 @@
-# Open: `excluded-script-in-pipe-is-recorded`
+# An excluded script was recorded if it was piped to its interpreter
 
 **Found by** a review of the documented limits.
 
-**Symptom.** An excluded script is recorded if its interpreter reads it from a pipe, as in `cat rotate_keys.sh | sh`.
+**Symptom.** `cat rotate_keys.sh | sh` recorded the script and all that it did.
 
 **Cause.** Exclusion matches the names of files, and a pipe has none.
 
-**Fix.** Not attempted.
+**Fix.** A program such as `cat` that opens an excluded script notes the inode of its output pipe in the ring. An interpreter without a script argument that reads that pipe as its standard input leaves the recording before the payload is written.
 
-**Test.** `TestKnownIssues/excluded-script-in-pipe-is-recorded` in `test/reproducers` is expected to fail.
+**Option that lost.** Excluding every reader would drop the parent of `$(wc -l rotate_keys.sh)`.
+
+**Not covered.** A program in between, such as `sed` or `ssh`, is recorded with what it reads, as every reader of an excluded program's output is. The ring has four entries, so concurrent pipelines can overwrite each other's.
+
+**Test.** `TestExcludedScriptInPipeIsNotRecorded`. `TestKnownIssues/excluded-script-in-pipe-is-recorded` shows what remains.

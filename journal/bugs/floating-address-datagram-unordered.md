@@ -1,11 +1,13 @@
-# Open: `floating-address-datagram-unordered`
+# A datagram to an address that had moved had no edge
 
 **Found by** an independent test of the core.
 
-**Symptom.** A datagram's `recv` can replay before its send if the host got the address after the scripts had started, as in a failover.
+**Symptom.** A datagram's `recv` could replay before its send if the host got the address after the scripts had started, as in a failover.
 
-**Cause.** From reading: `newHostTable` knows only the addresses at the admission of each script, and ignores a successful `bind`. `newDatagram` then drops the send.
+**Cause.** Sends were matched only with the receives of the host that had their destination at the start of a script.
 
-**Fix.** Not attempted.
+**Fix.** A receive on a host to which no such send was addressed is guessed to follow the last send of that content to that port whose source fits.
 
-**Test.** `TestKnownIssues/floating-address-datagram-unordered` in `test/reproducers` is expected to fail.
+**Cost.** The index keeps each datagram to an unrecorded host while it is built, or for one period.
+
+**Test.** `TestDatagramToAMovedAddressPrecedesItsReceive`.

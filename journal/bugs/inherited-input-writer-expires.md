@@ -1,11 +1,9 @@
-# Open: `inherited-input-writer-expires`
+# The writer of a file that a failure had inherited expired
 
-**Found by** an independent test of the fixes of the stores.
-
-**Symptom.** A passing run that wrote a file through a redirection expires, although a failure read that file on an inherited descriptor other than 0, as with `3<rows`.
-
-**Cause.** A script's registration lacks the access mode of its descriptors, so each but 0 counts as a redirection of output. Two of those do not conflict.
-
-**Fix.** Not attempted.
-
-**Test.** `TestKnownIssues/inherited-input-writer-expires` in `test/reproducers` is expected to fail.
+- **Found by:** An independent test of the fixes of the stores.
+- **Symptom:** A passing run wrote a file through a redirection and expired, although a failure had read that file as `3<rows`.
+- **Cause:** A registration lacked the access mode of its descriptors, so each but 0 counted as a redirection of output. Two of those do not conflict. Inherited directories and devices did not count at all.
+- **Fix:** `record` saves whether each inherited file is readable and writable, and retention goes by that.
+- **Rejected:** Counting each descriptor above 2 as both needs no new field, but relates all scripts that log to descriptor 3, and misses a write to descriptor 0.
+- **Cost:** Two optional fields in a registration. Scripts that an earlier release recorded keep the earlier rule, and so their saved summaries.
+- **Test:** `TestAccessModeOfAnInheritedFileRelatesRuns`.

@@ -1,4 +1,4 @@
-# Open: `live-applies-dropped-queue-command`
+# `live-applies-dropped-queue-command`
 
 **Found by** an independent test of the replay.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `findValueEvidence` has no evidence for a pop, an append or a stream entry, and `examineWrite` stops at the first witness that writes, which is the retry. An unanswered `XADD *` also keeps its `*`.
 
-**Fix.** Not attempted.
+**Fix.** The replay [tries the outcomes on the scratch server](live-forwards-write-after-its-count.md). An unanswered `XADD *` gets an ID that only a read has returned, or the lowest that the stream accepts.
 
-**Test.** `TestKnownIssues/live-applies-dropped-queue-command` in `test/reproducers` is expected to fail.
+**Test.** `TestLaterRepliesDecideAnUnansweredRedisWrite` and `TestGeneratedHistoriesNeitherDivergeNorLeaveAFalseState`.

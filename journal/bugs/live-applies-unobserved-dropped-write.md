@@ -1,4 +1,4 @@
-# Open: `live-applies-unobserved-dropped-write`
+# `live-applies-unobserved-dropped-write`
 
 **Found by** a review of the documented limits.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The recording is the same whether the request or its reply was dropped.
 
-**Fix.** The outcome cannot be decided. A separate status for such a replay was not attempted.
+**Fix.** No replay can decide the outcome, so it now ends with the status `undecided` and exit status 3, and names the write. In Redis that is so if the [search](live-forwards-write-after-its-count.md) finds two final states. Elsewhere it is so if no later reply can depend on the write and no later write replaces it.
 
-**Test.** `TestKnownIssues/live-applies-unobserved-dropped-write` in `test/reproducers` is expected to fail.
+**Cost.** A write that did arrive, and that nothing reads, gets the same status. Outside the search, any overlapping read counts as deciding. A write that took effect after the last read that lacks it still counts as dropped.
+
+**Test.** `TestLaterRepliesDecideAnUnansweredRedisWrite` and `TestGeneratedHistoriesNeitherDivergeNorLeaveAFalseState`.

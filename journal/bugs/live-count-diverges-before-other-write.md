@@ -1,4 +1,4 @@
-# Open: `live-count-diverges-before-other-write`
+# `live-count-diverges-before-other-write`
 
 **Found by** an independent test of the fixes of live replay.
 
@@ -6,6 +6,6 @@
 
 **Cause.** From reading: `examineWrite` stops at the first witness that is not a read, and inference guesses that the write took effect just before the read of its value.
 
-**Fix.** [An attempt for a simpler case](live-forwards-write-after-its-count.md) did not cover this one, and was undone.
+**Fix.** The replay [tries the outcomes on the scratch server](live-forwards-write-after-its-count.md).
 
-**Test.** `TestKnownIssues/live-count-diverges-before-other-write` in `test/reproducers` is expected to fail.
+**Test.** `TestLaterRepliesDecideAnUnansweredRedisWrite` and `TestGeneratedHistoriesNeitherDivergeNorLeaveAFalseState`.

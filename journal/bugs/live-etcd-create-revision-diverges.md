@@ -1,4 +1,4 @@
-# Open: `live-etcd-create-revision-diverges`
+# `live-etcd-create-revision-diverges`
 
 **Found by** an independent test of the clients and connectors.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `AddReply` of the etcd adapter pairs only `mod_revision` and the header's revision, although both replies show `create_revision`.
 
-**Fix.** Not attempted.
+**Fix.** It pairs both revisions of every key in a reply, also of previous values and inside transactions.
 
-**Test.** `TestKnownIssues/live-etcd-create-revision-diverges` in `test/reproducers` is expected to fail.
+**Test.** `TestEtcdTokenAndCreateRevisionAreTranslated`.

@@ -1,4 +1,4 @@
-# Open: `live-etcd-login-diverges`
+# `live-etcd-login-diverges`
 
 **Found by** an independent test of the clients and connectors.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The etcd adapter forwards the recorded `token` header, and not the token that the scratch service issued.
 
-**Fix.** Not attempted.
+**Fix.** The adapter pairs the tokens of the two replies to a login, and translates the `token` or `Authorization` header, unless the recorded service refused that token. The gateway's tokens are not compared.
 
-**Test.** `TestKnownIssues/live-etcd-login-diverges` in `test/reproducers` is expected to fail.
+**Test.** `TestEtcdTokenAndCreateRevisionAreTranslated`.

@@ -1,11 +1,11 @@
-# Open: `live-withholds-write-that-sismember-shows`
+# `live-withholds-write-that-sismember-shows`
 
 **Found by** an independent test of the fixes of live replay.
 
 **Symptom.** A live replay withholds an unanswered `SADD` that took effect late, and diverges, if only `SISMEMBER` shows it.
 
-**Cause.** Not traced. A `SISMEMBER` probably gives no evidence of the write, so that of an earlier read stands.
+**Cause.** From reading: the reply of `SISMEMBER` counted as no evidence of the write, so that of an earlier read stood.
 
-**Fix.** Not attempted.
+**Fix.** The replay [tries the outcomes on the scratch server](live-forwards-write-after-its-count.md).
 
-**Test.** `TestKnownIssues/live-withholds-write-that-sismember-shows` in `test/reproducers` is expected to fail.
+**Test.** `TestLaterRepliesDecideAnUnansweredRedisWrite` and `TestGeneratedHistoriesNeitherDivergeNorLeaveAFalseState`.

@@ -5,4 +5,4 @@
 - **Cause:** A failed call records only the path that it was given.
 - **Fix:** The refusal, and the next creation that succeeds, are guessed to follow the last change of that file name in any directory.
 - **Test:** `TestLockFileFollowsItsHolderUnderAnotherPath`.
-- **Cost:** Guesses between unrelated files of one name. `mkdir -p b/logs` looks like a refused lock, so it follows the creation of `a/logs` and halts if that lies beyond a gap. Four scripts that loop over their own `logs` got 2,435 edges.
+- **Cost:** Guesses between unrelated files of one name. Most of those of `mkdir -p` [were removed later](mkdir-of-same-name-stops-other-script.md).

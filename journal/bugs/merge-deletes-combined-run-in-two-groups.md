@@ -1,4 +1,4 @@
-# Open: `merge-deletes-combined-run-in-two-groups`
+# With two groups, a later backup deleted the restored runs of a combination
 
 **Found by** an independent test of the fixes of the stores.
 
@@ -6,6 +6,6 @@
 
 **Cause.** From reading: `readCoverage` sees only its own group. `CopyCoverage` copies pins and marks to the other groups, but not the record of a kept combination.
 
-**Fix.** `76144b8f` fixed the case of one group. This one was not attempted.
+**Fix.** That of [two-merged-backups-expire-pinned-run](two-merged-backups-expire-pinned-run.md), which also has the cost. The merged store catches up only after the run has been copied, so the tombstone is harmless.
 
-**Test.** `TestKnownIssues/merge-deletes-combined-run-in-two-groups` in `test/reproducers` is expected to fail.
+**Test.** `TestExpiryInALaterBackupDeletesNoRestoredRun`.

@@ -5,4 +5,4 @@
 - **Cause:** A signed tombstone spreads from any one store.
 - **Fix:** One that overrides a pin, a mark or a combination needs both peers, like an unsigned one. The maintenance of the store that has it copies the run to the next generation, as for a canceled expiry, after which the tombstone is harmless.
 - **Test:** `TestPinnedRunOutlastsTheMergeOfABackupThatHasRemovedIt`.
-- **Cost:** One local request at each look at a pinned run. If two stores get the later backup at once, they outvote the third, and the run is still deleted. So is one that only a hold keeps.
+- **Cost:** One local request at each look at a pinned run. [A later fix](two-merged-backups-expire-pinned-run.md) covers two such stores and the other reasons to keep a run.

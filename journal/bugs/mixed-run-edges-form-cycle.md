@@ -7,4 +7,4 @@
 - **Rejected:** A first version trusted the gate that an edge names, and dropped an edge without one. It accepted real cycles.
 - **Test:** `TestOvertakingExcusesNoOtherCycleOrLateGate`, `TestOnlyAnOvertakenSendMayExitBeforeItsEdge`, `TestCrossedRequestsAreOrderedAtTheReply`.
 - **Cost:** The checker keeps 16 bytes for each edge. It still reports an overtaken request that has no reply, or whose reply is not the next receive of its thread. The recording of the original failure was deleted, so its three reports could not be examined.
-- **Open:** The sweep is greedy. It can move a gate to the reply for a cycle that a later move opens anyway, and the checker reports that. Six scripts with three threads on four keys had 4,965 gates at a reply among 94,751 edges. All were at the right reply, and 164 were needless. The effects keep their order; only the two sends do not.
+- **Later:** The sweep also [moved gates needlessly](threaded-redis-fails-trace-check.md).

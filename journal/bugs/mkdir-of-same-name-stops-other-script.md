@@ -1,11 +1,13 @@
-# Open: `mkdir-of-same-name-stops-other-script`
+# `mkdir -p` followed the creation of another directory of that name
 
 **Found by** an independent test of the fixes of the order.
 
-**Symptom.** `mkdir -p b/logs` is ordered after another script's creation of `a/logs`, so a gap of that script stops this one too. This is a regression.
+**Symptom.** `mkdir -p b/logs` was ordered after another script's creation of `a/logs`, so a gap of that script stopped this one too.
 
-**Cause.** Since `7306327c`, each `EEXIST` may be a lock, and follows the last change of that base name in any directory.
+**Cause.** Since `7306327c`, each `EEXIST` may be a lock, and followed the last change of that base name in any directory.
 
-**Fix.** Not attempted. Undoing that commit would leave `mkdir` locks behind a symbolic link unordered, which is worse.
+**Fix.** `mkdir -p` and `os.makedirs` check the directory that they have found. The refusal now follows no change after that `st_ctime`, nor one after an earlier such check or creation, unless the name was removed since. A directory that the script enters is no lock.
 
-**Test.** `TestKnownIssues/mkdir-of-same-name-stops-other-script` in `test/reproducers` is expected to fail.
+**Cost.** A bare `mkdir` shows no age and keeps its guess. So does a directory whose entries changed after the other creation and before its first check.
+
+**Test.** `TestExistingDirectoryFollowsOnlyACreationThatCanBeItsOwn`.

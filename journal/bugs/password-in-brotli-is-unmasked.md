@@ -1,11 +1,8 @@
-# Open: `password-in-brotli-is-unmasked`
+# A password from a Brotli response was not masked
 
-**Found by** a review of the documented limits.
-
-**Symptom.** A password that a script got only in a Brotli-encoded response is not masked when the script prints it.
-
-**Cause.** The search for secrets undoes gzip, deflate and zstd, but not Brotli.
-
-**Fix.** Not attempted.
-
-**Test.** `TestKnownIssues/password-in-brotli-is-unmasked` in `test/reproducers` is expected to fail.
+- **Found by:** A review of the documented limits.
+- **Symptom:** A script printed a password that it had got only in a Brotli-encoded response, and `logs` showed it.
+- **Cause:** Bodies were decompressed only from gzip, deflate and zstd.
+- **Fix:** `newDecompressor` also takes `br`, for masking, decoding and live replay alike.
+- **Test:** `TestSecretOfAnEncodedMessageIsMasked/Brotli`.
+- **Cost:** One more dependency, and about 270 kB in the binary.

@@ -1,11 +1,13 @@
-# Open: `private-bind-mounts-false-lost-update`
+# `races` reported a lost update between private files
 
 **Found by** an independent test of the fixes of the order.
 
-**Symptom.** `races` reports a lost update between private files of two mount namespaces if they are on one device, as with `PrivateTmp`, or are replaced by `rename`.
+**Symptom.** `races` reported a lost update between private files of two mount namespaces if they were on one device, as with `PrivateTmp`, or were replaced by `rename`.
 
-**Cause.** From reading: `separatePrivateFiles` compares only devices, and a rename has none.
+**Cause.** `separatePrivateFiles` compared only devices, and a rename has none.
 
-**Fix.** `f7e35495` fixed writes in place on two devices. These cases were not attempted.
+**Fix.** A rename has the inode that its script last wrote under the old name. A path is also private if an open finds an earlier inode again after another script has shown a new one. The scripts that share an inode of such a path still share the file.
 
-**Test.** `TestKnownIssues/private-bind-mounts-false-lost-update` in `test/reproducers` is expected to fail.
+**Cost.** Mounts are still not recorded. Scripts that get each other's freed inode, or that never open the path again, count as sharing it. Replay orders them in any case.
+
+**Test.** `TestPrivateFilesOfOneDeviceHaveNoLostUpdate`.

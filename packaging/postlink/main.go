@@ -1,5 +1,6 @@
 // Command postlink copies the reprise binary with changes that the linker cannot make, which let
-// `reprise record` start sooner, and under low resource limits. The copy has no section table. Debug the linker's output instead.
+// `reprise record` start sooner, under low resource limits, and with its inherited signal actions.
+// The copy has no section table. Debug the linker's output instead.
 package main
 
 import (
@@ -44,7 +45,7 @@ func convertFile(inputPath, outputPath string) (err error) {
 	if e.symbols, err = e.Symbols(); err != nil {
 		return err
 	}
-	if err := errors.Join(e.deferBSS(), e.deferSegments(), e.orderInitializers()); err != nil {
+	if err := errors.Join(e.deferBSS(), e.deferSegments(), e.orderInitializers(), e.linkSignalTable()); err != nil {
 		return fmt.Errorf("%s: %w", inputPath, err)
 	}
 	e.removeSectionTable()

@@ -55,11 +55,15 @@ func (l *removalLoad) raceWriters(ctx context.Context, suffix string, delay time
 	var races errgroup.Group
 	for index := range 4 {
 		races.Go(func() error { return l.raceScript(ctx, fmt.Sprint("script-", suffix, index)) })
-		races.Go(func() error {
-			return l.raceSeal(ctx, fmt.Sprint("seal-", suffix, index), time.Duration(index)*delay/4, smallPayloadSize)
-		})
 	}
-	races.Go(func() error { return l.raceSeal(ctx, "blocks-"+suffix, delay, sharedPayloadSize) })
+	for prefix, waitsForEnd := range map[string]bool{"": true, "unsaved-": false} {
+		for index := range 4 {
+			races.Go(func() error {
+				return l.raceSeal(ctx, fmt.Sprint(prefix, "seal-", suffix, index), time.Duration(index)*delay/4, smallPayloadSize, waitsForEnd)
+			})
+		}
+		races.Go(func() error { return l.raceSeal(ctx, prefix+"blocks-"+suffix, delay, sharedPayloadSize, waitsForEnd) })
+	}
 	races.Go(func() error {
 		run := "pack-" + suffix
 		return l.racePublication(ctx, run, delay, func(store *node, recording string) bool {
@@ -138,13 +142,30 @@ func (l *removalLoad) raceScript(ctx context.Context, run string) error {
 	return errors.Join(err, os.WriteFile(l.getPayloadPath(run)+".stop", nil, 0o600), script.Wait())
 }
 
-func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Duration, size int) error {
+// waitUntilEnded returns once the stores have the exit status of the run's script.
+func (l *removalLoad) waitUntilEnded(ctx context.Context, run string) error {
+	return waitUntilSuccess(ctx, func(ctx context.Context) error {
+		listed, err := driver.Query[struct{ State string }](ctx, l.Admin, "ls", "--runs", run)
+		if err == nil && (len(listed) != 1 || listed[0].State != "failed") {
+			err = fmt.Errorf("run %s is listed as %v, expected failed", run, listed)
+		}
+		return err
+	})
+}
+
+// raceSeal removes a run delay after two seals have started. If waitsForEnd is set, there is no remainder, so one rm must remove everything.
+func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Duration, size int, waitsForEnd bool) error {
 	marker := newMarker()
 	if err := l.recordPayload(ctx, run, readPayload, marker, size, size); err != nil {
 		return err
 	}
 	if err := l.waitUntilStored(ctx, run, marker); err != nil {
 		return err
+	}
+	if waitsForEnd {
+		if err := l.waitUntilEnded(ctx, run); err != nil {
+			return err
+		}
 	}
 	var seals sync.WaitGroup
 	defer seals.Wait()
@@ -157,7 +178,7 @@ func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Durat
 	}
 	// If the agent saved the script's end after the removal and that remainder was then combined, it is kept, as documented.
 	// The agent's log shows that the first removal took effect. A gap does not: a running script has one, and a remainder may have none.
-	if seals.Wait(); len(combined) == 0 || !l.agent.hasLogLine("was removed", strconv.Quote(run)) {
+	if seals.Wait(); waitsForEnd || len(combined) == 0 || !l.agent.hasLogLine("was removed", strconv.Quote(run)) {
 		return nil
 	}
 	listing, err := l.Admin.NewCommand("ps", combined[0].ID).Run(ctx)

@@ -49,6 +49,9 @@ type History struct {
 	Scripts [][]*Call
 	// FalseAssumption is the assumption of `reprise edges` that the history violates, or empty.
 	FalseAssumption string
+	// HasSimulatedTimes says that the recording has the times of the calls, on clocks that differ by up to MaxClockSkew.
+	HasSimulatedTimes bool
+	MaxClockSkew      time.Duration
 	// lateKeys has the usedKeys of the calls that violate the assumption noLateRequest.
 	lateKeys string
 }
@@ -118,7 +121,7 @@ type FaultScore struct {
 	ConfidentCount, ExcusedCount int
 	// GuessCount leaves out the guesses from dropped requests.
 	GuessCount, WrongGuessCount int
-	// Violations describe the other reversed proven and likely edges.
+	// Violations describe the other reversed proven and likely edges, and the reversed ones of peerOrderRule.
 	Violations []string
 }
 
@@ -131,7 +134,12 @@ func (s *FaultScore) AddHistory(history *History, accesses map[string]*Call, edg
 	for _, edge := range edges {
 		from, to := accesses[edge.From], accesses[edge.To]
 		switch {
-		case from == nil || to == nil || strings.HasPrefix(edge.Rule, "send_") || edge.Rule == peerOrderRule: // those rules order accesses, and say nothing of effects
+		case from == nil || to == nil || strings.HasPrefix(edge.Rule, "send_"): // those rules order accesses, and say nothing of effects
+		case edge.Rule == peerOrderRule:
+			if history.isSentAfter(from, to) {
+				s.Violations = append(s.Violations, fmt.Sprintf("%s seed %d: %s edge %s -> %s reverses the sends: %s\n%s",
+					history.Service, history.Seed, edge.Rule, edge.From, edge.To, edge.Evidence, history.Format(accesses)))
+			}
 		case edge.Confidence == "guess":
 			s.GuessCount += countIf(from.Rank != 0)
 			s.WrongGuessCount += countIf(from.Rank != 0 && isReversed(from, to))
@@ -152,6 +160,19 @@ func (s *FaultScore) AddHistory(history *History, accesses map[string]*Call, edg
 				history.Format(accesses)))
 		}
 	}
+}
+
+// isSentAfter reports whether later is known to have been sent after earlier. In a playback only a
+// previous reply to its script shows that, if the playback withheld it until earlier had arrived.
+func (h *History) isSentAfter(later, earlier *Call) bool {
+	if h.HasSimulatedTimes {
+		return later.Start > earlier.Start+h.MaxClockSkew
+	}
+	return earlier.Rank != 0 && !earlier.IsClose && slices.ContainsFunc(h.Scripts, func(calls []*Call) bool {
+		return slices.ContainsFunc(calls[:max(slices.Index(calls, later), 0)], func(previous *Call) bool {
+			return previous.IsAnswered() && previous.effectTime > earlier.effectTime
+		})
+	})
 }
 
 // isReversed reports whether to took effect without from having done so. A server can end a session before its

@@ -17,7 +17,7 @@ const staleReadRule, cachedCopyRule = "stale_read", "cached_copy"
 // An edge of unseenConflictRule guesses only that its requests conflict. Counting it among the guesses would hide their error rate.
 const unseenConflictRule = "unseen_conflict"
 
-// An edge of peerOrderRule orders two sends, and says nothing of their effects. It is neither judged nor part of a path.
+// An edge of peerOrderRule orders two sends, and says nothing of their effects. It counts with those of unseenConflictRule, and is no part of a path.
 const peerOrderRule = "peer_order"
 
 var grades = []string{"proven", "likely", "guess"}
@@ -42,7 +42,7 @@ type OrderingCounts struct{ Total, Found, FoundWithoutGuesses int }
 
 // Counts are the figures of all requests or of one kind.
 type Counts struct {
-	Edges     [4]EdgeCounts // in the order of grades, and then those of unseenConflictRule
+	Edges     [4]EdgeCounts // in the order of grades, and then those of unseenConflictRule and peerOrderRule
 	Orderings [orderingTypeCount]OrderingCounts
 }
 
@@ -115,14 +115,14 @@ func (s *Score) addRecording(truth *Truth, edges []edge) error {
 	order := newGraph(truth)
 	counted := map[claim]bool{}
 	for _, edge := range edges {
-		if edge.Rule == peerOrderRule {
-			s.RejectedCount += countIf(edge.IsRejected)
-			continue
-		}
 		from, fromError := parseAccess(edge.From)
 		to, toError := parseAccess(edge.To)
 		if err := cmp.Or(fromError, toError); err != nil {
 			return err
+		}
+		if edge.Rule == peerOrderRule {
+			s.addPeerOrderEdge(truth, edge, from, to)
+			continue
 		}
 		sources, targets := filterByKey(truth, sent[from], edge.Key), filterByKey(truth, sent[to], edge.Key)
 		if edge.Origin == "recorded" {
@@ -147,6 +147,26 @@ func (s *Score) addRecording(truth *Truth, edges []edge) error {
 	order.addProcessOrder()
 	s.addOrderings(truth, order)
 	return nil
+}
+
+// addPeerOrderEdge counts an edge as wrong if a request that was sent at or after to took effect before one that was complete at from.
+func (s *Score) addPeerOrderEdge(truth *Truth, edge edge, from, to Access) {
+	completed, sent := -1, -1
+	for index := range truth.Requests {
+		request := &truth.Requests[index]
+		if end := request.Completion; end.Process == from.Process && end.Number <= from.Number && (completed < 0 || request.First > truth.Requests[completed].First) {
+			completed = index
+		}
+		if start := request.Sends[0]; start.Process == to.Process && start.Number >= to.Number && (sent < 0 || request.Last < truth.Requests[sent].Last) {
+			sent = index
+		}
+	}
+	s.RejectedCount += countIf(edge.IsRejected)
+	s.Edges[len(grades)].Total++
+	if completed >= 0 && sent >= 0 && compareIntervals(truth.Requests[completed].Interval, truth.Requests[sent].Interval) == wrong {
+		s.Edges[len(grades)].Wrong++
+		s.addExample("wrong "+peerOrderRule, fmt.Sprintf("%s -> %s: %s", edge.From, edge.To, edge.Evidence), truth, completed, sent)
+	}
 }
 
 // filterByKey returns those requests of one send that use key, or all if none does.

@@ -214,3 +214,18 @@ func TestExamplesShowBothRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestPeerOrderEdgeIsJudgedByTheOrderOfItsSends(t *testing.T) {
+	var h history
+	for tick, actor := range []int{0, 1, 1} {
+		h.addRead(actor, Interval{int64(tick), int64(tick)}, selectRow(keyTable, "1"))
+	}
+	// Request 1 may have been sent before request 0, but request 2 was sent after the reply to request 1.
+	for ends, expectedWrongCount := range map[[2]int]int{{0, 1}: 0, {1, 0}: 0, {2, 0}: 1} {
+		stated := h.newEdge(ends[0], ends[1], "guess")
+		stated.Rule = peerOrderRule
+		if score := h.scoreEdges(t, stated); score.Edges[len(grades)].Total != 1 || score.Edges[len(grades)].Wrong != expectedWrongCount {
+			t.Errorf("the edge %v gives %+v, expected %d wrong of 1", ends, score.Edges[len(grades)], expectedWrongCount)
+		}
+	}
+}

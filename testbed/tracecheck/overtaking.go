@@ -1,60 +1,69 @@
 package tracecheck
 
 import (
-	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 	"sort"
-	"strconv"
 )
 
-// An inferred edge orders two effects, and a request can take effect before one that was sent earlier. The other gates then show
+// An inferred edge orders two effects, and a request can take effect before one that was sent earlier. The other edges then show
 // that the send of its source followed the exit of the send of its target, so no replay can have them the other way round.
 // Only such an edge may end at its gate. Between two processes, the list of accesses must also show that the gate is the reply.
+//
+// The path that shows this has three kinds of arcs: the order within a process, a gate, and a chain of edges between
+// requests, which leads from the entry of its first send to the exit of the reply to its last request.
 
-// AccessLister returns the output of `dump RUN --json accessRange`.
-type AccessLister func(accessRange string) ([]byte, error)
+// maxOvertakingDistance is the number of accesses of each process that a pathSearch examines at once.
+const maxOvertakingDistance = 4096
 
-const (
-	// maxOvertakingDistance is the number of accesses of each process that followsTarget examines.
-	maxOvertakingDistance = 4096
-	// minListedCount is the smallest number of accesses that one call of an AccessLister requests.
-	minListedCount = 1 << 15
-)
+// accessRules order two accesses, and say nothing of the effects of their requests.
+var accessRules = []string{"send_order", "send_delivery", "peer_order", "request_reply", "configured"}
 
-func (c *checker) addLateEdges() error {
+// incomingEdges are all edges that end in one process.
+type incomingEdges struct {
+	// byGate has lists in the order of getGatePosition.
+	byGate [3][]edge
+	// late has the edges of byGate[2] with their original targets, in the order of those.
+	late []edge
+	// bySend has the edges between requests in the order of their targets. It is nil before listRequestEdges.
+	bySend []edge
+}
+
+// listRequestEdges returns those whose target was sent at an access from firstAccess to lastAccess.
+func (i *incomingEdges) listRequestEdges(firstAccess, lastAccess uint32) []edge {
+	if i.bySend == nil {
+		i.bySend = slices.DeleteFunc(slices.Concat(i.byGate[0], i.byGate[1], i.late), func(listed edge) bool { return !listed.ordersEffects })
+		slices.SortFunc(i.bySend, func(first, second edge) int { return cmp.Compare(first.toAccess, second.toAccess) })
+	}
+	edges := i.bySend[sort.Search(len(i.bySend), func(index int) bool { return i.bySend[index].toAccess >= firstAccess }):]
+	return edges[:sort.Search(len(edges), func(index int) bool { return edges[index].toAccess > lastAccess })]
+}
+
+func (c *checker) addLateEdges() {
 	slices.SortStableFunc(c.lateEdges, func(first, second gatedEdge) int {
 		return cmp.Or(cmp.Compare(first.toProcess, second.toProcess), cmp.Compare(first.toAccess, second.toAccess))
 	})
-	lateByProcess := make([][]edge, len(c.processes))
+	incoming := make([]incomingEdges, len(c.processes))
 	for _, late := range c.lateEdges {
-		lateByProcess[late.toProcess] = append(lateByProcess[late.toProcess], late.moveToGate().edge)
+		own := &incoming[late.toProcess]
+		own.byGate[2], own.late = append(own.byGate[2], late.moveToGate().edge), append(own.late, late.edge)
 	}
-	incoming := make([][3][]edge, len(c.processes))
 	for index, current := range c.processes {
-		incoming[index] = [3][]edge{current.edges, current.directEdges, lateByProcess[index]}
-		for _, edges := range incoming[index] {
+		incoming[index].byGate[0], incoming[index].byGate[1] = current.edges, current.directEdges
+		for _, edges := range incoming[index].byGate {
 			slices.SortStableFunc(edges, func(first, second edge) int {
 				return cmp.Compare(current.getGatePosition(first), current.getGatePosition(second))
 			})
 		}
 	}
 	for _, late := range c.lateEdges {
-		isOvertaken := c.followsTarget(late, incoming)
-		if isOvertaken && late.fromProcess != late.toProcess {
-			reply, err := c.findReply(late)
-			if err != nil {
-				return err
-			}
-			isOvertaken = reply == late.gateAccess
-		}
-		if isOvertaken {
+		isAtReply := late.fromProcess == late.toProcess || c.findReply(accessID{late.toProcess, late.toAccess}, late.gateAccess) == late.gateAccess
+		// Most paths have only gates, and those need no list of accesses.
+		if isAtReply && (c.followsTarget(late, incoming, false) || c.followsTarget(late, incoming, true)) {
 			late = late.moveToGate()
 		}
 		c.checkEdge(late)
 	}
-	return nil
 }
 
 func (e gatedEdge) moveToGate() gatedEdge {
@@ -66,66 +75,67 @@ func (p *process) getGatePosition(incoming edge) uint32 {
 	return p.getPosition(incoming.toAccess, !incoming.holdsEntry)
 }
 
-// followsTarget reports whether a path of gates leads to the source of late from an entry after the exit of its target.
-func (c *checker) followsTarget(late gatedEdge, incoming [][3][]edge) bool {
-	target := c.processes[late.toProcess]
-	reached, examined := map[uint32]uint32{late.fromProcess: late.fromAccess}, map[uint32]uint32{}
-	for queue := []uint32{late.fromProcess}; len(queue) > 0; queue = queue[1:] {
-		if last := reached[late.toProcess]; last != 0 && target.getPosition(last, false) > target.getPosition(late.toAccess, true) {
+// pathSearch goes backward from one entry.
+type pathSearch struct {
+	*checker
+	incoming []incomingEdges
+	// reached has the last entry of each process from which a path is known.
+	reached map[uint32]uint32
+	queue   []uint32
+	// isChained has the sends whose edges followChain has followed.
+	isChained map[accessID]bool
+}
+
+func (s *pathSearch) addSource(followed edge) {
+	if followed.fromAccess > s.reached[followed.fromProcess] {
+		s.reached[followed.fromProcess], s.queue = followed.fromAccess, append(s.queue, followed.fromProcess)
+	}
+}
+
+// followsTarget reports whether a path leads to the source of late from an entry after the exit of its target.
+func (c *checker) followsTarget(late gatedEdge, incoming []incomingEdges, usesChains bool) bool {
+	s := pathSearch{checker: c, incoming: incoming, reached: map[uint32]uint32{}, isChained: map[accessID]bool{}}
+	target, examined := c.processes[late.toProcess], map[uint32]uint32{}
+	for s.addSource(late.edge); len(s.queue) > 0; s.queue = s.queue[1:] {
+		if last := s.reached[late.toProcess]; last != 0 && target.getPosition(last, false) > target.getPosition(late.toAccess, true) {
 			return true
 		}
-		current, last := c.processes[queue[0]], reached[queue[0]]
-		start, end := current.getPosition(max(examined[queue[0]], last-min(last, maxOvertakingDistance), 1), false), current.getPosition(last, false)
-		examined[queue[0]] = last
-		for _, edges := range incoming[queue[0]] {
+		index := s.queue[0]
+		current, last := c.processes[index], s.reached[index]
+		if examined[index] == last {
+			continue
+		}
+		first := max(last-min(last, maxOvertakingDistance), 1)
+		start, end := current.getPosition(max(examined[index], first), false), current.getPosition(last, false)
+		if examined[index] = last; end == missingLine {
+			continue
+		}
+		for _, edges := range incoming[index].byGate {
 			edges = edges[sort.Search(len(edges), func(index int) bool { return current.getGatePosition(edges[index]) >= start }):]
-			for ; len(edges) > 0 && end != missingLine && current.getGatePosition(edges[0]) <= end; edges = edges[1:] {
-				if source := edges[0]; source.fromAccess > reached[source.fromProcess] {
-					reached[source.fromProcess], queue = source.fromAccess, append(queue, source.fromProcess)
-				}
+			for ; len(edges) > 0 && current.getGatePosition(edges[0]) <= end; edges = edges[1:] {
+				s.addSource(edges[0])
+			}
+		}
+		if !usesChains {
+			continue
+		}
+		for _, chained := range incoming[index].listRequestEdges(first, last) {
+			if reply := c.findReply(accessID{index, chained.toAccess}, last); reply != 0 && current.getPosition(reply, true) < end {
+				s.followChain(accessID{index, chained.toAccess})
 			}
 		}
 	}
 	return false
 }
 
-// listedAccess is a row of an AccessLister.
-type listedAccess struct {
-	thread, peer string
-	hasReceived  bool
-}
-
-type accessID struct{ process, access uint32 }
-
-var receiveCalls = []string{"read", "readv", "recvfrom", "recvmsg", "recvmmsg"}
-
-// findReply returns the first access up to the gate of late in which the thread of its target received from the same peer, or 0.
-func (c *checker) findReply(late gatedEdge) (uint32, error) {
-	if c.listAccesses == nil {
-		return 0, nil
+// followChain adds the sends of the requests that took effect before that of send.
+func (s *pathSearch) followChain(send accessID) {
+	if s.isChained[send] || send.access+maxOvertakingDistance < s.reached[send.process] {
+		return
 	}
-	if _, isListed := c.listed[accessID{late.toProcess, late.gateAccess}]; !isListed {
-		rows, err := c.listAccesses(fmt.Sprintf("%s:%d-%d", c.processes[late.toProcess].name, late.toAccess, late.gateAccess+minListedCount))
-		if err != nil {
-			return 0, fmt.Errorf("list of accesses: %w", err)
-		}
-		c.listed = map[accessID]listedAccess{}
-		for row := range bytes.Lines(rows) {
-			number, _ := strconv.ParseUint(string(findField(row, `"access":`)), 10, 32) // 0 for a gap
-			result, _ := strconv.Atoi(string(findField(row, `"result":`)))
-			hasReceived := result > 0 && slices.Contains(receiveCalls, string(findField(row, `"call":"`)))
-			c.listed[accessID{late.toProcess, uint32(number)}] = listedAccess{string(findField(row, `"thread":`)), string(findField(row, `"peer":"`)), hasReceived}
-		}
+	s.isChained[send] = true
+	for _, chained := range s.incoming[send.process].listRequestEdges(send.access, send.access) {
+		s.addSource(chained)
+		s.followChain(accessID{chained.fromProcess, chained.fromAccess})
 	}
-	expected := c.listed[accessID{late.toProcess, late.toAccess}]
-	if expected.peer == "" || expected.hasReceived {
-		return 0, nil
-	}
-	expected.hasReceived = true
-	for access := late.toAccess + 1; access <= late.gateAccess; access++ {
-		if c.listed[accessID{late.toProcess, access}] == expected {
-			return access, nil
-		}
-	}
-	return 0, nil
 }

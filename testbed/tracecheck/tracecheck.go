@@ -4,7 +4,8 @@
 // Every edge that is not rejected, and every path of edges whose inner processes are not in
 // the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
 // it names, which alone counts if the source was entered only because the target had exited; see overtaking.go.
-// An access that never returns, such as exit_group, must be gated at its entry. Scripts must be replayed to their end.
+// An access that never returns, such as exit_group, must be gated at its entry, and `dump` must list it without a result.
+// Scripts must be replayed to their end.
 //
 // A process enters its accesses in the order of their numbers, but with threads they can exit in any order. A path
 // passes through a process only from an exit to a later entry. A second trace, of the threaded processes, gives
@@ -82,6 +83,8 @@ type edge struct {
 	fromProcess, fromAccess, toAccess uint32
 	// holdsEntry says that the gate is the entry of toAccess.
 	holdsEntry bool
+	// ordersEffects is false for a recorded edge, and for one of accessRules.
+	ordersEffects bool
 }
 
 // gatedEdge has a gateAccess of 0 if it names no gate.
@@ -99,9 +102,10 @@ func (p *process) getPosition(access uint32, isExit bool) uint32 {
 	return uint32(getEventIndex(access, isExit))
 }
 
-// needsExit is false if the target of incoming is gated at its entry, and has an exit in neither trace.
-func (p *process) needsExit(incoming edge) bool {
-	return !incoming.holdsEntry || min(p.lineNumbers.findLine(incoming.toAccess, true), p.orderLines.findLine(incoming.toAccess, true)) != missingLine
+// needsExit is false if the target of incoming is gated at its entry, and has an exit neither in a trace nor in the recording.
+func (c *checker) needsExit(to *process, incoming edge) bool {
+	return !incoming.holdsEntry || min(to.lineNumbers.findLine(incoming.toAccess, true), to.orderLines.findLine(incoming.toAccess, true)) != missingLine ||
+		!c.findAccess(accessID{c.indexes[to.name], incoming.toAccess}).neverReturns
 }
 
 type checker struct {
@@ -111,7 +115,9 @@ type checker struct {
 	// lateEdges do not claim to hold the exit of their targets.
 	lateEdges    []gatedEdge
 	listAccesses AccessLister
-	listed       map[accessID]listedAccess
+	// pages has pageSize accesses by the first of them.
+	pages     map[accessID][]listedAccess
+	listError error
 
 	orderLineCount uint32
 }
@@ -122,7 +128,8 @@ func CheckTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, erro
 	return CheckTraceWithReplies(nil, trace, edges, orderTraces...)
 }
 
-// CheckTraceWithReplies is like CheckTrace, but with listAccesses it can accept a request that another process has overtaken.
+// CheckTraceWithReplies is like CheckTrace, but with listAccesses it can accept a request that another process has overtaken,
+// and an edge to an access that never returns.
 func CheckTraceWithReplies(listAccesses AccessLister, trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
 	c := &checker{indexes: map[string]uint32{}, listAccesses: listAccesses}
 	if err := forEachLine(io.MultiReader(orderTraces...), c.addOrderLine); err != nil {
@@ -137,11 +144,9 @@ func CheckTraceWithReplies(listAccesses AccessLister, trace, edges io.Reader, or
 	if err := forEachLine(edges, c.addEdge); err != nil {
 		return Verdict{}, fmt.Errorf("edges: %w", err)
 	}
-	if err := c.addLateEdges(); err != nil {
-		return Verdict{}, err
-	}
+	c.addLateEdges()
 	err := c.checkPaths()
-	return c.Verdict, err
+	return c.Verdict, cmp.Or(c.listError, err)
 }
 
 func forEachLine(input io.Reader, handle func(line []byte) error) error {
@@ -253,7 +258,9 @@ func (c *checker) addEdge(line []byte) error {
 		added.isExitGate = string(findField(line, `"gate_phase":"`)) == "exit"
 		added.holdsEntry = added.gateAccess == toAccess && !added.isExitGate
 	}
-	if added.gateAccess > toAccess && string(findField(line, `"origin":"`)) != "recorded" {
+	isInferred := string(findField(line, `"origin":"`)) != "recorded"
+	added.ordersEffects = isInferred && !slices.Contains(accessRules, string(findField(line, `"rule":"`)))
+	if added.gateAccess > toAccess && isInferred {
 		c.lateEdges = append(c.lateEdges, added)
 	} else {
 		c.checkEdge(added)
@@ -265,7 +272,7 @@ func (c *checker) addEdge(line []byte) error {
 func (c *checker) checkEdge(checked gatedEdge) {
 	from, to := c.processes[checked.fromProcess], c.processes[checked.toProcess]
 	if len(from.lineNumbers) == 0 || len(to.lineNumbers) == 0 {
-		if len(to.orderLines) > 0 && to.getPosition(checked.toAccess, to.needsExit(checked.edge)) == missingLine { // no path would continue from it
+		if len(to.orderLines) > 0 && to.getPosition(checked.toAccess, c.needsExit(to, checked.edge)) == missingLine { // no path would continue from it
 			c.addViolation("the second trace lacks the exit of %s:%d", to.name, checked.toAccess)
 		}
 		to.edges = append(to.edges, checked.edge)
@@ -274,7 +281,7 @@ func (c *checker) checkEdge(checked gatedEdge) {
 	c.DirectCount++
 	to.directEdges = append(to.directEdges, checked.edge)
 	fromLine := from.lineNumbers.findLine(checked.fromAccess, false)
-	c.requireOrder(fromLine, to, checked.toAccess, to.needsExit(checked.edge))
+	c.requireOrder(fromLine, to, checked.toAccess, c.needsExit(to, checked.edge))
 	if checked.gateAccess != 0 {
 		c.requireOrder(fromLine, to, checked.gateAccess, checked.isExitGate)
 	}
@@ -339,7 +346,7 @@ func (c *checker) evaluateEdges(current *process) (hasProgress bool) {
 		}
 		if len(current.lineNumbers) > 0 && line > 0 {
 			c.IndirectCount++
-			c.requireOrder(line, current, current.edges[count].toAccess, current.needsExit(current.edges[count]))
+			c.requireOrder(line, current, current.edges[count].toAccess, c.needsExit(current, current.edges[count]))
 		}
 		if count > 0 {
 			line = max(line, current.latestLines[count-1])

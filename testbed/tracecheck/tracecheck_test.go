@@ -108,10 +108,44 @@ func newAccessLister(firstReply int) AccessLister {
 	}
 }
 
-func TestOvertakingExcusesNoOtherCycleOrLateGate(t *testing.T) {
-	formatEdge := func(from, to, gate, phase string) string {
-		return fmt.Sprintf(`{"from":%q,"to":%q,"origin":"inferred","gate":%q,"gate_phase":%q}`+"\n", from, to, gate, phase)
+func formatEdge(from, to, gate, phase string) string {
+	return fmt.Sprintf(`{"from":%q,"to":%q,"origin":"inferred","gate":%q,"gate_phase":%q}`+"\n", from, to, gate, phase)
+}
+
+// The effects are in the order a:2, c:1, b:1, b:3, a:1. No path of gates leads from a:2 to b:3, but the reply b:2 follows a:2.
+func TestChainOfEffectsShowsAnOvertaking(t *testing.T) {
+	const trace = "c:1 b:1 b:1. b:2 a:1 a:1. a:2 a:2. c:1. b:2. b:3 b:3. a:3 a:3."
+	first, second, late := formatEdge("a:2", "c:1", "c:1", "exit"), formatEdge("c:1", "b:1", "b:1", "entry"), formatEdge("b:3", "a:1", "a:3", "exit")
+	addField := func(edge, field string) string { return strings.Replace(edge, "{", "{"+field+",", 1) }
+	for name, test := range map[string]struct {
+		trace, edges string
+		replyOfB     int
+	}{
+		"valid":                   {trace, first + second + late, 2},
+		"no first edge":           {trace, second + late, 2},
+		"no second edge":          {trace, first + late, 2},
+		"rejected edge":           {trace, addField(first, `"rejected":true`) + second + late, 2},
+		"first edge of accesses":  {trace, addField(first, `"rule":"send_delivery"`) + second + late, 2},
+		"second edge of accesses": {trace, first + addField(second, `"rule":"peer_order"`) + late, 2},
+		"recorded edge":           {trace, strings.Replace(first, "inferred", "recorded", 1) + second + late, 2},
+		"later reply":             {trace, first + second + late, 4},
+		"pending reply":           {strings.Replace(trace, "b:2. b:3", "b:3 b:2.", 1), first + second + late, 2},
+		"violated gate":           {strings.Replace(trace, "b:3 b:3. a:3 a:3.", "a:3 a:3. b:3 b:3.", 1), first + second + late, 2},
+	} {
+		listAccesses := func(accessRange string) ([]byte, error) {
+			if strings.HasPrefix(accessRange, "b:") {
+				return newAccessLister(test.replyOfB)(accessRange)
+			}
+			return newAccessLister(3)(accessRange)
+		}
+		verdict, err := CheckTraceWithReplies(listAccesses, formatTrace(test.trace), strings.NewReader(test.edges), formatTrace(test.trace))
+		if err != nil || (verdict.ViolationCount == 0) != (name == "valid") {
+			t.Errorf("%s: got %+v and %v, expected a violation in all cases but the valid one", name, verdict, err)
+		}
 	}
+}
+
+func TestOvertakingExcusesNoOtherCycleOrLateGate(t *testing.T) {
 	const serial = "a:1 a:1. a:2 a:2. a:3 a:3. b:1 b:1. b:2 b:2. b:3 b:3. a:4 a:4. a:5 a:5."
 	forward := formatEdge("a:3", "b:1", "b:1", "entry")
 	for name, test := range map[string]struct {
@@ -151,9 +185,13 @@ func TestAccessThatNeverReturnsIsGatedAtItsEntry(t *testing.T) {
 		"threaded stand-in":        {"a:1 a:1.", direct, "b:1 b:2 b:1.", true},
 		"short second trace":       {"a:1 a:1.", direct, "b:1 b:1.", false},
 	} {
-		verdict, err := CheckTrace(formatTrace(test.trace), strings.NewReader(test.edges), formatTrace(test.order))
-		if err != nil || (verdict.ViolationCount == 0) != test.isValid {
-			t.Errorf("%s: got %+v and %v, expected validity %t", name, verdict, err, test.isValid)
+		// If the recording has a result, or does not list the access, the trace is truncated.
+		for row, neverReturns := range map[string]bool{`{"access":2,"result":null}`: true, `{"access":2,"result":0}`: false, "": false} {
+			listAccesses := func(string) ([]byte, error) { return []byte(row), nil }
+			verdict, err := CheckTraceWithReplies(listAccesses, formatTrace(test.trace), strings.NewReader(test.edges), formatTrace(test.order))
+			if isValid := test.isValid && neverReturns; err != nil || (verdict.ViolationCount == 0) != isValid {
+				t.Errorf("%s with the row %q: got %+v and %v, expected validity %t", name, row, verdict, err, isValid)
+			}
 		}
 	}
 }

@@ -36,6 +36,7 @@ func convertHistory(history *ordercheck.History) (*eventtest.Log, map[string]*or
 	log, accesses, random := eventtest.NewLog(), map[string]*ordercheck.Call{}, rand.New(rand.NewPCG(history.Seed, 1))
 	hostCount, timeScale := 1+2*random.IntN(2), []int64{1, 1, 1, 1000}[random.IntN(4)]
 	history.ScaleTimes(timeScale)
+	history.HasSimulatedTimes = true
 	peer := "10.0.0.100:7000"
 	if history.Service == "router" {
 		peer = "10.0.0.100:23"
@@ -46,6 +47,7 @@ func convertHistory(history *ordercheck.History) (*eventtest.Log, map[string]*or
 		if hostCount > 1 {
 			skew = time.Duration(random.Int64N(int64(2*clockError))) - clockError
 			log.SetClockOffset(host, 0, clockError)
+			history.MaxClockSkew = 2 * clockError
 		}
 		addAccess := func(simulated time.Duration, add func()) {
 			firstIndex := len(process.Events)

@@ -1,7 +1,6 @@
 package causal_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
-	"reprise/testbed/knownissue"
 )
 
 func TestPacketsLieBetweenTheChangesOfAFilter(t *testing.T) {
@@ -113,11 +111,9 @@ func TestLinkCountWithoutATimeFollowsAnUncheckedRemoval(t *testing.T) {
 	s, remover, checker := newScriptPair()
 	remover.EnterAccess(unix.SYS_UNLINK, eventtest.NewBuffers(event.RolePath, "/e/link")).ExitAccess(0, nil)
 	status := encodeFields(unix.Statx_t{Mask: unix.STATX_NLINK, Ino: 7, Mode: unix.S_IFREG, Nlink: 1})
-	checker.AddInput(unix.SYS_STATX, 0, eventtest.NewBuffers(event.RolePath, "/d/f").Append(event.RoleStruct, status))
-	checker.PollDescriptor(0, unix.POLLIN, 0)
-	var err error
-	if len(s.describeEdges(t)) == 0 {
-		err = errors.New("the check has no edge from the unlink")
-	}
-	knownissue.ExpectFailure(t, "unchecked-hard-link-is-unordered", "no edge", err)
+	checker.AddInput(unix.SYS_STATX, 0, eventtest.NewBuffers(event.RolePath, "/d/f").Append(event.RoleStruct, status), 0, 0, 0, unix.STATX_NLINK)
+	s.nameAccess("unlink", remover)
+	changePath(remover, unix.SYS_MKDIR, "/unrelated")
+	s.nameAccess("check", checker.PollDescriptor(0, unix.POLLIN, 0))
+	s.requireEdges(t, "unlink -> check write_read guess")
 }

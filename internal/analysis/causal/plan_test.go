@@ -37,16 +37,20 @@ type randomFleet struct {
 }
 
 func generateFleet(random *rand.Rand, processCount int) *eventtest.Log {
+	return generateThreadedFleet(random, processCount, 2, 40)
+}
+
+func generateThreadedFleet(random *rand.Rand, processCount, maxThreadCount, stepsPerProcess int) *eventtest.Log {
 	fleet := &randomFleet{random: random, log: eventtest.NewLog(), store: newModelStore(), inboxes: make([][]string, processCount)}
 	var threads []*simulatedThread
 	for index := range processCount {
 		process := fleet.log.AddScript(fmt.Sprint("p", index), "10.0.0.1").BindDatagramSocket(3, fmt.Sprint("10.0.0.1:", 5000+index))
-		for number := range uint32(1 + random.IntN(2)) {
+		for number := range uint32(1 + random.IntN(maxThreadCount)) {
 			process.ConnectSocket(4+int(number), fmt.Sprint("10.0.0.1:", 40000+len(threads)), storeAddress)
 			threads = append(threads, &simulatedThread{process: process, number: number})
 		}
 	}
-	for range 40 * processCount {
+	for range stepsPerProcess * processCount {
 		thread := threads[random.IntN(len(threads))]
 		if thread.process.SetThread(thread.number); len(thread.steps) == 0 {
 			thread.steps = fleet.drawCall(thread)
@@ -246,6 +250,27 @@ func (c *checker) checkRejections() (rejectedCount int) {
 	return rejectedCount
 }
 
+// checkLateGates requires that each edge that holds neither the Entry nor the Exit of its send would otherwise close a cycle,
+// even if every other gate that may move from an Entry to its Exit did so.
+func (c *checker) checkLateGates() (lateCount int) {
+	enforced := slices.DeleteFunc(slices.Clone(c.edges), func(edge causal.Edge) bool { return edge.IsRejected })
+	for index, edge := range enforced {
+		if edge.ToRequest.Number != 0 && !edge.IsTimeOrdered {
+			enforced[index].GatePhase = causal.PhaseExit
+		}
+	}
+	required := c.newGraph(enforced)
+	for _, edge := range enforced {
+		exit := vertex{edge.To.Process, edge.To.Number, causal.PhaseExit}
+		if _, hasExit := c.times[exit]; hasExit && edge.GateAccess != edge.To.Number {
+			if lateCount++; !required.findReachable(exit)[vertex{edge.From.Process, edge.From.Number, causal.PhaseEntry}] {
+				c.t.Fatalf("%+v could hold the exit of its send", edge)
+			}
+		}
+	}
+	return lateCount
+}
+
 // runPlan executes the gates with a random scheduler and returns the position of each event.
 func (c *checker) runPlan(random *rand.Rand, gatePlan *plan.Plan, selected []int) map[vertex]int {
 	trace, entered, cursors := map[vertex]int{}, make([]uint64, len(c.events)), make([]int, len(c.events))
@@ -381,6 +406,7 @@ func TestPlansWithWrongEdges(t *testing.T) {
 			index := openIndexWithOptions(t, log, causal.Options{Config: config, Runs: []string{testRun}, WindowEventCount: []int{0, 2, 8, 32}[seed%4]})
 			c := newChecker(t, log, index)
 			c.checkTimeOrders()
+			c.checkLateGates()
 			rejectedCount, edgeCount = rejectedCount+c.checkRejections(), edgeCount+len(c.edges)
 			c.checkPlan(random, index, random.Perm(processCount), true)
 			c.checkPlan(random, index, random.Perm(processCount)[:2+random.IntN(processCount-1)], true)
@@ -389,6 +415,25 @@ func TestPlansWithWrongEdges(t *testing.T) {
 	}
 	if t.Logf("%d of %d edges were rejected", rejectedCount, edgeCount); rejectedCount == 0 {
 		t.Error("no case had a cycle")
+	}
+}
+
+func TestGateMovesToTheReplyOnlyForARemainingCycle(t *testing.T) {
+	t.Parallel()
+	lateCount := 0
+	for seed := range uint64(*caseCount / 3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			log := generateThreadedFleet(random, 3, 12, 150)
+			index := openIndexWithOptions(t, log, causal.Options{WindowEventCount: []int{0, 32}[seed%2]})
+			c := newChecker(t, log, index)
+			lateCount += c.checkLateGates()
+			c.checkRejections()
+			c.checkPlan(random, index, random.Perm(3), true)
+		})
+	}
+	if t.Logf("%d edges hold a reply", lateCount); lateCount == 0 {
+		t.Error("no request was overtaken")
 	}
 }
 

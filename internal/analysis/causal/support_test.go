@@ -101,6 +101,7 @@ type scenario struct {
 	// hasListenEdges makes it include those from a listen to a connect, which every recorded connection has.
 	hasListenEdges bool
 	// hasPeerOrder makes it and findEdge include those that keep a failure or an unknown request in its recorded order.
+	// Otherwise it compares them with peerOrderPath.
 	hasPeerOrder bool
 	names        map[string]string // by PROCESS:NUMBER
 	portCount    int
@@ -174,20 +175,24 @@ func (s *scenario) describeEdges(t *testing.T) []string {
 		}
 		return text
 	}
-	var lines []string
+	var lines, peerOrderLines []string
 	index := openIndex(t, s.Log, s.config)
 	requireVersionedIndex(t, index)
 	for _, edge := range listEdges(t, index) {
-		if edge.Rule == infer.RulePeerOrder && !s.hasPeerOrder ||
-			edge.Rule == infer.RuleUnseenConflict && !s.hasUnseenConflicts || edge.Rule == infer.RuleListenConnect && !s.hasListenEdges {
+		if edge.Rule == infer.RuleUnseenConflict && !s.hasUnseenConflicts || edge.Rule == infer.RuleListenConnect && !s.hasListenEdges {
 			continue
 		}
 		line := fmt.Sprintf("%s -> %s %s %s", getName(edge.From), getName(edge.To), edge.Rule, edge.Confidence)
 		if edge.IsRejected {
 			line += " rejected"
 		}
-		lines = append(lines, line)
+		if edge.Rule == infer.RulePeerOrder && !s.hasPeerOrder {
+			peerOrderLines = append(peerOrderLines, line)
+		} else {
+			lines = append(lines, line)
+		}
 	}
+	requirePeerOrder(t, peerOrderLines)
 	slices.Sort(lines)
 	return lines
 }

@@ -26,6 +26,7 @@ var shouldUpdate = flag.Bool("update", false, "add to the digests and the index 
 
 const (
 	digestsPath   = "testdata/digests.golden"
+	peerOrderPath = "testdata/peer_order.golden"
 	updateCommand = "`go test ./internal/analysis/causal -update`"
 	versionAdvice = "increase causal.Version and run " + updateCommand
 )
@@ -40,26 +41,66 @@ var digests struct {
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	digests.byName, digests.sums = map[string]string{}, map[*testing.T]uint64{}
-	content, _ := os.ReadFile(digestsPath) // requireDigest reports the missing lines
-	for line := range strings.Lines(string(content)) {
-		name, digest, _ := strings.Cut(strings.TrimSpace(line), " ")
-		digests.byName[name] = digest
-	}
+	digests.byName, digests.sums = readGoldenFile(digestsPath), map[*testing.T]uint64{}
+	peerOrders.byName, peerOrders.lines = readGoldenFile(peerOrderPath), map[*testing.T][]string{}
 	if version := strconv.Itoa(causal.Version); digests.byName["version"] != version {
 		digests.byName = map[string]string{"version": version}
 	}
 	exitCode := m.Run()
 	if *shouldUpdate {
-		var lines strings.Builder
-		for _, name := range slices.Sorted(maps.Keys(digests.byName)) {
-			fmt.Fprintln(&lines, name, digests.byName[name])
-		}
-		if err := os.WriteFile(digestsPath, []byte(lines.String()), 0o644); err != nil {
-			panic(err)
-		}
+		writeGoldenFile(digestsPath, digests.byName)
+		writeGoldenFile(peerOrderPath, peerOrders.byName)
 	}
 	os.Exit(exitCode)
+}
+
+// readGoldenFile returns the rest of each line by its first word.
+func readGoldenFile(path string) map[string]string {
+	byName := map[string]string{}
+	content, _ := os.ReadFile(path) // requireDigest reports the missing lines
+	for line := range strings.Lines(string(content)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		byName[name] = value
+	}
+	return byName
+}
+
+func writeGoldenFile(path string, byName map[string]string) {
+	var lines strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		fmt.Fprintln(&lines, name, byName[name])
+	}
+	if err := os.WriteFile(path, []byte(lines.String()), 0o644); err != nil {
+		panic(err)
+	}
+}
+
+// peerOrders holds the lines of peerOrderPath by test name, and the edges of each running test.
+var peerOrders struct {
+	sync.Mutex
+	byName map[string]string
+	lines  map[*testing.T][]string
+}
+
+// requirePeerOrder fails at the end of a test if the lines of all its calls differ from those in peerOrderPath.
+// -update adds a new test to that file, but changes no line, whatever the causal.Version.
+func requirePeerOrder(t *testing.T, lines []string) {
+	t.Helper()
+	peerOrders.Lock()
+	defer peerOrders.Unlock()
+	if _, isRunning := peerOrders.lines[t]; !isRunning {
+		t.Cleanup(func() {
+			peerOrders.Lock()
+			defer peerOrders.Unlock()
+			actual := fmt.Sprintf("%q", slices.Sorted(slices.Values(peerOrders.lines[t])))
+			if expected, isKnown := peerOrders.byName[t.Name()]; isKnown && actual != expected {
+				t.Errorf("the peer_order edges are %s, but %s expects %s", actual, peerOrderPath, expected)
+			} else if !t.Failed() {
+				peerOrders.byName[t.Name()] = actual
+			}
+		})
+	}
+	peerOrders.lines[t] = append(peerOrders.lines[t], lines...)
 }
 
 // requireDigest fails at the end of a test if its contents, in any order, differ from those of the same causal.Version.

@@ -33,6 +33,7 @@ func (o *Orderer) indexWrites() {
 				o.context.getAddress(operation).HasDerivedState
 		default:
 			if operation.hasFlag(flagUncertain) { // it may have left the old value
+				h.addAttemptedWrite(operation.Installed, index)
 				operation.Installed = digestUnknown
 			}
 			latestEnd = max(latestEnd, operation.End)
@@ -41,6 +42,16 @@ func (o *Orderer) indexWrites() {
 		mutations = append(mutations, valueKey{o.operations[index].Installed, index})
 	}
 	h.values.setWrites(mutations)
+}
+
+func (h *history) addAttemptedWrite(value Digest, index int32) {
+	if h.attemptedWrites == nil {
+		h.attemptedWrites = map[Digest]int32{}
+	}
+	if _, isRepeated := h.attemptedWrites[value]; isRepeated {
+		index = sourceAmbiguous
+	}
+	h.attemptedWrites[value] = index
 }
 
 // findCandidates only reads the history. writes[nextWrite:] start after the operation. It ignores the writes with one of ignoredFlags.

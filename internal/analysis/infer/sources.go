@@ -86,6 +86,8 @@ type history struct {
 	// uncertainWrites may have applied. values holds the mutations of both kinds.
 	uncertainWrites []int32
 	values          valueIndex
+	// attemptedWrites has the answered writes with flagUncertain by their value, or sourceAmbiguous if several have it.
+	attemptedWrites map[Digest]int32
 
 	hasStaleRead bool
 	// isInitialCertain means that only the initial state explains some observation of it.
@@ -103,7 +105,7 @@ func (o *Orderer) resetHistory(regionIndex int32) {
 	h, operationCount := &o.history, len(o.operations)
 	h.writes, h.prefixEnds = h.writeBuffer.Resize(operationCount)[:0], h.prefixEndBuffer.Resize(operationCount)[:0]
 	h.uncertainWrites, h.summary, h.suspect = h.uncertainWrites[:0], summary{initial: digestAbsent}, digestUnknown
-	h.hasStaleRead, h.isInitialCertain = false, false
+	h.hasStaleRead, h.isInitialCertain, h.attemptedWrites = false, false, nil
 	o.forEachRange(func(start, end int32) {
 		for index := start; index < end; index++ {
 			operation, current := &o.operations[index], &h.entries[index]
@@ -230,6 +232,10 @@ func (o *Orderer) presumeWrite(index int32) int32 {
 	isInitial := found.canBeInitial && h.isInitialObserved && matchDigests(h.initial, operation.Observed)
 	if found.count == 1 && o.operations[found.write].Installed.isContent() && !isInitial {
 		return found.write
+	}
+	attempt, isAttempted := h.attemptedWrites[operation.Observed]
+	if isAttempted && attempt >= 0 && !isRefusal && !isInitial && len(h.values.listWrites(operation.Observed)) == 0 && o.isCandidate(attempt, index) {
+		return attempt
 	}
 	return sourceAmbiguous
 }

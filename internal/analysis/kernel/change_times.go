@@ -14,6 +14,7 @@ import (
 
 // An unlink, rename, chmod or setxattr records no inode, so nothing links it to a stat of another name of the file.
 // But that stat returns the time of the change, as st_ctime. Unless its own path was changed then, it follows the calls of that instant.
+// A signalIntervalCheck knows only the earliest time of the change, so it follows the calls since then.
 
 const (
 	// changeTimeUnit is that of the durations in pathHash: of the call for a change, and since st_ctime for a check.
@@ -28,7 +29,9 @@ const (
 func (s *Scanner) addChangeTimeSignal(request *traffic.Request, source *protocol.Operation) {
 	addSignal := func(kind fileSignalKind, instant, duration int64) {
 		made := accessTime{time: instant, access: uint32(request.GetAccess())}
-		s.fileSignals.Append(s.Store, s.newSignal(s.hashStatusOfPath(source.Key), made, uint32(duration/changeTimeUnit), kind))
+		signal := s.newSignal(s.hashStatusOfPath(source.Key), made, uint32(duration/changeTimeUnit), kind)
+		signal.isAbsent = source.Kind == protocol.KindDelete
+		s.fileSignals.Append(s.Store, signal)
 	}
 	switch use := &request.File; {
 	case use.StatusAge > 0 && use.StatusAge/changeTimeUnit <= math.MaxUint32:
@@ -41,12 +44,12 @@ func (s *Scanner) addChangeTimeSignal(request *traffic.Request, source *protocol
 func (p *Pass) matchChangeTimes(worker int) {
 	var byHost map[string][]fileSignal
 	var previous fileSignal
-	for check := range p.allSignals(signalChangeTimeCheck, signalChangeTimeCheck) {
+	for check := range p.allSignals(signalChangeTimeCheck, signalIntervalCheck) {
 		if byHost == nil {
 			byHost = p.listPathChanges()
 		}
 		shift := getChangeTime(check) - getChangeTime(previous)
-		isRepeated := check.process == previous.process && check.key == previous.key && max(shift, -shift) <= changeTimeUnit &&
+		isRepeated := check.kind == signalChangeTimeCheck && check.kind == previous.kind && check.process == previous.process && check.key == previous.key && max(shift, -shift) <= changeTimeUnit &&
 			int64(previous.pathHash)*changeTimeUnit > maxChangeTimeLag
 		previous = check
 		if isRepeated {
@@ -54,7 +57,8 @@ func (p *Pass) matchChangeTimes(worker int) {
 		}
 		for _, change := range findChangesOfOtherNames(byHost[p.Processes[check.process].Script.BootID], check) {
 			edge := infer.Edge{Label: p.AddChannelLabel(traffic.FileChannelName), Rule: infer.RuleWriteRead, Confidence: infer.Guess}
-			edge.IsTimeOrdered, edge.IsToCheck = true, true
+			edge.IsToCheck = check.isCheck || check.kind == signalChangeTimeCheck
+			edge.IsTimeOrdered = edge.IsToCheck
 			p.addAccessEdge(worker, change, check.accessTime, edge)
 		}
 	}
@@ -78,11 +82,18 @@ func getChangeTime(check fileSignal) int64 { return check.time - int64(check.pat
 // findChangesOfOtherNames returns the last change of each process that can have set the st_ctime of check.
 func findChangesOfOtherNames(changes []fileSignal, check fileSignal) (found []accessTime) {
 	changeTime := getChangeTime(check)
-	end := sort.Search(len(changes), func(index int) bool { return changes[index].time > min(changeTime+maxChangeTimeLag, check.time) })
+	endTime := min(changeTime+maxChangeTimeLag, check.time)
+	if check.kind == signalIntervalCheck {
+		endTime = check.time
+	}
+	end := sort.Search(len(changes), func(index int) bool { return changes[index].time > endTime })
 	for _, change := range slices.Backward(changes[max(end-maxCandidateCount, 0):end]) {
 		const roundedCount = 2 // both durations are rounded down
 		switch {
 		case change.time+(int64(change.pathHash)+roundedCount)*changeTimeUnit < changeTime:
+		case check.isAbsent && !change.isAbsent:
+		case check.isAbsent && change.key == check.key: // earlier removals concern another file
+			return found
 		case change.key == check.key:
 			return nil
 		case !slices.ContainsFunc(found, func(later accessTime) bool { return later.process == change.process }):

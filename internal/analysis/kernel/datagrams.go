@@ -45,6 +45,8 @@ type datagram struct {
 	isByPath bool
 	// isUnsolicited marks a receive on a socket whose first transfer was one.
 	isUnsolicited bool
+	// isToUnknownHost marks a send to an address that no recorded host had at the start of a script. Only matchMovedAddresses uses it.
+	isToUnknownHost bool
 	// mayBeTruncated marks a receive that filled its buffer.
 	mayBeTruncated bool
 	// queueKey hashes the destination of a message. The next fields are those of a transfer, if a send can wait there.
@@ -96,15 +98,27 @@ func (messageMatcher) Load(p *Pass) {
 	p.datagrams.Flush(0)
 }
 
-// Carry implements Matcher. It keeps everything, since equal messages are paired by counting from the first.
-func (messageMatcher) Carry(p *Pass) int { return len(p.state.retainedDatagrams) }
+// Carry implements Matcher. It keeps nearly everything, since equal messages are paired by counting from the first.
+func (messageMatcher) Carry(p *Pass) (repeatedCount int) {
+	settledTimes := make([]int64, len(p.state.scans))
+	for index, scanIndex := range p.ScanIndexes {
+		settledTimes[scanIndex] = p.settledTimes[index]
+	}
+	p.state.retainedDatagrams = slices.DeleteFunc(p.state.retainedDatagrams, func(message datagram) bool {
+		if !message.isToUnknownHost {
+			repeatedCount++
+		}
+		return message.isToUnknownHost && message.time < settledTimes[message.process]
+	})
+	return repeatedCount
+}
 
 func (p *Pass) allDatagrams() iter.Seq[*datagram] {
 	return func(yield func(*datagram) bool) {
 		for partition := range p.datagrams.GetPartitionCount() {
 			for batch := range p.datagrams.AllBatches(partition, 0, 1) {
 				for index := range batch {
-					if !yield(&batch[index]) {
+					if !batch[index].isToUnknownHost && !yield(&batch[index]) {
 						return
 					}
 				}
@@ -143,7 +157,7 @@ func (s *Scanner) addMessages(made *access.Access, messages []access.Message, ad
 			s.addSharedDatagram(description, peer, added)
 		}
 		record, hasDestination := s.newDatagram(description, peer, isSend)
-		if !hasDestination {
+		if !hasDestination && !record.isToUnknownHost {
 			continue
 		}
 		record.accessTime, record.readyTime, record.readyAccess = accessTime{added.time, s.process, added.access}, ready.time, ready.access
@@ -168,7 +182,7 @@ func (s *Scanner) addMessages(made *access.Access, messages []access.Message, ad
 	}
 }
 
-// newDatagram returns a record with the addresses of a message to or from peer. hasDestination is false if no recorded host can receive it.
+// newDatagram returns a record with the addresses of a message to or from peer. hasDestination is false if no recorded host is known to have that address.
 func (s *Scanner) newDatagram(description *descriptor.Description, peer descriptor.Address, isSend bool) (record datagram, hasDestination bool) {
 	source, destination, host := peer, description.Local, traffic.GetHostScope(s.script)
 	if isSend {
@@ -183,7 +197,9 @@ func (s *Scanner) newDatagram(description *descriptor.Description, peer descript
 		record.key = infer.CombineHashes(id.Access<<1|uint64(id.Ordinal), uint64(id.Process))
 		record.destinationHost = hashName(traffic.GetHostScope(s.script))
 	case host == "" && !s.isBroadcast(description, destination.IP.Addr()):
-		return datagram{}, false
+		record.key, record.isToUnknownHost = hashPort(destination), true
+		s.hosts.identifySource(s.script, &record, source)
+		return record, false
 	case destination.Path != "":
 		record.key = infer.CombineHashes(xxhash.Sum64String(host), xxhash.Sum64String(path.Base(destination.Path)))
 		record.destinationHost, record.isByPath = hashName(path.Dir(destination.Path)), true
@@ -288,7 +304,8 @@ func (p *Pass) matchDatagrams(worker, partition int, onUnmatched func(*datagram)
 			p.matchSemaphoreSet(worker, group)
 			continue
 		}
-		if hasOneDirection(group) {
+		p.matchMovedAddresses(worker, group)
+		if group = slices.DeleteFunc(group, func(message datagram) bool { return message.isToUnknownHost }); hasOneDirection(group) {
 			for index := range group {
 				onUnmatched(&group[index])
 			}
@@ -454,10 +471,7 @@ func (p *Pass) matchFinalPolls(worker int) {
 		}
 	}
 	for key, candidates := range sends {
-		slices.SortFunc(candidates, func(first, second datagram) int {
-			delay, _ := p.measureDelay(first.accessTime, second.accessTime)
-			return cmp.Or(cmp.Compare(0, delay), cmp.Compare(first.process, second.process), cmp.Compare(first.access, second.access))
-		})
+		p.sortByCommonTime(candidates)
 		for _, poll := range polls[key] {
 			if count := sort.Search(len(candidates), func(index int) bool { return !p.isEarlier(candidates[index].accessTime, poll) }); count > 0 {
 				p.addAccessEdge(worker, candidates[count-1].accessTime, poll, infer.Edge{Label: candidates[count-1].label, Rule: infer.RuleSendReady, Confidence: infer.Guess})

@@ -44,7 +44,9 @@ func (s *Scanner) AddFileOperation(request *traffic.Request, source *protocol.Op
 			addSignal(source.Key, signalCloseEvent, request.Reply.Last.Time)
 		}
 	case use.MayCreate || use.ChangesNames:
-		addSignal(source.Key, signalNameChange, request.Send.Last.Time)
+		change := s.newNamedSignal(string(source.Key), signalNameChange, request.Send.Last.Time, request.GetAccess())
+		change.isAbsent = source.Kind == protocol.KindDelete
+		s.fileSignals.Append(s.Store, change)
 		if old := &request.Operations[0]; old != source { // a rename
 			addSignal(old.Key, signalOldName, request.Send.Last.Time)
 			addSignal(source.Key, signalNewName, request.Send.Last.Time)
@@ -77,18 +79,33 @@ func (p *Pass) matchSignalsOfName(worker int, signals []fileSignal) {
 	}
 	lastSources, followedSources := map[uint32]accessTime{}, map[uint32]accessTime{}
 	followedOwnSources := map[[2]uint32]accessTime{} // by process and pathHash
+	// originalSources has, by the process and access of a signalLockCheck, the last source that can have created the name that it found.
+	originalSources := map[[2]uint32]accessTime{}
+	creations := map[uint32]accessTime{} // that source by pathHash, if the name has not been removed from any directory since
 	var lastSource accessTime
 	for index := range signals {
-		if signal := &signals[index]; signal.isSource() {
+		signal, guessedSource := &signals[index], lastSource
+		if original, isKnown := originalSources[[2]uint32{signal.process, signal.access}]; isKnown && signal.kind == signalLockCheck {
+			guessedSource = original
+		}
+		if signal.isSource() {
 			lastSources[signal.pathHash], lastSource = signal.accessTime, signal.accessTime
+			if creations[signal.pathHash] = lastSource; signal.isAbsent {
+				creations = map[uint32]accessTime{}
+			}
+		} else if signal.kind == signalNameExists {
+			if _, isKnown := creations[signal.pathHash]; !isKnown && signal.time != unknownAgeTime { // otherwise a change of its entries has set st_ctime
+				creations[signal.pathHash] = lastSource
+			}
+			originalSources[[2]uint32{signal.process, signal.access}] = creations[signal.pathHash]
 		} else if ownSource, hasSource := lastSources[signal.pathHash]; signal.kind == signalLookup {
 			if pair := [2]uint32{signal.process, signal.pathHash}; followedOwnSources[pair] != ownSource {
 				followedOwnSources[pair] = ownSource
 				p.addAccessEdge(worker, ownSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Likely, IsToCheck: signal.isCheck})
 			}
-		} else if (!hasSource || signal.kind == signalLockCheck && ownSource != lastSource) && followedSources[signal.process] != lastSource {
-			followedSources[signal.process] = lastSource
-			p.addAccessEdge(worker, lastSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Guess, IsToCheck: signal.isCheck})
+		} else if (!hasSource || signal.kind == signalLockCheck && ownSource != guessedSource) && followedSources[signal.process] != guessedSource {
+			followedSources[signal.process] = guessedSource
+			p.addAccessEdge(worker, guessedSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Guess, IsToCheck: signal.isCheck})
 		}
 	}
 	if isClose {

@@ -44,6 +44,7 @@ const (
 	signalNameChange
 	signalNameCheck
 	signalLockCheck
+	signalNameExists // it belongs to the signalLockCheck of its access, and its time is one since which that name has existed
 	signalLookup
 	signalNetworkChange
 	signalNetworkRead
@@ -55,8 +56,9 @@ const (
 	signalSharedReceive
 	signalTableChange // this and the next kind are described in packets.go
 	signalPacket
-	signalPathChange // this and the next kind are described in change_times.go
+	signalPathChange // this and the next kinds are described in change_times.go
 	signalChangeTimeCheck
+	signalIntervalCheck
 )
 
 // fileSignal has the time of the Entry of a write or release, and otherwise that of the Exit.
@@ -68,11 +70,13 @@ type fileSignal struct {
 	kind     fileSignalKind
 	// isCheck marks an input among the kinds that an access can have too.
 	isCheck bool
+	// isAbsent marks the removal of a name, and a signalIntervalCheck that follows only those.
+	isAbsent bool
 }
 
 // newSignal returns a signal of the scanned process. Only the time of a check is not after the Entry of a target.
 func (s *Scanner) newSignal(key uint64, made accessTime, pathHash uint32, kind fileSignalKind) fileSignal {
-	return fileSignal{key, made, pathHash, kind, made.access == s.lastEntry.access && made.time <= s.lastEntry.time}
+	return fileSignal{key, made, pathHash, kind, made.access == s.lastEntry.access && made.time <= s.lastEntry.time, false}
 }
 
 func (s *fileSignal) isSource() bool {
@@ -123,12 +127,13 @@ func (fileMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access) e
 	if !mayHavePeer(scanned.Description) || scanned.Entry.Call.IsKernelTransfer() {
 		s.addFileSignals(scanned)
 	}
+	s.addAccessLookup(scanned)
 	s.addPacketSignal(scanned)
 	return nil
 }
 
-// ScanInput implements Matcher. The decoder reports the checks of files, to AddFileOperation and AddExcessCheck.
-func (fileMatcher) ScanInput(*Scanner, *event.Event) {}
+// ScanInput implements Matcher. The decoder reports most checks of files, to AddFileOperation and AddExcessCheck.
+func (fileMatcher) ScanInput(s *Scanner, input *event.Event) { s.addInputLookup(input) }
 
 // Match implements Matcher.
 func (fileMatcher) Match(_ context.Context, p *Pass) error {
@@ -170,6 +175,7 @@ func (s *Scanner) releaseFile(description *descriptor.Description, lastEntry *ev
 	}
 	if description.Kind == descriptor.KindFile && description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY {
 		s.addNamedSignal(description.Path, signalClose, lastEntry.Time, lastEntry.Access)
+		s.addStatusSignal(s.hashProgramOfPath(description.Path), signalStatusChange, lastEntry.Time, lastEntry.Access)
 	}
 }
 
@@ -189,8 +195,6 @@ func (s *Scanner) addFileSignals(made *access.Access) {
 		}
 		s.hasRecordLock[description.Inode] = true
 		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber()) // it may cover only a range
-	case call.IsExec():
-		s.addNamedSignal(s.reader.GetTable().ResolvePaths(made.Entry)[0], signalLookup, made.Exit.Time, made.GetNumber())
 	case made.Exit.Result == 0:
 	case made.IsReceive():
 		s.addFileSignal(description, signalRead, made.Exit.Time, made.GetNumber())
@@ -227,11 +231,15 @@ func (s *Scanner) addAbandonedLocks() {
 }
 
 func (s *Scanner) addNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) {
+	s.fileSignals.Append(s.Store, s.newNamedSignal(name, kind, instant, accessNumber))
+}
+
+func (s *Scanner) newNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) fileSignal {
 	key := infer.CombineHashes(xxhash.Sum64String(s.script.BootID), xxhash.Sum64String(path.Base(name)))
 	if kind >= signalNameChange && kind <= signalLookup {
 		key = infer.CombineHashes(key, stateName)
 	}
-	s.fileSignals.Append(s.Store, s.newSignal(key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind))
+	return s.newSignal(key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind)
 }
 
 // addAddressSignal takes the state of the address that a change makes, or that a bind finds. Scripts bind one as a lock.
@@ -294,13 +302,13 @@ func (p *Pass) matchFileSignals(worker int) {
 				followedCounts[name] = count
 			}
 			if key, isRenamed := newKeys[[2]uint64{signal.key, uint64(signal.pathHash)}]; isRenamed && signal.kind == signalClose {
-				byKey[key[0]] = append(byKey[key[0]], fileSignal{key[0], accessTime{signal.time, uint32(process), signal.access}, uint32(key[1]), signalClose, false})
+				byKey[key[0]] = append(byKey[key[0]], fileSignal{key[0], accessTime{signal.time, uint32(process), signal.access}, uint32(key[1]), signalClose, false, false})
 			}
 			if key := signal.key; hasTarget[key] && (hasSource[key] || signal.isFrequent()) {
 				if ended := p.deaths[uint32(process)]; signal.kind != signalAbandon {
-					byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.pathHash, signal.kind, signal.isCheck})
+					byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.pathHash, signal.kind, signal.isCheck, signal.isAbsent})
 				} else if ended != nil && ended.kill.access != 0 {
-					byKey[key] = append(byKey[key], fileSignal{key, ended.kill, 0, signalRelease, false})
+					byKey[key] = append(byKey[key], fileSignal{key, ended.kill, 0, signalRelease, false, false})
 				}
 			}
 		}

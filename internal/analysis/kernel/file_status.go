@@ -25,7 +25,7 @@ func (s *Scanner) hashStatusOfPath(path []byte) uint64 {
 }
 
 func (s *Scanner) addStatusSignal(key uint64, kind fileSignalKind, instant int64, accessNumber uint64) {
-	s.fileSignals.Append(s.Store, fileSignal{key: key, accessTime: accessTime{time: instant, access: uint32(accessNumber)}, kind: kind})
+	s.fileSignals.Append(s.Store, s.newSignal(key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind))
 }
 
 // addStatusSignals takes an operation of a request to the file system.
@@ -46,7 +46,7 @@ func (p *Pass) allSignals(firstKind, lastKind fileSignalKind) iter.Seq[fileSigna
 	return func(yield func(fileSignal) bool) {
 		for process := range p.scans {
 			for stored := range p.scans[process].fileSignals.All(p.Store) {
-				signal := fileSignal{stored.key, accessTime{stored.time, uint32(process), stored.access}, stored.pathHash, stored.kind, stored.isCheck}
+				signal := fileSignal{stored.key, accessTime{stored.time, uint32(process), stored.access}, stored.pathHash, stored.kind, stored.isCheck, stored.isAbsent}
 				if firstKind <= signal.kind && signal.kind <= lastKind && !yield(signal) {
 					return
 				}
@@ -82,7 +82,7 @@ func (p *Pass) matchStatusChecks(worker int) {
 		count := sort.Search(len(ofFile), func(index int) bool { return ofFile[index].time > check.time })
 		if count > 0 && ofFile[count-1].access > followedAccesses[ofFile[count-1].process] {
 			followedAccesses[ofFile[count-1].process] = ofFile[count-1].access
-			p.addAccessEdge(worker, ofFile[count-1], check.accessTime, infer.Edge{Label: p.AddChannelLabel(traffic.FileChannelName), Rule: infer.RuleWriteRead, Confidence: infer.Likely, IsToCheck: true})
+			p.addAccessEdge(worker, ofFile[count-1], check.accessTime, infer.Edge{Label: p.AddChannelLabel(traffic.FileChannelName), Rule: infer.RuleWriteRead, Confidence: infer.Likely, IsToCheck: check.isCheck})
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"reprise/internal/analysis/infer"
 )
@@ -21,6 +22,7 @@ type nestedScripts struct {
 // matchNestedScripts adds the edges from the exec of each launcher to the start of its scripts.
 func (m *processPass) matchNestedScripts() {
 	m.nested = nestedScripts{byLauncher: map[uint32][]uint32{}, replaced: map[uint32]uint32{}, wrapperPIDs: map[uint32][]uint32{}}
+	var unmatched []accessTime
 	for index := range m.Processes {
 		process := &m.Processes[index]
 		if process.Parent >= 0 || m.scans[index].lastEntry.access == 0 {
@@ -40,12 +42,49 @@ func (m *processPass) matchNestedScripts() {
 		if isFound {
 			m.nested.byLauncher[launcher] = append(m.nested.byLauncher[launcher], start.process)
 			m.addMatch(infer.RuleForkStart, m.scans[launcher].lastEntry, start, 1)
+		} else {
+			unmatched = append(unmatched, start)
 		}
 	}
+	m.matchOrphanedScripts(unmatched)
 	for _, scripts := range m.nested.byLauncher {
 		m.matchScriptSequence(scripts)
 	}
 	m.addForwardedKills()
+}
+
+// maxOrphanDelay is the time from the end of a launcher within which a script that it has left in the background is assumed to start.
+const maxOrphanDelay = int64(5 * time.Second)
+
+// matchOrphanedScripts takes the starts of the scripts that have no launcher among their ancestors. The kernel gives an orphan to init or
+// to another ancestor of its launcher. So a script with such a parent is guessed to follow the exec of each launcher that has just run.
+func (m *processPass) matchOrphanedScripts(starts []accessTime) {
+	byHost := map[string][]accessTime{}
+	for index, scan := range m.scans {
+		if bootID := m.Processes[index].Script.BootID; scan.isUnrecorded() {
+			byHost[bootID] = append(byHost[bootID], scan.lastEntry)
+		}
+	}
+	for _, execs := range byHost {
+		slices.SortStableFunc(execs, func(first, second accessTime) int { return cmp.Compare(first.time, second.time) })
+	}
+	for _, start := range starts {
+		script := m.Processes[start.process].Script
+		execs := byHost[script.BootID]
+		count := sort.Search(len(execs), func(index int) bool { return execs[index].time >= start.time })
+		for _, exec := range execs[max(count-maxCandidateCount, 0):count] {
+			scan := m.scans[exec.process]
+			isAdopted := script.ParentPID == 1 || slices.Contains(m.Processes[exec.process].Script.AncestorPIDs, script.ParentPID)
+			if isAdopted && m.namespaces[exec.process] == m.namespaces[start.process] && (!scan.lifecycle.hasEnded || start.time <= scan.span.lastTime+maxOrphanDelay) {
+				m.addAccessEdge(0, exec, start, infer.Edge{Label: m.label, Rule: infer.RuleForkStart, Confidence: infer.Guess})
+			}
+		}
+	}
+}
+
+// isUnrecorded reports whether the last access of the process executed a program that is not recorded.
+func (s *processScan) isUnrecorded() bool {
+	return s.lifecycle.unrecordedExec != 0 && s.lifecycle.unrecordedExec == s.lastEntry.access
 }
 
 // matchScriptSequence takes the scripts of one launcher, and guesses that it awaited the last that had ended before it started another.
@@ -108,9 +147,8 @@ func (m *processPass) findLauncher(start accessTime, pid uint32) (launcher uint3
 		return 0, false
 	}
 	scan := m.scans[launcher]
-	isUnrecorded := scan.lifecycle.unrecordedExec != 0 && scan.lifecycle.unrecordedExec == scan.lastEntry.access
 	isRunning := !scan.lifecycle.hasEnded || scan.span.lastTime >= start.time
-	return launcher, isUnrecorded && isRunning
+	return launcher, scan.isUnrecorded() && isRunning
 }
 
 // findOutermost returns the first launcher that had the PID of process, or else process.

@@ -39,6 +39,7 @@ type Scanner struct {
 	lastForkAccess uint64
 
 	fileScanner
+	lookupScanner
 	callbackScanner
 	transfers transferScanner
 	semaphoreScanner
@@ -91,6 +92,7 @@ func (s *Scanner) addEntry(entry *event.Event) {
 	s.lastEntry = accessTime{entry.Time, s.process, uint32(entry.Access)}
 	s.lifecycle.addInputChecks(s.lastEntry)
 	s.addValueReads(s.lastEntry)
+	s.addPendingChecks(s.lastEntry)
 	if len(s.checkedOutputs) > 0 {
 		s.addOutputRelays(s.lastEntry)
 	}

@@ -155,6 +155,8 @@ type Operation struct {
 	IsMaintained bool
 	// IsLogin is true for the read of an accepted login, which no view or trigger links to a table.
 	IsLogin bool
+	// IsRelative is true for a KindWrite whose value the component computes from the one that it replaces. It does not affect inference.
+	IsRelative bool
 	// InsertsRow is true for a write that adds a row with its Key, and replaces none.
 	InsertsRow bool
 	// IsSharedCommit is true for a write whose Value another session may have replaced in a shared candidate.

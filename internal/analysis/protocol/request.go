@@ -165,6 +165,8 @@ type Request struct {
 	IsFragment bool
 	// Summarize returns the text for GetRawSummary, which may exceed MaxSummaryPartSize.
 	Summarize func(*Request) Summary
+	// IsExitStatus is true for the non-zero exit status of an SSH command. Its channel has the request itself.
+	IsExitStatus bool
 }
 
 // Watch is a key that a client has watched, with the times of the request that began that.

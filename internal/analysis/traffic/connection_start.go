@@ -43,7 +43,7 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 		owner.connections[peer] = connection
 	default:
 		if len(owner.connections) == 0 {
-			owner.hasSentFirst, owner.firstPort = peer.IP.IsValid(), peer.IP.Port()
+			owner.hasSentFirst, owner.firstPort = peer.IP.IsValid() && !isAnnouncement(description, peer), peer.IP.Port()
 		}
 		if zone := descriptor.ParseZone(message.Address); isDatagram && zone != 0 {
 			description = new(*description)
@@ -61,6 +61,12 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 		owner.fileTransfer = &fileTransfer{peer.IP.Addr(), connection}
 	}
 	return connection, nil
+}
+
+// isAnnouncement reports whether the first send of a socket goes to its own port on one other host, as between two servers.
+// A datagram from a third host is then no reply to it, although it has that port.
+func isAnnouncement(description *descriptor.Description, peer descriptor.Address) bool {
+	return description.Local.IP.Port() == peer.IP.Port() && !description.MayBroadcast && !peer.IP.Addr().IsMulticast()
 }
 
 // startConnection recognizes TLS and SSH by the first chunk.

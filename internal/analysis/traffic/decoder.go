@@ -312,9 +312,13 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 }
 
 func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *descriptor.Table) error {
-	if made.Entry.Call == unix.SYS_SPLICE && hasUnrecordedPayload(made) {
-		if target := table.Get(made.Entry.GetTargetDescriptor()); target.IsSocket() {
+	isSplicedSend := false
+	if made.Entry.Call == unix.SYS_SPLICE {
+		if target := table.Get(made.Entry.GetTargetDescriptor()); target.IsSocket() && hasUnrecordedPayload(made) {
 			d.markConnection(target, (*decode.Connection).MarkGap)
+		} else if isSplicedSend = target.IsSocket() && made.HasTransferredPayload(); isSplicedSend {
+			made = new(*made)
+			made.Description = target
 		}
 	}
 	made = resolveConsole(made)
@@ -327,11 +331,11 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	}
 	d.addRoutingError(made)
 	isUnrecordedSend := made.Entry.Call == unix.SYS_SENDFILE && hasUnrecordedPayload(made)
-	isSend := made.IsSend() || isUnrecordedSend
+	isSend := made.IsSend() || isUnrecordedSend || isSplicedSend
 	if hasUnrecordedPayload(made) {
 		d.markConnection(made.Description, (*decode.Connection).MarkGap)
 	}
-	if made.Description.IsAccepted || made.Description.IsPair || !isSend && (!made.IsReceive() || made.IsPeek()) {
+	if made.Description.IsAccepted || made.Description.IsPair || !isSend && !made.HasTransferredPayload() && (!made.IsReceive() || made.IsPeek()) {
 		return nil
 	}
 	if d.emitShared(made.Description, made.GetNumber()) {
@@ -351,6 +355,9 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	}
 	d.reportServerClose(made)
 	tag := newTag(made)
+	if isSplicedSend {
+		tag.Time = made.Entry.Time
+	}
 	for _, message := range d.messages {
 		added := chunk{message.Payload, tag, isSend}
 		if len(message.Payload) == 0 || d.deferChunk(made.Description, added) {
@@ -374,11 +381,13 @@ func (d *Decoder) addSocketChunk(ctx context.Context, description *descriptor.De
 }
 
 func hasUnrecordedPayload(made *access.Access) bool {
-	return (made.Entry.Call == unix.SYS_SENDFILE && !made.IsSend() || made.Entry.Call == unix.SYS_SPLICE || made.IsDiscard() && !made.IsPeek()) && made.Exit != nil && made.Exit.Result > 0
+	return ((made.Entry.Call == unix.SYS_SENDFILE || made.Entry.Call == unix.SYS_SPLICE) && !made.HasTransferredPayload() ||
+		made.IsDiscard() && !made.IsPeek()) && made.Exit != nil && made.Exit.Result > 0
 }
 
 func isEndOfStream(made *access.Access) bool {
-	return made.Exit != nil && made.Exit.Result == 0 && made.IsReceive() && !made.IsEmptyReceive()
+	return made.Exit != nil && made.Exit.Result == 0 &&
+		(made.IsReceive() && !made.IsEmptyReceive() || made.Entry.Call == unix.SYS_SPLICE && made.Entry.Arguments[4] != 0 && made.Description.IsSocket())
 }
 
 // markConnection applies mark to the decoder of a connected socket, if it has one.
@@ -404,7 +413,9 @@ func (c *Connection) addChunk(added chunk) {
 }
 
 func (d *Decoder) emitRequest(connection *Connection, request *protocol.Request) {
-	connection.RequestCount++
+	if !request.IsExitStatus {
+		connection.RequestCount++
+	}
 	d.request.ID.Number++
 	d.request.Request, d.request.Connection = request, connection
 	d.handler.OnRequest(&d.request)

@@ -131,8 +131,24 @@ func TestPassedSocketKeepsItsServerIfClientsReceiveOutOfOrder(t *testing.T) {
 }
 
 func TestRepliesOfAnAnnouncedServerAreNoRequests(t *testing.T) {
+	for name, test := range map[string]struct{ port, registry, client string }{
+		"ephemeral port": {":0", "10.0.1.1:7001", "10.0.1.2:40000"},
+		"fixed port":     {":7000", "10.0.1.1:7001", "10.0.1.2:40000"},
+		"shared port":    {":7000", "10.0.1.1:7000", "10.0.1.2:7000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := eventtest.NewLog()
+			server := log.AddScript("server", clientHost).BindDatagramSocket(3, clientHost+test.port).SendDatagram(3, test.registry, "hello")
+			server.ReceiveDatagram(3, test.client, "question").SendDatagram(3, test.client, "reply")
+			requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return string(request.Send.Bytes) }), "hello")
+		})
+	}
+}
+
+func TestDiscoveryFromASharedPortHasRequests(t *testing.T) {
 	log := eventtest.NewLog()
-	server := log.AddScript("server", clientHost).BindDatagramSocket(3, clientHost+":0").SendDatagram(3, "10.0.1.1:7001", "hello")
-	server.ReceiveDatagram(3, "10.0.1.2:40000", "question").SendDatagram(3, "10.0.1.2:40000", "reply")
-	requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return string(request.Send.Bytes) }), "hello")
+	client := log.AddScript("client", clientHost).BindDatagramSocket(3, clientHost+":7000")
+	client.AddInput(unix.SYS_SETSOCKOPT, 0, nil, 3, unix.SOL_SOCKET, unix.SO_BROADCAST).SendDatagram(3, "10.0.1.255:7000", "discover")
+	client.ReceiveDatagram(3, "10.0.1.2:7000", "here").SendDatagram(3, "10.0.1.2:7000", "set")
+	requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return string(request.Send.Bytes) }), "discover", "set")
 }

@@ -77,7 +77,7 @@ func (d *Decoder) emitSSHFailure(connection *Connection, failure *ssh.Failure) {
 		Send:    protocol.Message{End: 1, First: failure.RequestTag, Last: failure.RequestTag},
 		Reply:   protocol.Message{End: 1, First: failure.ReplyTag, Last: failure.ReplyTag},
 		Outcome: protocol.OutcomeFailed, PossibleOperations: []protocol.Operation{protocol.NewStateRead()},
-		Action: failure.Action, ErrorClass: failure.ErrorClass,
+		Action: failure.Action, ErrorClass: failure.ErrorClass, IsExitStatus: failure.IsExitStatus,
 		Summarize: func(request *protocol.Request) protocol.Summary {
 			return protocol.NewSummary(request, failure.Request, failure.Reply)
 		},

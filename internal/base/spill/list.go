@@ -193,3 +193,10 @@ func (c *Cursor[T]) ReadBatch() []T {
 	c.next += len(c.unread)
 	return c.unread
 }
+
+// Clone returns an independent cursor at the same record. It is valid until c reads another block.
+func (c *Cursor[T]) Clone() Cursor[T] {
+	cloned := *c
+	cloned.records = nil
+	return cloned
+}

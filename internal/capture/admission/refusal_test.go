@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
+	"reprise/testbed/knownissue"
 )
 
 func newTestClient(t *testing.T, timeout time.Duration) Client {
@@ -141,6 +142,23 @@ func TestRefusalOnTmpfsIsNotDurable(t *testing.T) {
 	if _, err := client.Admit(&event.Script{Run: "run"}); !errors.Is(err, errVolatile) || len(readRefusals(t, client)) != 2 {
 		t.Errorf("Admit returned %v and left %d files, expected errVolatile and 2", err, len(readRefusals(t, client)))
 	}
+}
+
+// An invalid path stands for a spool whose disk has failed, and the removal of the tmpfs directory for a reboot.
+func TestRefusalSurvivesFailedDiskAndReboot(t *testing.T) {
+	directory, err := os.MkdirTemp("/dev/shm", "reprise-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	client := Client{SocketPath: filepath.Join(directory, "agent.sock"), SpoolDirectory: filepath.Join(os.DevNull, "agent"), AdmissionTimeout: time.Minute}
+	_, _ = client.Admit(&event.Script{Run: "run"})
+	if count := len(readRefusals(t, client)); os.RemoveAll(directory) != nil || count != 1 {
+		t.Fatalf("Admit left %d files, expected 1 that can be removed", count)
+	}
+	if len(readRefusals(t, client)) == 0 {
+		err = errors.New("the refusal is lost")
+	}
+	knownissue.ExpectFailure(t, "volatile-refusal-is-lost-at-reboot", "is lost", err)
 }
 
 func TestAdmitGivesUpWhileEverySyncHangs(t *testing.T) {

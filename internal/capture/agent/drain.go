@@ -104,7 +104,8 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 		if p.source.IsReleased() {
 			delete(s.processes, p.source)
 		}
-	case p.watchedPID == 0 && !p.hasExited && (isDrained || p.source.StartTime != 0 || p.source.Number == event.RootProcess):
+	case p.watchedPID == 0 && !p.hasExited && !p.orphanSearch.hasLostAncestor &&
+		(isDrained || p.source.StartTime != 0 || p.source.Number == event.RootProcess):
 		a.watchProcess(p)
 		hasBacklog = hasBacklog || p.hasExited
 		isDrained = isDrained && p.watchedPID == 0 && !p.hasExited // only the next pass sees whether it is a zombie

@@ -37,14 +37,14 @@ func (w *exitWatcher) watchProcess(p *process, pid int, latestStart int64) error
 	pidfd, err := unix.PidfdOpen(pid, 0)
 	// The last two say that a thread or a process group has the ID by now.
 	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOENT) {
-		p.markExited(event.UnknownStatus)
+		p.noteWatchedExit(pid, event.UnknownStatus)
 		return nil
 	}
 	if err != nil {
 		return fmt.Errorf("pidfd_open(%d): %w", pid, err)
 	}
 	if latestStart != 0 && readProcessStatus(pid).startTime > latestStart && (p.source.Number == event.RootProcess || !hasClockOffset(pid)) {
-		p.markExited(event.UnknownStatus)
+		p.noteWatchedExit(pid, event.UnknownStatus)
 		return unix.Close(pidfd)
 	}
 	if err := unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, pidfd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(pidfd)}); err != nil {
@@ -87,7 +87,7 @@ func (w *exitWatcher) markExitedProcesses() {
 				if w.aliveTime > p.watchTime && (p.source.InitPID == 0 || p.source.Number == event.RootProcess) {
 					p.source.AliveTime = w.aliveTime
 				}
-				p.markExited(readWaitStatus(p.pidfd, p.watchedPID))
+				p.noteWatchedExit(p.watchedPID, readWaitStatus(p.pidfd, p.watchedPID))
 				w.forgetProcess(p)
 			} else {
 				return // a forked copy of a closed pidfd keeps it in the set until the exec

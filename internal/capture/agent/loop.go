@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -137,7 +138,9 @@ func (a *Agent) cleanUp(now time.Time) {
 	a.removeIdleRuns(now)
 	a.removeOldMappedFiles(now)
 	a.sources.mounts.updateIfDue(now)
-	a.files.removeUnused(now)
+	a.files.removeUnused(now, !slices.ContainsFunc(a.scripts, func(s *script) bool {
+		return s.processes != nil && s.reader.GetReferences().Count != s.references.saved.Count
+	}))
 }
 
 // trimRings trims each ring about once per cleanupInterval. It leaves most of a pass to the events.

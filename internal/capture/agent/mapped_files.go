@@ -58,14 +58,17 @@ func findMappedFile(e *event.Event) (path []byte, version fileVersion, exists bo
 // closes a file once neither the cache nor an unsaved segment has it. A file on a mount that may be
 // unmounted is copied to memory instead. The cache is safe for concurrent use.
 type fileCache struct {
-	mutex         sync.Mutex
-	entries       map[fileVersion]*fileCacheEntry
-	copies        sync.Map // of weak.Pointer[os.File], by event.Hash
-	copiedSize    atomic.Int64
-	checkTime     time.Time // of the latest removeDeleted
-	isChecking    atomic.Bool
-	sentHashes    sentHashLog
-	openSentFiles sync.Map // by a channel that is closed with the file, the UID of its sender
+	mutex      sync.Mutex
+	entries    map[fileVersion]*fileCacheEntry
+	copies     sync.Map // of weak.Pointer[os.File], by event.Hash
+	copiedSize atomic.Int64
+	checkTime  time.Time // of the latest removeDeleted
+	isChecking atomic.Bool
+	// evictedFiles are the deleted files that are still open, and collectionRound counts the calls of removeDeleted since the last was added.
+	evictedFiles    []weak.Pointer[os.File]
+	collectionRound int
+	sentHashes      sentHashLog
+	openSentFiles   sync.Map // by a channel that is closed with the file, the UID of its sender
 	// ringCopyMutex keeps a copy in a ring file from being freed while it is read.
 	ringCopyMutex sync.RWMutex
 }
@@ -75,9 +78,10 @@ type fileCacheEntry struct {
 	lastUsed time.Time
 	checksum uint32          // from checksumRecurringFile
 	isReader map[uint32]bool // by UID
-	// permanentFile, unless it is nil, keeps the entry for as long as it has a link, since a script may run it and then delete it.
-	permanentFile *os.File
-	isDeleted     bool // as of the latest removeDeleted
+	file     *os.File        // closed once the blob has a copy
+	// isPermanent keeps the entry for as long as it has a link, since a script may run it and then delete it.
+	isPermanent bool
+	isDeleted   bool // as of the latest removeDeleted
 }
 
 const (
@@ -125,9 +129,7 @@ func (c *fileCache) addFile(file *os.File, expected fileVersion, readerUID uint3
 			return created, err
 		}
 		entry = &fileCacheEntry{checksum: checksum, getBlob: sync.OnceValues(createBlob), isReader: map[uint32]bool{}}
-		if c.entries[version] = entry; isPermanent {
-			entry.permanentFile = file
-		}
+		c.entries[version], entry.file, entry.isPermanent = entry, file, isPermanent
 	} else {
 		defer file.Close()
 	}
@@ -157,11 +159,11 @@ func (c *fileCache) reserveEntry() {
 	}
 }
 
-func (c *fileCache) removeUnused(now time.Time) {
+func (c *fileCache) removeUnused(now time.Time, areReferencesSaved bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for version, entry := range c.entries {
-		if now.Sub(entry.lastUsed) > fileCacheLifetime && entry.permanentFile == nil {
+		if now.Sub(entry.lastUsed) > fileCacheLifetime && !entry.isPermanent {
 			delete(c.entries, version)
 		}
 	}
@@ -169,7 +171,7 @@ func (c *fileCache) removeUnused(now time.Time) {
 		c.checkTime = now
 		go func() { // the disk may hang
 			defer c.isChecking.Store(false)
-			c.removeDeleted()
+			c.removeDeleted(areReferencesSaved)
 		}()
 	}
 }

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"testing"
+	"weak"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,11 +53,31 @@ func TestDeletedFileIsReleasedWithinSeconds(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	cache := fileCache{entries: map[fileVersion]*fileCacheEntry{{}: {permanentFile: file}}}
+	cache := fileCache{entries: map[fileVersion]*fileCacheEntry{{}: {file: file, isPermanent: true}}}
 	for index, expectedCount := range []int{1, 1, 0} {
-		if cache.removeDeleted(); len(cache.entries) != expectedCount {
+		if cache.removeDeleted(false); len(cache.entries) != expectedCount {
 			t.Fatalf("check %d leaves %d entries, expected %d", index, len(cache.entries), expectedCount)
 		}
 		_ = os.Remove(file.Name())
+	}
+}
+
+func TestDeletedFileIsClosedAfterItsLastUse(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	file, err := os.Create(filepath.Join(t.TempDir(), "tool"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = os.Remove(file.Name())
+	cache, pointer := fileCache{entries: map[fileVersion]*fileCacheEntry{{}: {file: file}}}, weak.Make(file)
+	for range 2 {
+		if cache.removeDeleted(false); len(cache.entries) != 1 {
+			t.Fatal("a file that may have been sent is evicted before its reference is saved")
+		}
+	}
+	cache.removeDeleted(true)
+	runtime.KeepAlive(file)
+	if cache.removeDeleted(true); pointer.Value() != nil {
+		t.Error("the file is not collected at the first check after its last use")
 	}
 }

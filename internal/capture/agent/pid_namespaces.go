@@ -102,6 +102,55 @@ type orphanSearch struct {
 	parent    *ring.Process
 	task      *heldTask[[]uint32]
 	isApplied bool
+	// hasLostAncestor says that the process with the InitPID has ended, and may only have joined its namespace.
+	hasLostAncestor bool
+}
+
+// noteWatchedExit takes the end of the process pid, which is p or stands for it. Only the first process of a namespace kills the others.
+func (p *process) noteWatchedExit(pid int, waitStatus int64) {
+	initPID := p.source.InitPID
+	maySurvive := uint32(pid) == initPID && p.source.PID > 1 && p.source.Number != event.RootProcess && initPID != p.script.Script.InitPID
+	hasParentInside := true // also if the parent has ended
+	for other := range p.script.processes {
+		if !maySurvive {
+			break
+		}
+		maySurvive = other.InitPID != initPID || other.PID != 1
+		hasParentInside = hasParentInside && (other.Number != p.source.Parent || other.InitPID == initPID)
+	}
+	if maySurvive && hasParentInside && !p.orphanSearch.hasLostAncestor {
+		p.orphanSearch = orphanSearch{hasLostAncestor: true}
+	} else {
+		p.markExited(waitStatus)
+	}
+}
+
+// listRingUsers returns the outer IDs of the processes with the ID innerPID that use the ring file ringName.
+func listRingUsers(innerPID uint32, ringName string) []uint32 {
+	candidates := []uint32{}
+	directories, _ := filepath.Glob("/proc/[1-9]*") // the pattern is valid
+	for _, directory := range directories {
+		if ids, _ := readProcessIDs(directory); len(ids) >= 2 && ids[len(ids)-1] == innerPID && usesRing(directory, ringName) {
+			candidates = append(candidates, ids[0])
+		}
+	}
+	return candidates
+}
+
+// usesRing reads the mappings twice, since a process has only a descriptor of the ring during an exec.
+func usesRing(directory, ringName string) bool {
+	isMapped := func() bool {
+		content, _ := os.ReadFile(directory + "/maps")
+		return strings.Contains(string(content), ringName)
+	}
+	if isMapped() {
+		return true
+	}
+	links, _ := filepath.Glob(directory + "/fd/*") // the pattern is valid
+	return slices.ContainsFunc(links, func(link string) bool {
+		target, _ := os.Readlink(link)
+		return strings.HasSuffix(target, ringName)
+	}) || isMapped()
 }
 
 // watchOrphan follows a visit of a drained process that has not ended. It returns false while it is finding out whether p is alive.
@@ -111,11 +160,18 @@ func (a *Agent) watchOrphan(p *process) (isSettled bool) {
 		return true
 	}
 	if search.task == nil {
-		if search.hasRunningParent(p) {
+		if !search.hasLostAncestor && search.hasRunningParent(p) {
 			return true
 		}
 		innerPID, initPID := source.PID, source.InitPID
-		search.task = startHeldTask(a, p, func() []uint32 { return listOuterPIDs(innerPID, initPID) })
+		ringName, hasLostAncestor := filepath.Base(p.script.pathPrefix)+ringSuffix, search.hasLostAncestor
+		search.task = startHeldTask(a, p, func() []uint32 {
+			// In a joined namespace, an orphan no longer descends from the process initPID.
+			if ids, _ := readProcessIDs(fmt.Sprint("/proc/", initPID)); hasLostAncestor || len(ids) > 0 && ids[len(ids)-1] != 1 {
+				return listRingUsers(innerPID, ringName)
+			}
+			return listOuterPIDs(innerPID, initPID)
+		})
 	}
 	search.isApplied = search.task.isDone
 	switch candidates := search.task.result; {
@@ -125,6 +181,9 @@ func (a *Agent) watchOrphan(p *process) (isSettled bool) {
 	case len(candidates) == 1:
 		a.exits.forgetProcess(p)
 		a.logIfFailed("cannot watch an orphan in a container", a.exits.watchProcess(p, int(candidates[0]), 0))
+	}
+	if search.hasLostAncestor && search.isApplied && !p.hasExited && p.watchedPID == 0 {
+		p.markExited(event.UnknownStatus) // nothing else would end it
 	}
 	return false
 }

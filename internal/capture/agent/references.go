@@ -37,6 +37,7 @@ type mappedFileKey struct {
 	version             fileVersion
 	path, credentials   string
 	isSent, isUnscanned bool
+	mayBeLeased         bool // opening the file might kill the script
 }
 
 // mappedFile is the result of looking up a mapped file.
@@ -125,7 +126,8 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 		return true
 	}
 	key := mappedFileKey{version: version, path: string(path), credentials: fmt.Sprint(p.script.Credentials),
-		isSent: e.Buffers.Find(event.RoleSentFile) != nil, isUnscanned: e.Buffers.Find(event.RoleUnscanned) != nil}
+		isSent: e.Buffers.Find(event.RoleSentFile) != nil, isUnscanned: e.Buffers.Find(event.RoleUnscanned) != nil,
+		mayBeLeased: p.script.reader != nil && p.script.reader.HasWriteLease()}
 	if sites.MayRecur(version.changed.Nano()) {
 		key.process = event.ProcessKey{Script: p.script.Script.ID, Number: p.source.Number}
 	}
@@ -180,6 +182,11 @@ func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader cre
 	defer cancel()
 	var found *blob
 	err := retryRead(ctx, func() (err error) {
+		if key.mayBeLeased {
+			if found = a.findCopiedFile(key.version, reader); found != nil {
+				return nil
+			}
+		}
 		if key.isSent {
 			found, err = a.files.getSentBlob(key.path, key.version, reader, pid)
 		} else {

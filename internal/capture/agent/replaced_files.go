@@ -3,14 +3,15 @@ package agent
 // A script that upgrades a program may run it, and rename or delete it before the agent has read its ring.
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"syscall"
 	"time"
+	"weak"
 
 	"golang.org/x/sys/unix"
 )
@@ -89,19 +90,63 @@ func (c *fileCache) findReplacedFile(path string, expected fileVersion, reader c
 const deletionCheckInterval = 3 * time.Second
 
 // removeDeleted frees the space of the files that had no link at the previous call.
-func (c *fileCache) removeDeleted() {
+// One that is not on a permanent mount may have been sent, and stays until areReferencesSaved.
+func (c *fileCache) removeDeleted(areReferencesSaved bool) {
 	c.mutex.Lock()
-	entryCount := len(c.entries)
-	maps.DeleteFunc(c.entries, func(_ fileVersion, entry *fileCacheEntry) bool { return entry.isDeleted })
-	entries := slices.Collect(maps.Values(c.entries))
-	c.mutex.Unlock()
-	if len(entries) < entryCount {
-		runtime.GC() // closes those that no unsaved segment has
-	}
-	for _, entry := range entries {
-		if entry.permanentFile != nil {
-			info, err := entry.permanentFile.Stat()
-			entry.isDeleted = err != nil || info.Sys().(*syscall.Stat_t).Nlink == 0
+	for version, entry := range c.entries {
+		if entry.isDeleted && (entry.isPermanent || areReferencesSaved) {
+			delete(c.entries, version)
+			c.evictedFiles, c.collectionRound = append(c.evictedFiles, weak.Make(entry.file)), 0
 		}
 	}
+	entries := slices.Collect(maps.Values(c.entries))
+	c.mutex.Unlock()
+	c.closeEvictedFiles()
+	for _, entry := range entries {
+		entry.isDeleted = isUnlinked(entry.file)
+	}
+}
+
+// closeEvictedFiles closes those that no lookup, process or unsaved segment has any longer. A daemon may keep one for months.
+func (c *fileCache) closeEvictedFiles() {
+	const slowInterval = 10 // in rounds; it applies after as many
+	c.evictedFiles = slices.DeleteFunc(c.evictedFiles, func(file weak.Pointer[os.File]) bool { return file.Value() == nil })
+	if len(c.evictedFiles) > 0 && (c.collectionRound < slowInterval || c.collectionRound%slowInterval == 0) {
+		runtime.GC()
+	}
+	c.collectionRound++
+}
+
+// isUnlinked is false for a closed file, and never waits for a server.
+func isUnlinked(file *os.File) bool {
+	status := unix.Statx_t{Nlink: 1}
+	if connection, err := file.SyscallConn(); err == nil {
+		_ = connection.Control(func(descriptor uintptr) {
+			_ = unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &status)
+		})
+	}
+	return status.Nlink == 0
+}
+
+// releaseFile makes each descriptor that the cache has of the file of handle refer to a copy in memory instead.
+func (c *fileCache) releaseFile(handle *os.File) error {
+	var status unix.Stat_t
+	err := unix.Fstat(int(handle.Fd()), &status)
+	c.mutex.Lock()
+	entries := maps.Clone(c.entries)
+	c.mutex.Unlock()
+	for version, entry := range entries {
+		if version.device != status.Dev || version.inode != status.Ino {
+			continue
+		}
+		original, _ := entry.getBlob() // a failure has closed the file
+		if original == nil || original.file != entry.file {
+			continue
+		}
+		if copied := c.getCopy(original); copied != nil {
+			err = errors.Join(err, unix.Dup3(int(copied.Fd()), int(entry.file.Fd()), unix.O_CLOEXEC))
+			runtime.AddCleanup(entry.file, func(*os.File) {}, copied) // the copy counts against maxCopiedSize for as long
+		}
+	}
+	return err
 }

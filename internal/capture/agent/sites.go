@@ -36,6 +36,8 @@ func (a *Agent) receiveFile(request sites.Request, sent *os.File, uid uint32) {
 		a.logIfFailed("cannot keep the mapped file of a container", a.files.addSentFile(sent, uid))
 	case sites.RequestKeepSource:
 		a.logIfFailed("cannot keep a large file that a script reads", a.sources.addSource(sent, uid))
+	case sites.RequestReleaseFile:
+		a.logIfFailed("cannot close a mapped file for a lease", a.files.releaseFile(sent))
 	case sites.RequestCloseFiles:
 		a.files.waitUntilCopied(uid)
 	default:

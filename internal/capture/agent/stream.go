@@ -199,6 +199,15 @@ func (s *stream) encodeIncoming(ctx context.Context) {
 	}
 }
 
+// saveWitness makes the loss of the group of writer detectable. It retries until ctx ends, and the stores then save one after the seal.
+func (u *uploader) saveWitness(ctx context.Context, writer *quorum.StreamWriter) {
+	for errors.Is(writer.SaveWitness(u.ctx), quorum.ErrNoQuorum) {
+		if retry.SleepFor(ctx, retry.MaxDelay) != nil {
+			return
+		}
+	}
+}
+
 func (s *stream) openWriter() {
 	if !isRefusalStream(s.name) {
 		s.name = rand.Text()
@@ -299,6 +308,9 @@ func (s *stream) appendUpload(next *upload) error {
 // removeSaved drops the saved prefix of the queue, and replaces a writer that has failed.
 func (s *stream) removeSaved(ctx context.Context) {
 	saved, err := s.writer.GetSaved()
+	if writer := s.writer; s.savedLength == 0 && saved.Length > 0 && s.isAdmissions && len(s.stores.GetStoreNames()) > quorum.GroupSize {
+		s.goroutines.Go(func() { s.saveWitness(ctx, writer) })
+	}
 	if isRefusalStream(s.name) && errors.Is(err, quorum.ErrRemoved) { // its one segment was saved earlier
 		saved.Length, err = 1, nil
 	}
@@ -307,13 +319,17 @@ func (s *stream) removeSaved(ctx context.Context) {
 		s.finishUpload(s.queue[0])
 		s.queue[0], s.queue = nil, s.queue[1:]
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+		s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
+	case s.isAdmissions && s.writer.NeedsFailover(): // events can wait in the spool, but a new script cannot
+		s.writer.Close()
+	default:
 		return
 	}
-	s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
 	s.onReset()
 	s.stopSavingBlobs()
-	if saved.Length == 0 {
+	if err != nil && saved.Length == 0 {
 		_ = retry.SleepFor(ctx, time.Second) // the new one will probably be rejected too
 	}
 	s.openWriter()

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"os"
+	"path"
 	"strconv"
 	"unsafe"
 
@@ -30,6 +31,9 @@ func ListInherited() []event.Inherited {
 		}
 		inherited := event.Inherited{Descriptor: number, Mode: status.Mode, Device: status.Dev, Inode: status.Ino}
 		inherited.Path, _ = os.Readlink(directory + entry.Name())
+		if flags, err := unix.FcntlInt(uintptr(number), unix.F_GETFL, 0); err == nil && path.IsAbs(inherited.Path) {
+			inherited.IsReadable, inherited.IsWritable = flags&unix.O_ACCMODE != unix.O_WRONLY, flags&unix.O_ACCMODE != unix.O_RDONLY
+		}
 		if status.Mode&unix.S_IFMT == unix.S_IFSOCK {
 			inherited.SocketType, _ = unix.GetsockoptInt(number, unix.SOL_SOCKET, unix.SO_TYPE)
 			inherited.LocalAddress, inherited.RemoteAddress = getAddress(unix.SYS_GETSOCKNAME, number), getAddress(unix.SYS_GETPEERNAME, number)

@@ -85,8 +85,7 @@ func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	const tooLow = " is too low"
 	probeOwnCalls()
 	inherited.save(stack.getEnvironment())
-	mask := discardedSignals
-	exchangeMask(unix.SIG_BLOCK, &mask, nil)
+	preserveCommandSignals()
 	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
 		execWithoutRuntime(stack, lowLimit, tooLow)
 	}

@@ -56,12 +56,10 @@ type inheritedState struct {
 
 var inherited inheritedState
 
-// A signal that is meant for the command must not get the Go runtime's action while record waits for the agent.
 func init() {
 	if !inherited.isSaved {
 		return
 	}
-	restoreSignalActions()
 	// The nodes of a local cluster that record starts must not get the variables of prepareProcess.
 	for _, name := range []string{processorVariable, memoryLimitVariable, debugVariable} {
 		_ = os.Unsetenv(name)
@@ -168,6 +166,5 @@ func Exec(path string, argv []string, addedVariables ...string) error {
 	if min(inherited.limits[addressSpaceIndex].Cur, inherited.limits[dataIndex].Cur) != unix.RLIM_INFINITY {
 		defer debug.SetGCPercent(debug.SetGCPercent(-1)) // waits for a running collection, which could map memory
 	}
-	requeueBlockedSignals()
 	return inherited.exec(pathPointer, &argvPointers[0], &environmentPointers[0])
 }

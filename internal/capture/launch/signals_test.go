@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 )
 
 // hasNewSocket reports whether the child has a socket that it did not inherit.
@@ -27,7 +26,8 @@ func hasNewSocket(pid int) bool {
 // The Go runtime would discard SIGALRM, print its goroutines at SIGQUIT and exit at an ignored SIGTERM.
 func TestSignalDuringAdmissionHasItsInheritedAction(t *testing.T) {
 	cluster := testcluster.Start(t)
-	for signal, expected := range map[syscall.Signal]string{syscall.SIGALRM: "signal: alarm clock", syscall.SIGQUIT: "signal: quit", syscall.SIGTERM: "exit status 7"} {
+	for signal, expected := range map[syscall.Signal]string{syscall.SIGALRM: "signal: alarm clock", syscall.SIGPROF: "signal: profiling timer expired",
+		syscall.SIGQUIT: "signal: quit", syscall.SIGTERM: "exit status 7"} {
 		resumeAgent := cluster.PauseNode("agent")
 		command := cluster.NewProgramCommand("env", "--default-signal", "--ignore-signal=TERM", "prlimit", "--core=0", cluster.Binary, "record", "--required", "sh", "-c", "exit 7")
 		if err := command.Start(); err != nil {
@@ -94,14 +94,12 @@ os.close(writer)
 os.read(reader, 1)
 os.execv(sys.argv[3], sys.argv[3:])`
 	cluster := testcluster.Start(t)
-	var err error
 	for _, name := range []string{"SIGTERM", "SIGQUIT"} {
 		for _, state := range []string{"ignored", "blocked"} {
 			result := testcluster.CaptureResult(t, cluster.NewProgramCommand("python3", "-Sc", launcher, name, state, cluster.Binary, "record", "--required", "echo", "started"))
 			if result.Stdout != "started\n" || result.ExitStatus != 0 {
-				err = fmt.Errorf("with %s %s the command did not run: status %d", name, state, result.ExitStatus)
+				t.Errorf("with %s %s the command did not run: status %d", name, state, result.ExitStatus)
 			}
 		}
 	}
-	knownissue.ExpectIntermittentFailure(t, "ignored-signal-ends-starting-record", "did not run", err)
 }

@@ -35,6 +35,12 @@ func (r *Reader) GetReferences() (references References) {
 	return references
 }
 
+// HasWriteLease reports whether a process has ever asked for one. It has first copied that file, if its mapping was unsaved.
+func (r *Reader) HasWriteLease() (hasLease bool) {
+	r.mapping.catchFault(func() { hasLease = atomic.LoadUint32(&r.mapping.GetHeader().HasWriteLease) != 0 })
+	return hasLease
+}
+
 // SetSavedReferenceCount tells the shim that the files of the first count references need no copy.
 func (r *Reader) SetSavedReferenceCount(count uint32) {
 	r.mapping.catchFault(func() { atomic.StoreUint32(&r.mapping.GetHeader().SavedReferenceCount, count) })

@@ -112,6 +112,10 @@ type Header struct {
 	NeedsSources uint64
 	// ExclusionGeneration counts the automata that UpdateExclusion has written.
 	ExclusionGeneration uint32
+	// HasWriteLease is set by the shim before a process first takes one.
+	HasWriteLease uint32
+	// ExcludedPipes has the inodes of pipes that may carry the text of an excluded script, at the index of their low bits.
+	ExcludedPipes [4]uint32
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

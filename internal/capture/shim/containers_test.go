@@ -3,13 +3,16 @@ package shim_test
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/testcluster"
 )
 
@@ -161,5 +164,34 @@ func TestHostAgentAdmitsScriptsOfContainer(t *testing.T) {
 		if _ = command.Wait(); status != "137\n" {
 			t.Errorf("%s wrote %q and %q, expected the status 137", run, counter+status, &stderr)
 		}
+	}
+}
+
+func TestOrphanInJoinedPIDNamespaceKeepsItsEnd(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("setns needs root")
+	}
+	cluster := testcluster.Start(t)
+	container := cluster.NewProgramCommand("sleep", "600")
+	container.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
+	if err := container.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = container.Process.Kill(), container.Wait() }()
+	// With the last ending, the process that has joined outlives the orphan's parent.
+	for index, ending := range []string{"exit 7) <&0 & ); echo", "kill -KILL $BASHPID) <&0 & ); echo", "exit 7) <&0 & ); echo; read || :"} {
+		run := fmt.Sprint("job", index)
+		resume := startUntilOutput(t, cluster, run,
+			`{ nsenter --pid --target $0 bash -c '( (read; echo $((4700 + 11)) >&2; `+ending+`'; } | cat`, fmt.Sprint(container.Process.Pid))
+		if err := errors.Join(admission.Flush(t.Context(), cluster.LoadConfig().Agent.SocketPath, run), resume()); err != nil {
+			t.Fatal(err)
+		}
+		if logs := cluster.RunCommand("logs", run); !strings.Contains(logs.Stdout, "4711") {
+			t.Fatalf("the logs are %+v, expected the orphan's line 4711", logs)
+		}
+		testcluster.WaitUntil(t, "the agent has noticed the orphan's end", func() bool {
+			rings, _ := filepath.Glob(filepath.Join(cluster.LoadConfig().Agent.RingDirectory, "*.ring"))
+			return len(rings) == 0
+		})
 	}
 }

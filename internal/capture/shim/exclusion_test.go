@@ -173,3 +173,27 @@ os.write(1, b"\n"); os.read(0, 1); os.open(os.devnull, os.O_RDONLY); os._exit(0)
 		t.Errorf("the script ended with %v", err)
 	}
 }
+
+func TestExcludedScriptInPipeIsNotRecorded(t *testing.T) {
+	cluster := testcluster.Start(t, "[recording]\nexclude = [\"rotate_keys*\"]")
+	directory := t.TempDir()
+	for name, content := range map[string]string{"rotate_keys.sh": "/bin/true private-text; echo done\n", "rotate_keys.py": "open('/dev/null', 'w').write('private-text'); print('done')\n"} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	recorded := cluster.RequireSuccess("record", "--required", "--run", "job", "sh", "-c", `cd "$0"
+{ cat rot*.sh | sh; cat rot*.sh | bash -e -s operand; cat rot*.py | $1 -; } | cat
+for options in '-euo pipefail' '-es operand' /dev/stdin +x '-O extglob'; do cat rot*.sh | bash $options; done | cat
+{ bash -c 'bash <(cat rot*.sh); true'; cat rot*.py | $1 -W ignore; cat rot*.py | $1 -O - operand; } | cat
+echo 'count=$(wc -l rot*.sh); echo $((900 + 16))-lines >/dev/null' | bash /dev/stdin
+echo 'input(); open("/dev/null", "w").write("%d-lines" % (900 + 17))' >count.py; wc -l rot*.sh | $1 -O count.py
+echo 'echo $((4700 + 11)) >/dev/null' | sh; wc -l rot*.sh | while read line; do echo $((800 + 15))-lines >/dev/null; done`, directory, python)
+	requireReplay(t, cluster, "job", recorded)
+	dump := cluster.RequireSuccess("dump", "job")
+	for text, expected := range map[string]bool{"private-text": false, `"4711\n"`: true, "815-lines": true, "916-lines": true, "917-lines": true} {
+		if recorded != strings.Repeat("done\n", 11) || strings.Contains(dump, text) != expected {
+			t.Errorf("the output is %q; expected 11 lines, and that the presence of %s in the dump is %v", recorded, text, expected)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"reprise/internal/capture/ring"
@@ -93,6 +94,24 @@ func TestAgentBreaksNoLease(t *testing.T) {
 		if err := resume(); err != nil {
 			t.Errorf("the script with a %s ended with %v, expected success", run, err)
 		}
+	}
+}
+
+func TestScriptMayLeaseFileThatItHasMapped(t *testing.T) {
+	const mapping, pause = `import fcntl; content = mmap.mmap(image, 0, access=mmap.ACCESS_COPY); `, `print(flush=True); sys.stdin.read(); `
+	const lease, use = `fcntl.fcntl(image, fcntl.F_SETLEASE, fcntl.F_WRLCK); `, `os.access(str(zlib.crc32(content)), 0)`
+	cluster := testcluster.Start(t, "[agent]\nmax_checkpoint_delay = \"0s\"")
+	signalAgent := func(number int) string { return fmt.Sprintf("os.kill(%d, %d); ", cluster.GetNode("agent").PID, number) }
+	for run, statements := range map[string]string{
+		"unsaved": signalAgent(int(syscall.SIGSTOP)) + mapping + lease + signalAgent(int(syscall.SIGCONT)) + pause + use,
+		"saved":   mapping + pause + lease + use,
+	} {
+		resume := startUntilOutput(t, cluster, run, formatPythonCommand(statements), createImage(t, 6<<20))
+		cluster.RequireSuccess("seal", run)
+		if err := resume(); err != nil {
+			t.Errorf("the script whose mapping is %s ended with %v, expected success", run, err)
+		}
+		requireReplay(t, cluster, run, "\n")
 	}
 }
 

@@ -1,6 +1,7 @@
 package shim_test
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -63,4 +64,32 @@ int main(void) {
 		err = fmt.Errorf("the main thread waited while the other spun for %v", cpuTime)
 	}
 	knownissue.ExpectIntermittentFailure(t, "spinning-thread-delays-others", "the other spun", err)
+}
+
+func TestUnrecordedOverwriteAfterSendfileIsReported(t *testing.T) {
+	const lateReader = `
+import subprocess, sys
+open(sys.argv[-1], "w").write("old")
+child = subprocess.Popen(sys.argv[1:], stdout=subprocess.PIPE)
+child.wait()
+open(sys.argv[-1], "r+").write("new")
+sys.stdout.buffer.write(child.stdout.read())`
+	cluster := testcluster.Start(t)
+	received := testcluster.RequireOutput(t, cluster.NewProgramCommand(python, "-c", lateReader, cluster.Binary, "record", "--required", "--run", "job",
+		python, "-c", "import os, sys; os.sendfile(1, os.open(sys.argv[1], 0), 0, 3)", t.TempDir()+"/source"))
+	var err error
+	if replayed := cluster.RunCommand("replay", "job"); strings.TrimSpace(replayed.Stdout) != received && !strings.Contains(replayed.Stderr, "other bytes") {
+		err = fmt.Errorf("the reader got %q, and the replay has no notice: %+v", received, replayed)
+	}
+	knownissue.ExpectIntermittentFailure(t, "unrecorded-overwrite-after-sendfile", "no notice", err)
+}
+
+func TestCopyThatExceedsRingReplays(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
+	recordWithPausedAgent(t, cluster, "job", `dd if="$0" of="$0.copy" bs=128k status=none`, createImage(t, 12<<20))
+	var err error
+	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 0 {
+		err = errors.New(replayed.Stderr)
+	}
+	knownissue.ExpectFailure(t, "large-copy-overflows-ring", "overflow", err)
 }

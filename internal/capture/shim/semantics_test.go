@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
 )
 
@@ -56,5 +57,53 @@ func TestDeviceControlsReplayAllThatTheyWrite(t *testing.T) {
 	recorded := cluster.RequireSuccess("record", "--required", "--run", "job", "unshare", "--map-root-user", "--net", python, "testdata/device_controls.py")
 	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
 		t.Errorf("replayed output:\n%s\nrecorded output:\n%s", replayed, recorded)
+	}
+}
+
+// The callback runs inside the hook of SSL_read.
+func TestHookIsUnwound(t *testing.T) {
+	const source = `
+#include <cstdio>
+#include <dlfcn.h>
+#include <pthread.h>
+extern "C" {
+void *TLS_client_method(), *SSL_CTX_new(void *), *SSL_new(void *), SSL_set_connect_state(void *), SSL_set_info_callback(void *, void *);
+int SSL_read(void *, void *, int);
+}
+struct Guard { ~Guard() { puts("destroyed"); } };
+static void *read_reply(void *callback) try {
+  Guard guard;
+  void *session = SSL_new(SSL_CTX_new(TLS_client_method()));
+  SSL_set_connect_state(session);
+  SSL_set_info_callback(session, callback);
+  SSL_read(session, &guard, 1);
+  return nullptr;
+} catch (int) { return puts("caught"), nullptr; }
+int main() {
+  if (!dlsym(RTLD_DEFAULT, "_dl_find_object")) return 0;
+  void (*callbacks[])() = {[] { throw 1; }, [] { pthread_cancel(pthread_self()); pthread_testcancel(); }};
+  pthread_t thread;
+  for (auto callback : callbacks) pthread_create(&thread, nullptr, read_reply, (void *)callback), pthread_join(thread, nullptr);
+}`
+	cluster, program := testcluster.Start(t), filepath.Join(t.TempDir(), "program")
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", `printf %s "$1" | g++ -xc++ -pthread -o "$0" - -l:libssl.so.3 -ldl`, program, source))
+	native := testcluster.RequireOutput(t, cluster.NewProgramCommand(program))
+	if native == "" {
+		t.Skip("the test needs glibc 2.35")
+	}
+	if recorded := cluster.RunCommand("record", "--required", "--run", "job", program); recorded.Stdout != native {
+		t.Fatalf("recorded %+v, expected the output %q", recorded, native)
+	}
+	requireReplay(t, cluster, "job", native)
+}
+
+// Copies of env and echo have the names of Valgrind's launcher and tool. Other programs may have that suffix too.
+func TestToolOfValgrindRunsUnrecorded(t *testing.T) {
+	for launcher, expectedGapCount := range map[string]int{"valgrind.bin": 1, "env": 0} {
+		log, outcome := shimtest.Record(t, "sh", "-ec",
+			`cd "$0"; cp /usr/bin/env $1; cp /bin/echo none-amd64-linux; exec ./$1 ./none-amd64-linux done`, t.TempDir(), launcher)
+		if gaps := log.ListProcesses()[0].Gaps; outcome.Stdout != "done\n" || len(gaps) != expectedGapCount {
+			t.Errorf("under %s the outcome is %+v with the gaps %v, expected %d gaps", launcher, outcome, gaps, expectedGapCount)
+		}
 	}
 }

@@ -104,6 +104,25 @@ for size in 5, 300 << 20:
 	}
 }
 
+func TestSplicedRequestAndReplyAreDecoded(t *testing.T) {
+	const script = `
+import os, socket, sys
+connection, (source, sink), output = socket.create_connection(sys.argv[1].split(":")), os.pipe(), os.dup(1)
+os.write(sink, b"GET /config HTTP/1.0\r\n\r\n")
+os.splice(source, os.dup2(connection.fileno(), 1), 999)
+os.dup2(output, 1)
+while os.splice(connection.fileno(), 1, 999, flags=os.SPLICE_F_NONBLOCK): pass`
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, "vlan7") }))
+	defer server.Close()
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "job", python, "-c", script, server.Listener.Addr().String())
+	for _, command := range [][]string{{"replay", "job"}, {"history", "job", "--key", "/config"}} {
+		if output := cluster.RequireSuccess(command...); !strings.Contains(output, "vlan7") {
+			t.Errorf("%s printed %q, expected the body vlan7", command[0], output)
+		}
+	}
+}
+
 // filterWrapper executes argv[2:] under a seccomp filter that kills at the call number argv[1].
 const filterWrapper = `
 import ctypes, os, struct, sys

@@ -26,6 +26,8 @@ const (
 	RequestKeepSource
 	// RequestCloseFiles has a pipe instead of a file. The server closes it once it has closed the files that the connection has brought.
 	RequestCloseFiles
+	// RequestReleaseFile asks the agent to close a mapped file, so that it can be leased. The server then closes the second descriptor.
+	RequestReleaseFile
 )
 
 const (

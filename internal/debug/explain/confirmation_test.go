@@ -53,6 +53,22 @@ func TestWordsOfAMessageConfirmNothing(t *testing.T) {
 	})
 }
 
+func TestTracebackThatTheModuleMayHavePrintedConfirmsNothing(t *testing.T) {
+	const statement, handler = "open(path, 'w')", "except OSError:\n    traceback.print_exc()\n"
+	addScript := func(source string) func(a, b, c inspecttest.Client) {
+		return func(a, _, _ inspecttest.Client) {
+			a.OpenFile(4, "/work/a.py", unix.O_RDONLY).ReadPayload(4, source).CloseDescriptor(4)
+			a.OpenFile(4, "/work/cache", unix.O_WRONLY).SetErrno(unix.EACCES)
+			a.WritePayload(2, formatTraceback(statement, "PermissionError: [Errno 13] Permission denied: 'cache'")).ExitProcess(1)
+		}
+	}
+	runStatementTests(t, map[string]statementTest{
+		"handler that prints":     {addScript("import traceback\ntry:\n    " + statement + "\n" + handler), "", `\(confirmed`},
+		"statement before a try":  {addScript("import traceback\n\n" + statement + "\ntry:\n    pass\n" + handler), `\(confirmed`, ""},
+		"handler without a print": {addScript("import sys\ntry:\n    " + statement + "\nexcept KeyboardInterrupt:\n    pass\n"), `\(confirmed`, ""},
+	})
+}
+
 // requireStatementsWithTrials is requireStatements for a script that exits with exitCode in every trial with a change.
 func requireStatementsWithTrials(t *testing.T, log event.Log, exitCode int, expected, forbidden string) {
 	t.Helper()

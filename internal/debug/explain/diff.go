@@ -54,6 +54,8 @@ type diffSide struct {
 	groups map[groupKey][]*graph.Operation
 	// changes holds the result of describeChanges for each mutation in groups.
 	changes map[*graph.Operation]string
+	// connects holds an operation for each connect of a stream socket, in order of time.
+	connects []*graph.Operation
 	// keylessCount counts the undecoded requests that are in no group.
 	keylessCount int
 	// hasGap means that requests of the compared processes may be missing.
@@ -94,6 +96,7 @@ func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string
 	}); err != nil {
 		return nil, err
 	}
+	addConnectGroups(sides)
 	for index, ordinal := range []string{"first", "second"} {
 		if sides[index].hasGap {
 			comparison.Caveats = append(comparison.Caveats,
@@ -190,6 +193,9 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 	if err != nil {
 		return err
 	}
+	if err := s.loadCallOutcomes(ctx, processIndexes, loaded.Requests); err != nil {
+		return err
+	}
 	s.groups, s.hasKey, s.hasChannel = map[groupKey][]*graph.Operation{}, map[string]bool{}, map[string]bool{}
 	s.changes = map[*graph.Operation]string{}
 	for _, current := range loaded.Requests {
@@ -198,13 +204,17 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 			if own.Kind.IsMutation() {
 				s.changes[own] = changesByTarget[own.Target]
 			}
-			s.groups[key], s.hasKey[key.key], s.hasChannel[key.channel] = append(s.groups[key], own), true, true
+			s.addToGroup(key, own)
 		}
 		if len(operations) == 0 && current.IsOpaque && !current.IsNotification {
 			s.keylessCount++
 		}
 	}
 	return nil
+}
+
+func (s *diffSide) addToGroup(key groupKey, added *graph.Operation) {
+	s.groups[key], s.hasKey[key.key], s.hasChannel[key.channel] = append(s.groups[key], added), true, true
 }
 
 // groupOperations returns the keys under which a request is compared, each with its operation. A read of a key that another component

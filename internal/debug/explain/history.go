@@ -7,10 +7,14 @@ import (
 	"io"
 	"maps"
 	"math"
+	"path"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
@@ -19,6 +23,7 @@ import (
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 // HistoryOptions select requests. Key and Peers are globs, and none matches all.
@@ -112,12 +117,16 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 		return options.Key == "" || decoded.FindOperation(isSelectedKey) != nil || decoded.ChangesRangeOf(options.Key) ||
 			hasUnlistedOperands(decoded) && slices.ContainsFunc(strings.Fields(decoded.GetRawSummary().Sent), isSelectedKey)
 	}
+	var hasMovedPath atomic.Bool
 	otherWrites := make([]map[keyScheme]bool, len(e.Processes))
 	requests, err = e.LoadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
 		if !isSelectedPeer(decoded) {
 			return false
 		} else if isNamed(decoded) {
 			return true
+		}
+		if mayMovePaths(decoded) {
+			hasMovedPath.Store(true)
 		}
 		writes := listPossibleWrites(decoded)
 		for index := range writes {
@@ -131,7 +140,11 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 		return false
 	})
 	footprints := groupAliasedFootprints(requests, isSelectedKey, otherWrites)
-	if err != nil || len(footprints) == 0 {
+	directories := map[filePath]bool{}
+	if hasMovedPath.Load() {
+		directories = listAncestorPaths(requests, isSelectedKey)
+	}
+	if err != nil || len(footprints)+len(directories) == 0 {
 		return requests, nil, err
 	}
 	var mutex sync.Mutex
@@ -140,6 +153,9 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 		if isNamed(decoded) {
 			return isSelectedPeer(decoded)
 		} else if !slices.ContainsFunc(listPossibleWrites(decoded), func(write protocol.Operation) bool {
+			if mayMovePaths(decoded) && write.Kind.IsMutation() && directories[filePath{decoded.Connection.Channel.ID, string(write.Key)}] {
+				return true
+			}
 			return mayWriteUnnamedKey(&write) &&
 				slices.ContainsFunc(footprints[getKeyScheme(decoded.Connection.Channel.ID, &write)], func(own *graph.Operation) bool {
 					return protocol.MayOverlap(&own.Operation, &write)
@@ -153,6 +169,36 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 		return true
 	})
 	return requests, isIndirect, err
+}
+
+// filePath is a path in the file system of one channel.
+type filePath struct {
+	channelID uint64
+	name      string
+}
+
+// mayMovePaths reports whether a call can change the files below its own path: a rename, or a change of a symbolic link.
+func mayMovePaths(decoded *inspect.DecodedRequest) bool {
+	call := decoded.File.Call
+	paths := call.GetEffects().Paths
+	return decoded.Connection.Channel.IsFile && decoded.File.Errno == 0 && call != unix.SYS_RMDIR &&
+		(call.IsRename() || slices.Contains(paths[:], event.FileText) || slices.Contains(paths[:], event.FileRemove))
+}
+
+// listAncestorPaths returns the directories above the selected files of requests.
+func listAncestorPaths(requests []*graph.Request, isSelectedKey func(string) bool) map[filePath]bool {
+	directories := map[filePath]bool{}
+	for _, current := range requests {
+		for _, own := range current.Operations {
+			if !own.IsFile || !isSelectedKey(own.Target) {
+				continue
+			}
+			for name := path.Dir(string(own.Key)); len(name) > 1; name = path.Dir(name) {
+				directories[filePath{own.ChannelID, name}] = true
+			}
+		}
+	}
+	return directories
 }
 
 // hasUnlistedOperands reports whether a decoded request may name keys that are in none of its operations.

@@ -92,3 +92,34 @@ func TestRefilledQueueIsAnalyzedInLinearTime(t *testing.T) {
 	consumer.ExitProcess(1)
 	requireAnalysisEnds(t, log)
 }
+
+func TestLargeBatchesAreAnalyzedInLinearTime(t *testing.T) {
+	const keyCount = 8000
+	var keys, pairs, scores []string
+	for index := range keyCount {
+		key := fmt.Sprint("mac:", index)
+		keys, pairs, scores = append(keys, key), append(pairs, key, "up"), append(scores, "1", key)
+	}
+	count, listing := fmt.Sprintf(":%d\r\n", keyCount), inspecttest.EncodeCommand(keys...)
+	// Each exchange is a reply and the words of its command.
+	for name, exchanges := range map[string][][]string{
+		"keys": {append([]string{"+OK\r\n", "MSET"}, pairs...), {listing, "KEYS", "mac:*"},
+			append([]string{inspecttest.EncodeCommand(slices.Repeat([]string{"up"}, keyCount)...), "MGET"}, keys...),
+			append([]string{count, "DEL"}, keys...)},
+		"members": {append([]string{count, "ZADD", "macs"}, scores...), {listing, "ZRANGE", "macs", "0", "-1"},
+			append([]string{count, "ZREM", "macs"}, keys...)},
+		"fields": {{inspecttest.EncodeCommand(pairs...), "HGETALL", "macs"}, append([]string{count, "HSET", "macs"}, pairs...),
+			{inspecttest.EncodeCommand(pairs...), "HGETALL", "macs"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := eventtest.NewLog()
+			a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+			for _, exchange := range exchanges {
+				a.SendCommand(exchange[0], exchange[1:]...)
+				b.SendCommand(exchange[0], exchange[1:]...)
+			}
+			a.ExitProcess(1)
+			requireAnalysisEnds(t, log)
+		})
+	}
+}

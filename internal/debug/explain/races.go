@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/detect"
 	"reprise/internal/debug/explain/finding"
@@ -54,6 +55,9 @@ type RaceList struct {
 	ProcessCount int
 	// Caveats say which searches stopped at a limit.
 	Caveats []string
+
+	// indexes are into Races.
+	indexes map[raceID]int
 }
 
 // ListRaces returns at most limit races that end in the processes. If processIndexes is nil
@@ -73,10 +77,10 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 	}
 	var limits graph.SearchLimits
 	holderScanCount := 0 // the graphs share MaxHolderScanCount
-	list := &RaceList{ProcessCount: len(processIndexes)}
+	list := &RaceList{ProcessCount: len(processIndexes), indexes: map[raceID]int{}}
 	if race := ranker.explanation.newCauseRace(ctx); race != nil &&
 		(slices.Contains(processIndexes, race.First.ID.Process) || slices.Contains(processIndexes, race.Second.ID.Process)) {
-		list.Races = append(list.Races, *race)
+		list.mergeRace(race)
 	}
 	for isFull := func() bool { return limit > 0 && len(list.Races) >= limit }; len(ranked) > 0 && !isFull(); {
 		batch := ranked
@@ -238,15 +242,26 @@ func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, loaded *ra
 		return
 	}
 	race.ConflictCount = conflicts.count
-	for index := range list.Races {
-		listed := &list.Races[index]
-		if listed.Channel == race.Channel && (listed.Key == race.Key ||
-			listed.First.ID == race.First.ID && listed.Second.ID == race.Second.ID) {
-			listed.ConflictCount = max(listed.ConflictCount, race.ConflictCount)
+	list.mergeRace(race)
+}
+
+// raceID identifies a race in a component, either by its key or by its accesses.
+type raceID struct {
+	channel, key  string
+	first, second causal.AccessID
+}
+
+// mergeRace appends race, unless the list has one with its key or its accesses.
+func (l *RaceList) mergeRace(race *Race) {
+	ids := []raceID{{channel: race.Channel, key: race.Key}, {channel: race.Channel, first: race.First.ID, second: race.Second.ID}}
+	for _, id := range ids {
+		if index, isListed := l.indexes[id]; isListed {
+			l.Races[index].ConflictCount = max(l.Races[index].ConflictCount, race.ConflictCount)
 			return
 		}
 	}
-	list.Races = append(list.Races, *race)
+	l.indexes[ids[0]], l.indexes[ids[1]] = len(l.Races), len(l.Races)
+	l.Races = append(l.Races, *race)
 }
 
 // findRace returns the last anomaly among the operations or else the last unordered conflict, of those that are most relevant to the

@@ -5,12 +5,15 @@ import (
 	"cmp"
 	"encoding/binary"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/cmdline"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -147,7 +150,12 @@ func (r *Record) GetErrno() syscall.Errno {
 }
 
 // GetErrorName returns the errno of a record for which IsError is true, or "timeout".
-func (r *Record) GetErrorName() string { return cmp.Or(display.GetErrnoName(r.GetErrno()), "timeout") }
+func (r *Record) GetErrorName() string {
+	if r.isFailedCheck() {
+		return display.GetErrnoName(r.Event.GetErrno())
+	}
+	return cmp.Or(display.GetErrnoName(r.GetErrno()), "timeout")
+}
 
 // IsError reports whether the record is a gap, a timeout or a failed access. It leaves
 // out the errors of normal operation: a non-blocking call that is not ready, and the
@@ -174,6 +182,28 @@ func (r *Record) IsError() bool {
 		isRouteProbe := r.Description.IsDatagram() && r.Access.Entry.Call == unix.SYS_CONNECT && r.Access.GetPeer().IP.Port() == 0 && r.Access.GetPeer().Path == ""
 		return !isRouteProbe && !r.IsCodeLoading()
 	}
+}
+
+// isFailedCheck reports whether the record is a stat or an access call that failed, and is no search for code or for a program.
+func (r *Record) isFailedCheck() bool {
+	if r.Event == nil || r.Event.Kind != event.KindInput || !slices.Contains([]syscall.Errno{unix.ENOENT, unix.ENOTDIR, unix.EACCES, unix.ELOOP, unix.ESTALE, unix.EIO}, r.Event.GetErrno()) {
+		return false
+	}
+	filePath := string(r.Event.Buffers.Find(event.RolePath))
+	return filePath != "" && !isCodePath(filePath) && !getProbedPathPattern().MatchString(filePath)
+}
+
+// getProbedPathPattern matches what shells, the dynamic loader and libselinux check by themselves.
+var getProbedPathPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`/(s?bin|shims|games)/(Modules/)?[^/]+$|/(glibc-hwcaps/[^/]+|lib(64)?/tls|haswell|avx512_1|x86_64)$|/selinux(/config)?$`)
+})
+
+// isInShell reports whether the process runs a shell after the record. wasInShell is the result for the previous record.
+func (r *Record) isInShell(wasInShell bool) bool {
+	if r.Access != nil && r.Access.Entry.Call.IsExec() && r.Access.GetErrno() == 0 {
+		return cmdline.IsShell(string(r.Access.Entry.Buffers.Find(event.RolePath)))
+	}
+	return wasInShell || r.getMappedPath() != "" && cmdline.IsShell(r.getMappedPath())
 }
 
 // GetStreamName returns "stdout" or "stderr" if the record wrote to that stream of its script.

@@ -106,7 +106,7 @@ func (e *Engine) dumpProcess(ctx context.Context, processIndex int, options *Dum
 		case options.isAfterRange(record.AccessNumber, record.Gap):
 			pending := record.reader.pending
 			return len(pending) > 0 && pending[0].GetNumber() <= options.LastAccess, nil
-		case options.isBeforeRange(record.AccessNumber, record.Gap), options.ErrorsOnly && !record.IsError():
+		case options.isBeforeRange(record.AccessNumber, record.Gap), options.ErrorsOnly && !record.IsError() && !record.isFailedCheck():
 			return true, nil
 		case options.ErrorsOnly:
 		case !options.ShowCodeLoading && record.IsCodeLoading():

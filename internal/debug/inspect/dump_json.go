@@ -85,7 +85,7 @@ func (e *Engine) dumpProcessJSON(ctx context.Context, processIndex int, options 
 // dumpErrorsJSON reads records, because inputs decide what is a timeout.
 func (e *Engine) dumpErrorsJSON(ctx context.Context, processIndex int, options *DumpOptions, write func(any) error) error {
 	return e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) {
-		if !record.IsError() || options.isBeforeRange(record.AccessNumber, record.Gap) || options.isAfterRange(record.AccessNumber, record.Gap) {
+		if !record.IsError() && !record.isFailedCheck() || options.isBeforeRange(record.AccessNumber, record.Gap) || options.isAfterRange(record.AccessNumber, record.Gap) {
 			return true, nil
 		}
 		line, err := e.newRecordJSON(ctx, record.CloneRecord())
@@ -106,9 +106,10 @@ func (e *Engine) newRecordJSON(ctx context.Context, record *Record) (any, error)
 		return line, nil
 	}
 	recorded := record.Access
-	if recorded == nil { // the error of a non-blocking connect
+	if recorded == nil { // the error of a non-blocking connect, or of a check
 		return AccessJSON{Process: name, Access: record.AccessNumber, Time: record.GetTime().UTC(), Call: record.GetCall().String(), Result: new(int64(-1)),
-			Errno: new(record.GetErrorName()), Peer: record.GetTarget(), Payload: []byte{}, Thread: record.Event.Thread}, nil
+			Errno: new(record.GetErrorName()), Peer: record.GetTarget(), Payload: []byte{}, Thread: record.Event.Thread,
+			Path: string(record.Event.Buffers.Find(event.RolePath))}, nil
 	}
 	payload, err := recorded.ReadPayload(ctx)
 	line := AccessJSON{Process: name, Access: record.AccessNumber, Time: recorded.GetEntryTime().UTC(), Call: recorded.Entry.Call.String(),

@@ -22,6 +22,9 @@ type httpSecretScanner struct {
 	// sentValues, receivedValues and storedValues are the secrets that the collector has not taken yet.
 	sentValues, receivedValues, storedValues []string
 	target                                   string
+	// hasSecretPath means that the path of the last HTTP request ends in the name of a secret.
+	hasSecretPath bool
+	path          string
 }
 
 func (s *httpSecretScanner) addPayload(payload []byte, isSent bool) {
@@ -39,9 +42,18 @@ func (s *httpSecretScanner) addPayload(payload []byte, isSent bool) {
 	case s.multiplexed != nil:
 		s.multiplexed.AddReceived(payload, protocol.Tag{Access: 1})
 	case isSent:
-		s.sentValues = appendBodySecrets(s.sentValues, s.sent.AddBytes(payload))
+		s.noteRequestPath(payload)
+		s.sentValues = s.appendBodySecrets(s.sentValues, s.sent.ScanBytes(payload, s.hasSecretPath))
 	default:
-		s.receivedValues = appendBodySecrets(s.receivedValues, s.received.AddBytes(payload))
+		s.receivedValues = s.appendBodySecrets(s.receivedValues, s.received.ScanBytes(payload, s.hasSecretPath))
+	}
+}
+
+func (s *httpSecretScanner) noteRequestPath(sent []byte) {
+	if http1.IsMessageStart(sent) {
+		_, target, _ := bytes.Cut(sent, []byte(" "))
+		s.path = strings.TrimSuffix(string(target[:max(bytes.IndexAny(target, "? "), 0)]), "/")
+		s.hasSecretPath = display.IsSecretName(s.path)
 	}
 }
 
@@ -51,9 +63,10 @@ func (s *httpSecretScanner) addMultiplexedRequest(request *protocol.Request) {
 	}
 	appendMessageSecrets := func(values []string, message []byte) []string {
 		var scanner http1.BodyScanner
-		return appendBodySecrets(append(values, display.ListPayloadSecrets(message, false)...), scanner.AddBytes(message))
+		return s.appendBodySecrets(append(values, display.ListPayloadSecrets(message, false)...), scanner.ScanBytes(message, s.hasSecretPath))
 	}
 	sent, reply := request.FormatStandalone()
+	s.noteRequestPath(sent)
 	s.sentValues, s.receivedValues = appendMessageSecrets(s.sentValues, sent), appendMessageSecrets(s.receivedValues, reply)
 }
 
@@ -104,12 +117,17 @@ func (s *httpSecretScanner) closeConnection() {
 		s.multiplexed.Close()
 		s.multiplexed = nil
 	}
-	s.sentValues = appendBodySecrets(s.sentValues, s.sent.FlushBody())
-	s.receivedValues = appendBodySecrets(s.receivedValues, s.received.FlushBody())
+	s.sentValues = s.appendBodySecrets(s.sentValues, s.sent.FlushBody())
+	s.receivedValues = s.appendBodySecrets(s.receivedValues, s.received.FlushBody())
 }
 
-func appendBodySecrets(values []string, bodies []http1.Body) []string {
+func (s *httpSecretScanner) appendBodySecrets(values []string, bodies []http1.Body) []string {
 	for _, body := range bodies {
+		if s.hasSecretPath && body.IsValue && !bytes.ContainsAny(body.Content[:min(len(body.Content), 1)], "{[<") {
+			if answers := listAnswerValues(bytes.Trim(body.Content, "\"\r\n"), false); len(answers) > 0 && !display.IsFlag(s.path, answers[0]) {
+				values = append(values, answers[0])
+			}
+		}
 		values = append(values, display.ListChunkedSecrets(body.Content, body.ChunkEnds)...)
 		values = append(values, display.ListFormSecrets(body.Query)...)
 		if strings.Contains(body.Header.Get("Content-Type"), "urlencoded") {

@@ -3,13 +3,16 @@ package inspect_test
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/andybalholm/brotli"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event"
@@ -48,10 +51,17 @@ func TestSecretOfAnEncodedMessageIsMasked(t *testing.T) {
 		t.Fatal(err)
 	}
 	compressedHeader := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n", compressed.Len())
+	var brotliBody bytes.Buffer
+	brotliWriter := brotli.NewWriter(&brotliBody)
+	inspecttest.RequireValue(brotliWriter.Write([]byte(strings.Repeat("interface Gi0/1\n", 50) + "wpa-passphrase " + secret + "\n")))
+	if err := brotliWriter.Close(); err != nil {
+		t.Fatal(err)
+	}
 	chunks := formatChunks(`{"pass`, `word"`, `: "SECRET-7`, `-SECRET"}`, "")
 	for name, payloads := range map[string][]string{
 		"gzip":             {compressedHeader, compressed.String()},
 		"gzip until close": {"HTTP/1.0 200 OK\r\nContent-Encoding: gzip\r\n\r\n" + compressed.String()},
+		"Brotli":           {"HTTP/1.0 200 OK\r\nContent-Encoding: br\r\n\r\n" + brotliBody.String()},
 		"separate chunks":  append([]string{chunkedHeader}, chunks...),
 		"joined chunks":    {chunkedHeader + strings.Join(chunks, "")},
 		"form": {"POST / HTTP/1.1\r\nHost: a\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: 28\r\n\r\n",
@@ -68,6 +78,74 @@ func TestSecretOfAnEncodedMessageIsMasked(t *testing.T) {
 			script.WritePayload(1, "got "+secret+"\n").ExitProcess(0)
 			requireMaskedEcho(t, log, 0, "got ***")
 		})
+	}
+}
+
+func formatPostgresMessage(messageType byte, body string) string {
+	return string(binary.BigEndian.AppendUint32([]byte{messageType}, uint32(len(body)+4))) + body
+}
+
+func TestSecretOfAnExchangeIsMasked(t *testing.T) {
+	const secret = "SECRET-7-SECRET"
+	ready := formatPostgresMessage('Z', "I")
+	copyRows := func(statement, rows string) []string {
+		login := []string{"\x00\x00\x00\x10\x00\x03\x00\x00user\x00a\x00\x00", formatPostgresMessage('R', "\x00\x00\x00\x00") + ready, formatPostgresMessage('Q', statement+"\x00")}
+		content, end := formatPostgresMessage('d', rows)+formatPostgresMessage('c', ""), formatPostgresMessage('C', "COPY 1\x00")+ready
+		if strings.Contains(statement, "STDIN") {
+			return append(login, formatPostgresMessage('G', "\x00\x00\x00"), content, end)
+		}
+		return append(login, formatPostgresMessage('H', "\x00\x00\x00")+content+end)
+	}
+	for name, payloads := range map[string][]string{
+		"COPY as text":     copyRows("COPY public.users (name, password) TO stdout;", "ordinary\t"+secret+"\n"),
+		"COPY with header": copyRows("COPY users FROM STDIN DELIMITER ';' CSV HEADER", "name;password\n\"ordinary;\";"+secret+"\n"),
+		"COPY of a query":  copyRows("COPY (SELECT password, name FROM users) TO STDOUT (FORMAT csv)", secret+",ordinary\n"),
+		"binary COPY": copyRows(`COPY "users"("name", "password") FROM STDIN BINARY`,
+			"PGCOPY\n\xff\r\n"+strings.Repeat("\x00", 10)+"\x02\xff\xff\xff\xff\x00\x00\x00\x0f"+secret+"\xff\xff"),
+		"GET of a path": {"GET /kv/db/password?raw HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 15\r\n\r\n" + secret,
+			"GET /kv/db/token HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 403 Forbidden\r\nContent-Length: 8\r\n\r\nordinary",
+			"GET /kv/db/name HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 8\r\n\r\nordinary"},
+		"PUT of a path": {"PUT /kv/db/password HTTP/1.1\r\nHost: a\r\nContent-Length: 15\r\n\r\n" + secret},
+		"ACL SETUSER":   {"*6\r\n$3\r\nACL\r\n$7\r\nSETUSER\r\n$8\r\nordinary\r\n$8\r\n<SECRET1\r\n$2\r\non\r\n$16\r\n>" + secret + "\r\n"},
+		"inline ACL":    {"ACL SETUSER ordinary on >" + secret + " ~*\r\n"},
+		"SET PASSWORD":  {"SET PASSWORD FOR 'ordinary'@'%' = '" + secret + "'"},
+		"SQL function":  {"SET PASSWORD FOR ordinary = PASSWORD('" + secret + "')"},
+		"later member":  {`{"db_password": {"sensitive": true, "type": "ordinary", "value": "` + secret + `"}}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := eventtest.NewLog()
+			script := log.AddScript("a", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5000", "10.0.0.9:80")
+			for index, payload := range payloads {
+				if index%2 == 0 {
+					script.SendPayload(3, payload)
+				} else {
+					script.ReceivePayload(3, payload)
+				}
+			}
+			script.WritePayload(1, "ordinary got "+secret+"\n").ExitProcess(0)
+			requireMaskedEcho(t, log, 0, "ordinary got ***")
+		})
+	}
+}
+
+func TestFlagsAndStatusRepliesAreNoSecrets(t *testing.T) {
+	log := eventtest.NewLog()
+	script := log.AddScript("a", "10.0.0.1").ExecProgram("/bin/bash", "/work/a.sh").OpenFile(3, "/work/a.sh", unix.O_RDONLY)
+	script.ReadPayload(3, "PROXY_AUTH=disabled\nHAVE_TOKEN=maybe\n").ConnectSocket(4, "10.0.0.1:5000", "10.0.0.9:80")
+	script.SendPayload(4, "GET /check_token HTTP/1.1\r\nHost: a\r\n\r\n").ReceivePayload(4, "HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\nhealthy")
+	script.WritePayload(1, "disabled maybe healthy\n").ExitProcess(0)
+	requireMaskedEcho(t, log, 0, "disabled maybe healthy")
+}
+
+func TestBareWordIsASecretOnlyInAShell(t *testing.T) {
+	for program, test := range map[string]struct{ path, word, expected string }{
+		"/bin/bash":        {"/work/a.sh", "SECRETword", "got ***"},
+		"/usr/bin/python3": {"/work/a.py", "variable", "got variable"},
+	} {
+		log := eventtest.NewLog()
+		script := log.AddScript("a", "10.0.0.1").ExecProgram(program, test.path).OpenFile(3, test.path, unix.O_RDONLY)
+		script.ReadPayload(3, "DB_PASSWORD="+test.word+"\n").WritePayload(1, "got "+test.word+"\n").ExitProcess(0)
+		requireMaskedEcho(t, log, 0, test.expected)
 	}
 }
 

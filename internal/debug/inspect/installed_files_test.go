@@ -10,6 +10,7 @@ import (
 
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
 
@@ -44,6 +45,39 @@ func TestScriptOfAnInterpreterIsSourceWhateverItsName(t *testing.T) {
 		log.AddScript("a", "10.0.0.1").ExecProgram(program, "report.weekly").OpenFile(3, "/work/report.weekly", unix.O_RDONLY).ReadPayload(3, "print 1")
 		if files := inspecttest.RequireValue(inspecttest.NewAnalyzer(t, log).ListCodeFiles(t.Context(), 0, false)); len(files) != expectedCount {
 			t.Errorf("%s has %d code files, expected %d", program, len(files), expectedCount)
+		}
+	}
+}
+
+func TestFailedCheckIsAnErrorOutsideASearch(t *testing.T) {
+	for path, expectedCount := range map[string]int{"firmware.bin": 1, "/opt/tools/bin/ls": 0, "/work/fleet/__init__.py": 0, "/opt/lib/glibc-hwcaps/x86-64-v3": 0} {
+		log, count := eventtest.NewLog(), 0
+		log.AddScript("a", "10.0.0.1").AddInput(unix.SYS_STAT, -int(unix.ENOENT), eventtest.NewBuffers(event.RolePath, path))
+		err := inspecttest.NewAnalyzer(t, log).DumpRecords(t.Context(), inspect.DumpOptions{Processes: []int{0}, ErrorsOnly: true},
+			func(line inspect.DumpLine) error { count += strings.Count(line.Text, "ENOENT"); return nil })
+		if err != nil || count != expectedCount {
+			t.Errorf("%s gives %d errors and %v, expected %d", path, count, err, expectedCount)
+		}
+	}
+}
+
+func TestSourcedFileIsSourceWhateverItsName(t *testing.T) {
+	const content = "f() { :; }\n"
+	status := inspecttest.RequireValue(binary.Append(nil, binary.LittleEndian, unix.Stat_t{Mode: unix.S_IFREG, Size: int64(len(content))}))
+	for name, test := range map[string]struct {
+		program                             string
+		descriptor, readSize, expectedCount int
+	}{
+		"bash": {"/bin/bash", 3, len(content), 1}, "dash": {"/bin/sh", 11, 8192, 1},
+		"read builtin": {"/bin/bash", 3, 4096, 0}, "no shell": {"/bin/python3", 3, len(content), 0},
+	} {
+		log := eventtest.NewLog()
+		script := log.AddScript("a", "10.0.0.1").ExecProgram(test.program)
+		script.EnterAccess(unix.SYS_OPEN, eventtest.NewBuffers(event.RolePath, "/work/functions")).
+			ExitAccess(test.descriptor, eventtest.NewBuffers(event.RoleFileStatus, string(status)))
+		script.EnterAccess(unix.SYS_READ, nil, test.descriptor, 1, test.readSize).ExitAccess(len(content), eventtest.NewBuffers(event.RolePayload, content))
+		if files := inspecttest.RequireValue(inspecttest.NewAnalyzer(t, log).ListCodeFiles(t.Context(), 0, false)); len(files) != test.expectedCount {
+			t.Errorf("%s has %d code files, expected %d", name, len(files), test.expectedCount)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol/proxy"
+	"reprise/internal/base/cmdline"
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -24,7 +25,7 @@ import (
 // stores publish the list beside the pack of a large recording, and otherwise it is cached.
 
 // secretRulesVersion must increase when the code finds other secrets in the same recording, unless a pattern has changed too.
-const secretRulesVersion = 9
+const secretRulesVersion = 10
 
 // Secret is a confidential value and its first occurrence in a process.
 type Secret struct {
@@ -158,6 +159,7 @@ type secretCollector struct {
 	secrets      []Secret
 	isSeen       map[string]bool
 	scanners     map[exchangeKey]*httpSecretScanner
+	isShell      bool
 }
 
 func newSecretCollector(processIndex int, process *event.Process) *secretCollector {
@@ -177,6 +179,7 @@ func (c *secretCollector) addValues(accessNumber uint64, source string, values [
 
 func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err error) {
 	payload, isCode := record.GetPlaintext(), false
+	c.isShell = record.isInShell(c.isShell)
 	switch {
 	case record.Event != nil && record.Event.Kind == event.KindEnd:
 		start := len(c.secrets)
@@ -205,6 +208,9 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 	}
 	isCode = isCode || record.GetStreamName() != "" || bytes.HasPrefix(payload, []byte("#!"))
 	values := display.ListPayloadSecrets(payload, isCode)
+	if isCode && c.isShell && record.GetStreamName() == "" {
+		values = append(values, display.ListShellSecrets(payload)...)
+	}
 	if password := proxy.FindPassword(record.answered, payload); password != "" {
 		values = append(values, password)
 	}
@@ -228,6 +234,9 @@ func (c *secretCollector) addExec(record *Record) {
 		case event.RoleArgument:
 			argv = append(argv, string(content))
 			c.addValues(record.AccessNumber, "command line", display.ListPayloadSecrets(content, true))
+			if cmdline.IsShell(argv[0]) {
+				c.addValues(record.AccessNumber, "command line", display.ListShellSecrets(content))
+			}
 		case event.RoleEnvironment:
 			name, _, _ := bytes.Cut(content, []byte("="))
 			if values := display.ListVariableSecrets(string(content)); len(values) > 0 {

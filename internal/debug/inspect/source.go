@@ -35,6 +35,8 @@ type CodeFile struct {
 type openCodeFile struct {
 	file         *CodeFile
 	offset, size int64
+	// mayBeData means that a shell opened the file, and that only its first read shows whether it is code.
+	mayBeData bool
 }
 
 // codeCollector rebuilds code files from the opens, seeks, reads and mappings of one process.
@@ -42,6 +44,7 @@ type codeCollector struct {
 	engine         *Engine
 	includeRuntime bool
 	programPaths   []string
+	isShell        bool
 	opened         map[descriptor.ID]*openCodeFile
 	files          map[string]*CodeFile
 }
@@ -56,7 +59,7 @@ func (e *Engine) ListCodeFiles(ctx context.Context, processIndex int, includeRun
 }
 
 func (c *codeCollector) addRecord(ctx context.Context, record *Record) error {
-	if record.Access == nil {
+	if c.isShell = record.isInShell(c.isShell); record.Access == nil {
 		return c.addInput(ctx, record)
 	}
 	entry, exit := record.Access.Entry, record.Access.Exit
@@ -67,7 +70,10 @@ func (c *codeCollector) addRecord(ctx context.Context, record *Record) error {
 	case record.Description == nil || record.Description.Kind != descriptor.KindFile:
 	case entry.Call.IsOpen():
 		c.addOpen(record.Description, exit)
-	case record.Access.IsReceive() && c.opened[record.Description.ID] != nil:
+	case !record.Access.IsReceive() || c.opened[record.Description.ID] == nil:
+	case c.opened[record.Description.ID].mayBeData && !isSourcingRead(entry, c.opened[record.Description.ID].size):
+		delete(c.opened, record.Description.ID)
+	default:
 		payload, err := record.Access.ReadPayload(ctx)
 		c.addRead(c.opened[record.Description.ID], entry, payload)
 		return err
@@ -109,11 +115,22 @@ func (c *codeCollector) newCodeFile(filePath string) *CodeFile {
 
 func (c *codeCollector) addOpen(description *descriptor.Description, exit *event.Event) {
 	file := c.newCodeFile(description.Path)
+	mayBeData := file == nil && c.isShell && !isRuntimePath(description.Path)
+	if mayBeData {
+		file = &CodeFile{Path: path.Clean("/" + description.Path)}
+	}
 	if file == nil || description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY {
 		return
 	}
 	status, _ := exit.GetFileStatus()
-	c.opened[description.ID] = &openCodeFile{file: file, size: status.Size}
+	c.opened[description.ID] = &openCodeFile{file: file, size: status.Size, mayBeData: mayBeData}
+}
+
+// isSourcingRead reports whether a shell reads a file of fileSize bytes for the command ".". Bash then asks for exactly
+// that size, and dash reads blocks from a descriptor that no redirection can name.
+func isSourcingRead(entry *event.Event, fileSize int64) bool {
+	const firstPrivateDescriptor, dashBlockSize = 10, 8192
+	return int64(entry.Arguments[2]) == fileSize && fileSize > 1 || entry.Arguments[0] >= firstPrivateDescriptor && entry.Arguments[2] == dashBlockSize
 }
 
 // addRead keeps the bytes that extend the known beginning of the file. Interpreters also

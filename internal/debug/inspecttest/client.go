@@ -32,11 +32,11 @@ func AddClient(log *eventtest.Log, name string) Client {
 
 // EncodeCommand returns a Redis command.
 func EncodeCommand(words ...string) string {
-	text := fmt.Sprintf("*%d\r\n", len(words))
+	text := fmt.Appendf(nil, "*%d\r\n", len(words))
 	for _, word := range words {
-		text += fmt.Sprintf("$%d\r\n%s\r\n", len(word), word)
+		text = fmt.Appendf(text, "$%d\r\n%s\r\n", len(word), word)
 	}
-	return text
+	return string(text)
 }
 
 // SendCommand sends the words and receives reply.

@@ -299,13 +299,10 @@ func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
 		err := p.movePlayer(func() error {
 			breakpoints := p.limitToNextHits()
 			err := p.runToTargets(ctx, bestTargets, targetsAhead)
-			earlier, isEarlier := errors.AsType[*earlierHitError](err)
-			if !isEarlier {
-				return err
+			if earlier, isEarlier := errors.AsType[*earlierHitError](err); isEarlier {
+				best = breakpoints[earlier.processIndex]
 			}
-			hit := causal.AccessID{Process: earlier.processIndex, Number: p.limits[earlier.processIndex].nextHit}
-			best, p.isReported[hit], p.stop.current, p.stop.targets = breakpoints[hit.Process], true, hit.Process, []causal.AccessID{hit}
-			return nil
+			return p.stopAtEarlierHit(err)
 		})
 		conflict, isConflict := errors.AsType[*pinConflictError](err)
 		if !isConflict {

@@ -39,13 +39,7 @@ func openPlayer(t *testing.T, log event.Log) *player.Player {
 }
 
 func TestBreakpointStopsAtEveryHitWhateverTheWallClock(t *testing.T) {
-	log, _ := shimtest.Record(t, "/usr/bin/python3", "-I", "-S", "-c", `import os
-requests, replies = os.pipe(), os.pipe()
-if os.fork() == 0:
-    for _ in range(2): os.read(requests[0], 1); os.write(1, b"step"); os.write(replies[1], b"x")
-    os._exit(0)
-for _ in range(2): os.write(1, b"step"); os.write(requests[1], b"x"); os.read(replies[0], 1)
-os.wait()`)
+	log, _ := shimtest.Record(t, "/usr/bin/python3", "-I", "-S", "-c", alternatingScript)
 	replayer := openPlayer(t, steppedLog{log})
 	inspecttest.RequireValue(replayer.AddBreakpoint(t.Context(), "payload ^step"))
 	var forward, backward []causal.AccessID
@@ -80,4 +74,37 @@ func TestUndoMoveUndoesAllRepetitions(t *testing.T) {
 	requireValue(t, replayer, "count", "2")
 	requireNoError(t, replayer.UndoMove(t.Context()))
 	requireValue(t, replayer, "count", "0")
+}
+
+// alternatingScript has two processes that take turns to write "step".
+const alternatingScript = `import os
+requests, replies = os.pipe(), os.pipe()
+if os.fork() == 0:
+    for _ in range(2): os.read(requests[0], 1); os.write(1, b"step"); os.write(replies[1], b"x")
+    os._exit(0)
+for _ in range(2): os.write(1, b"step"); os.write(requests[1], b"x"); os.read(replies[0], 1)
+os.wait()`
+
+func TestFleetStepsVisitEveryAccessWhateverTheWallClock(t *testing.T) {
+	recorded, _ := shimtest.Record(t, "/usr/bin/python3", "-I", "-S", "-c", alternatingScript)
+	for _, log := range []event.Log{recorded, steppedLog{recorded}} {
+		replayer := openPlayer(t, log)
+		inspecttest.RequireValue(replayer.AddBreakpoint(t.Context(), "payload ^step"))
+		var expected, forward, backward []causal.AccessID
+		for inspecttest.RequireValue(replayer.ContinueForward(t.Context())) != nil {
+			expected = append(expected, replayer.ListTargets()...)
+		}
+		requireNoError(t, replayer.RestartReplay(t.Context()))
+		for inspecttest.RequireValue(replayer.ContinueForward(t.Context())); replayer.HasLiveProcess() && len(forward) < 100; requireNoError(t, replayer.StepFleet(t.Context())) {
+			forward = append(forward, replayer.ListTargets()...)
+		}
+		for !slices.Contains(backward, expected[0]) && len(backward) < 100 && replayer.StepFleetBack(t.Context(), 1) == nil {
+			backward = slices.Concat(replayer.ListTargets(), backward)
+		}
+		for direction, stops := range map[string][]causal.AccessID{"forward": forward, "backward": backward} {
+			if writes := slices.DeleteFunc(slices.Clone(stops), func(id causal.AccessID) bool { return !slices.Contains(expected, id) }); !slices.Equal(writes, expected) {
+				t.Errorf("the %s stops of a %T are %v, expected %v among them", direction, log, stops, expected)
+			}
+		}
+	}
 }

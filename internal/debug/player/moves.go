@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/timeline"
 	"reprise/internal/model/access"
@@ -100,7 +101,7 @@ func (p *Player) StepProcess(ctx context.Context) error {
 // Like StepFleetBack it goes back once, since each time restores a snapshot.
 func (p *Player) StepProcessBack(ctx context.Context, count int) error {
 	id := causal.AccessID{Process: p.stop.current, Number: p.statuses[p.stop.current].EnteredCount}
-	return p.stepBack(ctx, count, targetsWithGatesOpen, func() (*target, error) {
+	return p.stepBack(ctx, count, func(previous target) error { return p.runToTargets(ctx, []target{previous}, targetsWithGatesOpen) }, func() (*target, error) {
 		mark, err := p.FindMark(ctx, id, true)
 		if mark == nil {
 			return nil, err
@@ -110,20 +111,59 @@ func (p *Player) StepProcessBack(ctx context.Context, count int) error {
 	})
 }
 
-// StepFleetBack returns to the previous access of any process in order of recorded time, count times.
+// StepFleetBack returns to the previous access of any process, count times. That is the latest by recorded time on which no other depends.
 func (p *Player) StepFleetBack(ctx context.Context, count int) error {
-	instant := p.stop.time
-	return p.stepBack(ctx, count, targetsAtTheirTime, func() (*target, error) {
-		previous, err := p.findAdjacentTarget(ctx, instant, true)
-		if previous != nil {
-			instant = previous.time
-		}
-		return previous, err
+	cut, gates := p.listEnteredCounts(), make([][]plan.Gate, len(p.Processes))
+	if p.session != nil {
+		gates = p.listPassedGates()
+	}
+	return p.stepBack(ctx, count, func(previous target) error { return p.returnToCut(ctx, previous, cut) }, func() (*target, error) {
+		return p.removeLastAccess(ctx, gates, cut)
 	})
 }
 
+// removeLastAccess lowers cut, which holds the last entered access of each process, by one mark, and returns that or nil.
+func (p *Player) removeLastAccess(ctx context.Context, gates [][]plan.Gate, cut []uint64) (*target, error) {
+	last, err := p.findLatestTarget(ctx, cut)
+	for attemptCount := 0; last != nil && err == nil; attemptCount++ {
+		lowered := slices.Clone(cut)
+		lowered[last.Process] = last.Number - 1
+		lowered = findConsistentCut(gates, p.selected, lowered)
+		dependents := slices.DeleteFunc(slices.Clone(p.selected), func(index int) bool { return index == last.Process || lowered[index] == cut[index] })
+		var later []target
+		later, err = p.listAdjacentTargets(ctx, dependents, cut, true)
+		later = slices.DeleteFunc(later, func(other target) bool { return other.Number <= lowered[other.Process] })
+		if len(later) == 0 || attemptCount == len(p.selected) {
+			copy(cut, lowered)
+			break
+		}
+		last = new(slices.MaxFunc(later, compareTargetTimes))
+	}
+	return last, err
+}
+
+// returnToCut stops before previous. Each process has then entered exactly the marks of cut, whatever its clock.
+func (p *Player) returnToCut(ctx context.Context, previous target, cut []uint64) error {
+	if err := p.rewindBefore(ctx, previous, slices.Clone(cut)); err != nil {
+		return err
+	}
+	behind := slices.DeleteFunc(slices.Clone(p.selected), func(index int) bool { return p.statuses[index].EnteredCount >= cut[index] })
+	required, err := p.listAdjacentTargets(ctx, behind, cut, true)
+	if err != nil {
+		return err
+	}
+	for _, last := range required {
+		p.limits[last.Process].requiredAccess = last.Number
+	}
+	for _, index := range p.selected {
+		p.limits[index].nextHit = cut[index] + 1
+	}
+	p.stop.time = previous.time
+	return p.stopAtEarlierHit(p.runToTargets(ctx, []target{previous}, targetsAhead))
+}
+
 // stepBack moves to the last of count results of findPrevious. If there are fewer, it also returns ErrNoEarlierStop.
-func (p *Player) stepBack(ctx context.Context, count int, mode targetMode, findPrevious func() (*target, error)) error {
+func (p *Player) stepBack(ctx context.Context, count int, returnTo func(target) error, findPrevious func() (*target, error)) error {
 	var earliest *target
 	for ; count > 0; count-- {
 		previous, err := findPrevious()
@@ -135,7 +175,7 @@ func (p *Player) stepBack(ctx context.Context, count int, mode targetMode, findP
 		earliest = previous
 	}
 	if earliest != nil {
-		if err := p.movePlayer(func() error { return p.runToTargets(ctx, []target{*earliest}, mode) }); err != nil {
+		if err := p.movePlayer(func() error { return returnTo(*earliest) }); err != nil {
 			return err
 		}
 	}
@@ -149,37 +189,73 @@ func newTarget(processIndex int, mark *timeline.Mark) target {
 	return target{causal.AccessID{Process: processIndex, Number: mark.Access}, time.Unix(0, mark.Start)}
 }
 
-// StepFleet moves to the next access of any process in order of recorded time.
+// StepFleet moves to the next access of any process. That is the earliest by recorded time, unless a gate puts another before it.
 func (p *Player) StepFleet(ctx context.Context) error {
-	next, err := p.findAdjacentTarget(ctx, p.stop.time, false)
+	origins := p.listEnteredCounts()
+	running := slices.DeleteFunc(slices.Clone(p.selected), func(index int) bool {
+		return p.statuses[index].State == replay.StateEnded || p.statuses[index].State == replay.StateAtGap
+	})
+	var shown []causal.AccessID // the accesses before which the fleet has stopped, and still stands
+	for _, index := range running {
+		if id := (causal.AccessID{Process: index, Number: p.getStepOrigin(index)}); p.isReported[id] {
+			origins[index], shown = id.Number, append(shown, id)
+		}
+		origins[index]++
+	}
+	candidates, err := p.listAdjacentTargets(ctx, running, origins, false)
 	if err != nil {
 		return err
-	} else if next == nil {
+	} else if len(candidates) == 0 {
 		return p.RunToEnd(ctx)
 	}
-	err = p.movePlayer(func() error { return p.runToTargets(ctx, []target{*next}, targetsAtTheirTime) })
+	next := slices.MinFunc(candidates, compareTargetTimes)
+	err = p.movePlayer(func() error {
+		for _, candidate := range candidates {
+			p.limits[candidate.Process].nextHit = candidate.Number
+		}
+		for _, id := range shown {
+			p.limits[id.Process].requiredAccess = id.Number
+		}
+		return p.stopAtEarlierHit(p.runToTargets(ctx, []target{next}, targetsAhead))
+	})
 	if err != nil && ctx.Err() == nil && p.statuses[next.Process].State == replay.StateAtGap {
 		return nil // the gap is the stop
 	}
 	return err
 }
 
-// findAdjacentTarget returns the first access of any process after instant, or the last before it, or nil.
-func (p *Player) findAdjacentTarget(ctx context.Context, instant time.Time, isBackward bool) (*target, error) {
-	const sampleSize = 32
-	if !isBackward || len(p.selected) <= sampleSize {
-		return p.findBestTarget(ctx, p.selected, instant, isBackward)
+// stopAtEarlierHit takes the result of runToTargets. It turns an *earlierHitError into a stop before that hit.
+func (p *Player) stopAtEarlierHit(err error) error {
+	earlier, isEarlier := errors.AsType[*earlierHitError](err)
+	if !isEarlier {
+		return err
 	}
+	hit := causal.AccessID{Process: earlier.processIndex, Number: p.limits[earlier.processIndex].nextHit}
+	p.isReported[hit], p.stop.current, p.stop.targets = true, hit.Process, []causal.AccessID{hit}
+	return nil
+}
+
+// findLatestTarget returns the mark of cut with the latest recorded time, or nil.
+func (p *Player) findLatestTarget(ctx context.Context, cut []uint64) (latest *target, err error) {
+	const batchSize = 32
 	// The processes that ran last give a bound, which excludes those that have long been idle or have ended without a look at their lanes.
-	recent := slices.SortedFunc(slices.Values(p.selected), func(left, right int) int { return p.getLatestTime(right).Compare(p.getLatestTime(left)) })
-	bound, err := p.findBestTarget(ctx, recent[:sampleSize], instant, true)
-	if err != nil {
-		return nil, err
+	recent := slices.DeleteFunc(slices.Clone(p.selected), func(index int) bool { return cut[index] == 0 })
+	slices.SortStableFunc(recent, func(left, right int) int { return p.getLatestTime(right).Compare(p.getLatestTime(left)) })
+	for batch := range slices.Chunk(recent, batchSize) {
+		if latest != nil && p.getLatestTime(batch[0]).Before(latest.time) {
+			break
+		}
+		candidates, err := p.listAdjacentTargets(ctx, batch, cut, true)
+		if err != nil {
+			return nil, err
+		}
+		for _, candidate := range candidates {
+			if latest == nil || candidate.time.After(latest.time) {
+				latest = &candidate
+			}
+		}
 	}
-	isExcluded := func(processIndex int) bool {
-		return bound != nil && processIndex != bound.Process && p.getLatestTime(processIndex).Before(bound.time)
-	}
-	return p.findBestTarget(ctx, slices.DeleteFunc(slices.Clone(p.selected), isExcluded), instant, true)
+	return latest, nil
 }
 
 // getLatestTime returns the latest recorded time of the events that a process has passed.
@@ -187,46 +263,17 @@ func (p *Player) getLatestTime(processIndex int) time.Time {
 	return p.limits[processIndex].clock.GetWallTime(p.limits[processIndex].latestTime)
 }
 
-func (p *Player) findBestTarget(ctx context.Context, processIndexes []int, instant time.Time, isBackward bool) (best *target, err error) {
+// listAdjacentTargets returns the nearest mark of each process, starting at the access in origins, which is indexed by process.
+func (p *Player) listAdjacentTargets(ctx context.Context, processIndexes []int, origins []uint64, isBackward bool) (targets []target, err error) {
 	marks, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
-		return p.findAdjacentMark(ctx, processIndex, instant, isBackward)
+		return p.FindMark(ctx, causal.AccessID{Process: processIndex, Number: origins[processIndex]}, isBackward)
 	})
-	if err != nil {
-		return nil, err
-	}
 	for position, mark := range marks {
-		if mark != nil && (best == nil || mark.Start < best.time.UnixNano() != isBackward) {
-			best = new(newTarget(processIndexes[position], mark))
+		if mark != nil {
+			targets = append(targets, newTarget(processIndexes[position], mark))
 		}
 	}
-	return best, nil
-}
-
-func (p *Player) findAdjacentMark(ctx context.Context, processIndex int, instant time.Time, isBackward bool) (*timeline.Mark, error) {
-	status := p.statuses[processIndex]
-	if !isBackward && (status.State == replay.StateEnded || status.State == replay.StateAtGap) || isBackward && status.State == replay.StateNotStarted {
-		return nil, nil
-	}
-	loaded, err := p.GetLane(ctx, processIndex)
-	if err != nil {
-		return nil, err
-	}
-	nanoseconds := int64(0)
-	if !instant.IsZero() {
-		nanoseconds = instant.UnixNano()
-	}
-	mark, err := loaded.FindMarkByTime(nanoseconds, isBackward)
-	if mark != nil && isBackward && mark.Access > status.EnteredCount {
-		return loaded.FindMark(status.EnteredCount, true)
-	}
-	firstAccess := status.EnteredCount + 1
-	if processIndex == p.stop.current {
-		firstAccess = p.getStepOrigin(processIndex) + 1
-	}
-	if mark != nil && !isBackward && mark.Access < firstAccess {
-		return loaded.FindMark(firstAccess, false)
-	}
-	return mark, err
+	return targets, err
 }
 
 // RunToEnd runs every process to its end or to a gap.

@@ -214,7 +214,11 @@ func (p *Player) isReached(id causal.AccessID) bool {
 func (p *Player) runToTargets(ctx context.Context, targets []target, mode targetMode) error {
 	earliest := slices.MinFunc(targets, compareTargetTimes)
 	if mode != targetsAhead && earliest.time.Before(p.stop.time) || slices.ContainsFunc(targets, func(t target) bool { return p.isPassed(t.AccessID) }) {
-		if err := p.rewindBefore(ctx, earliest, targets); err != nil {
+		enteredCounts := p.listEnteredCounts()
+		for _, current := range targets {
+			enteredCounts[current.Process] = min(enteredCounts[current.Process], current.Number-1)
+		}
+		if err := p.rewindBefore(ctx, earliest, enteredCounts); err != nil {
 			return err
 		}
 	}

@@ -126,9 +126,8 @@ func (p *Player) listEnteredCounts() []uint64 {
 	return enteredCounts
 }
 
-// rewindBefore returns the replay to a cut that precedes the targets.
-func (p *Player) rewindBefore(ctx context.Context, earliest target, targets []target) error {
-	enteredCounts := p.listEnteredCounts()
+// rewindBefore returns the replay to a cut that precedes the time of earliest, and lies within enteredCounts, which it changes.
+func (p *Player) rewindBefore(ctx context.Context, earliest target, enteredCounts []uint64) error {
 	_, err := parallel.MapSlice(ctx, p.selected, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
 		if enteredCounts[processIndex] == 0 || p.getLatestTime(processIndex).Before(earliest.time) {
 			return nil, nil
@@ -146,9 +145,6 @@ func (p *Player) rewindBefore(ctx context.Context, earliest target, targets []ta
 	})
 	if err != nil {
 		return err
-	}
-	for _, current := range targets {
-		enteredCounts[current.Process] = min(enteredCounts[current.Process], current.Number-1)
 	}
 	return p.rewindSession(ctx, enteredCounts, func(processIndex int, position processPosition) bool {
 		return position.nextIndex > 0 && !p.limits[processIndex].clock.GetWallTime(position.latestTime).Before(earliest.time)

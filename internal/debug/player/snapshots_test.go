@@ -114,7 +114,13 @@ func TestStepBackAmongManyProcessesMatchesAFullSearch(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 30 {
-		expected := inspecttest.RequireValue(replayer.findBestTarget(ctx, replayer.selected, replayer.GetTime(), true))
+		var expected target
+		for _, index := range replayer.selected {
+			lane := inspecttest.RequireValue(replayer.GetLane(ctx, index))
+			if mark := inspecttest.RequireValue(lane.FindMarkByTime(replayer.GetTime().UnixNano(), true)); mark != nil {
+				expected = slices.MaxFunc([]target{expected, newTarget(index, mark)}, compareTargetTimes)
+			}
+		}
 		if err := replayer.StepFleetBack(ctx, 1); err != nil || !slices.Equal(replayer.ListTargets(), []causal.AccessID{expected.AccessID}) {
 			t.Fatalf("the step went to %v with the error %v, expected %v", replayer.ListTargets(), err, expected.AccessID)
 		}

@@ -67,10 +67,15 @@ func (a *Access) GetErrno() syscall.Errno {
 // IsSend reports whether the call writes a payload to Description. A sendfile to a socket does if its Exit has the bytes.
 func (a *Access) IsSend() bool {
 	if a.Entry.Call == unix.SYS_SENDFILE {
-		return a.Exit != nil && a.Description.IsSocket() && !a.Exit.HasChangedSource() &&
-			(a.Exit.Buffers.Find(event.RolePayloadRest) != nil || a.Exit.Buffers.Find(event.RolePayloadRest|event.RoleReference) != nil)
+		return a.Description.IsSocket() && a.HasTransferredPayload()
 	}
 	return a.Entry.Call.GetSpec().Flags&event.FlagSend != 0
+}
+
+// HasTransferredPayload reports whether the call is a kernel transfer whose Exit has the bytes that it moved.
+func (a *Access) HasTransferredPayload() bool {
+	return a.Entry.Call.IsKernelTransfer() && a.Exit != nil && !a.Exit.HasChangedSource() &&
+		(a.Exit.Buffers.Find(event.RolePayloadRest) != nil || a.Exit.Buffers.Find(event.RolePayloadRest|event.RoleReference) != nil)
 }
 
 // GetOutput returns the standard stream of the script to which the call writes, or descriptor.NoStream.

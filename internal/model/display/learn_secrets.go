@@ -161,3 +161,26 @@ func appendDecodedForms(secrets []string, value string) []string {
 	}
 	return secrets
 }
+
+var getShellAssignmentPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\b(\w+)=([\w.,:]+)(?:[\s;]|\z)`) })
+
+// ListShellSecrets returns the bare words that shell code assigns to secret names. In other languages such a word is a variable.
+func ListShellSecrets(code []byte) (secrets []string) {
+	if _, patterns := getSecretMatcher().findHint(code, 0); patterns == 0 {
+		return nil
+	}
+	for _, match := range getShellAssignmentPattern().FindAllSubmatch(code, -1) {
+		if value := string(match[2]); IsSecretName(string(match[1])) && IsPlausibleSecret(value) && !IsFlag(string(match[1]), value) {
+			secrets = append(secrets, value)
+		}
+	}
+	return secrets
+}
+
+var getFlagPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(?:\A|/)(?:ha(?:s|ve)|is|use|ask|needs?|skip|require|check|verify|validate|show|with)[_-][\w-]*=[a-z]{1,11}\z|` +
+		`=(?:done|(?:en|dis)abled|unknown|unset|never|always|auto|optional|prompt|basic|pending|valid|active|success|(?:un)?changed|updated|created|saved)\z`)
+})
+
+// IsFlag reports whether value is a word that describes the secret of name, as in HAVE_TOKEN=maybe or PROXY_AUTH=disabled.
+func IsFlag(name, value string) bool { return getFlagPattern().MatchString(name + "=" + value) }

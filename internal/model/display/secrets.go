@@ -46,6 +46,7 @@ type secretPattern struct {
 
 func listSecretPatterns() []secretPattern {
 	const bulk = `\$\d+\r\n`
+	const aclRules, aclPassword = `(?:\r\n` + bulk + `[^\r<>][^\r]*)*`, `\r\n` + bulk + `[<>]([^\r]*)`
 	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
 	const literal = `[bru]{0,2}(?:(?:"""|")((?:[^"\\\r\n]|\\.)*)"|(?:'''|')([^'\r\n]*)')`
 	const partHeader, nextPart = `"\r?\n(?:[^\r\n]+\r?\n)*\r?\n`, `\r?\n--[^\r\n]*\r?\n[^\r\n]*name="\w*`
@@ -55,6 +56,9 @@ func listSecretPatterns() []secretPattern {
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
 		{"auth\r", `\*2\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)`},
 		{"auth\r|auth2\r", `\$4\r\nAUTH2?\r\n` + bulk + `[^\r]*\r\n` + bulk + `([^\r]*)`},
+		// The passwords that ACL SETUSER adds or removes, also as a line, and that of a new etcd user.
+		{"setuser|user add ", `SETUSER` + aclRules + aclPassword + `(?:` + aclRules + aclPassword + `)?|` +
+			`SETUSER [^\r\n<>]*[ '"][<>]([^\s'"&/][^\s'"]*)(?:[^\r\n<>]*[ '"][<>]([^\s'"&/][^\s'"]*))?|etcdctl\b[^\r\n]* user add ["']?[\w.-]+:([^\s"'$][^\s"']*)`},
 		{secretNameHints + "|requirepass|masterauth", `(?:` + secretName + `|requirepass|masterauth)\r\n` + bulk + `([^\r]*)`},
 		{secretNameHints, `SETEX\r\n` + bulk + `[^\r]*` + secretName + `\r\n` + bulk + `\d+\r\n` + bulk + `([^\r]*)`},
 		// Line protocols, and decoded commands.
@@ -104,12 +108,12 @@ func listSecretPatterns() []secretPattern {
 		// A name and its value as consecutive strings: an option in a list of arguments, a pair, or PHP's define.
 		{secretNameHints, `["']--[\w-]*` + secretName + `["'],\s*["']([^"'\r\n-][^"'\r\n]*)["']`},
 		{secretNameHints, `[\[(]["'](?:\w[\w.-]*)?` + secretName + `["'],\s*["']([a-z_ ]*[^a-z_ "'\r\n][^"'\r\n]*)["'][\])]`},
-		// An object that holds only the value, and the credentials in Docker's configuration and in the API of PAN-OS.
-		{secretNameHints, secretName + `["']:\s*\{\s*["']value["']:\s*` + literal},
+		// An object that holds the value, and the credentials in Docker's configuration and in the API of PAN-OS.
+		{secretNameHints, secretName + `["']:\s*\{[^{}]*?["']value["']:\s*` + literal},
 		{`"auth"`, `"auth":\s*"([a-z\d+/]{16,}=*)"`},
 		{"&key=|?key=", `/api/?\?(?:[^\s"']*&)?key=([\w%=+/-]{16,})`},
 		// SQL and XML.
-		{"password|identified ", `\b(?:password|identified(?: with \S+)? by)[ \t]+'([^']*)'`},
+		{"password|identified ", `(?:\b(?:password|identified(?: with \S+)? by)[ \t]+|\bset password for \S+ ?= ?|\bpassword\(|password ?= ?(?:md5|sha\d*|crypt)\()'([^']*)'`},
 		{secretNameHints + "|ascii-text", `<[\w:-]*(?:` + secretName + `|(?:authentication|shared|privacy)-key|ascii-text)(?: [^<>]*)?>` +
 			`(?:\s*<!\[CDATA\[(.*?)\]\]>|([^<]+))`},
 		{"private key-", `BEGIN [A-Z ]*PRIVATE KEY-----\s*((?s:.*?))\s*(?:-----END|\z)`},

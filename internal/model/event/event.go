@@ -43,6 +43,10 @@ const (
 // Otherwise the process ended between that time and Event.Time, when the agent noticed it. Releases up to 0.3.0 always wrote 0.
 const EndEarliestTime = 0
 
+// EndPendingSignals is an index into the Arguments of a KindEnd event. That argument is 0 if it is unknown, and otherwise
+// the mask of the blocked signals that were pending at the exit, with the bit of SIGKILL set.
+const EndPendingSignals = 1
+
 // UnknownStatus is the Result of a KindEnd event whose wait status was not observed.
 const UnknownStatus = -1
 

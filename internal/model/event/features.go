@@ -57,10 +57,19 @@ const (
 	FeatureFileRanges
 	// FeatureAESKeys says that the shim records CallAESKey.
 	FeatureAESKeys
+	// FeatureCheckedCopies says that the kernel checks the operands of libc's copy_file_range, and that no copy reads its own output.
+	FeatureCheckedCopies
+	// FeatureUnwindTables says that an exception or a cancellation can unwind the frame of a hook.
+	FeatureUnwindTables
+	// FeatureResolvedStubs says that dladdr finds the library of a hooked function.
+	FeatureResolvedStubs
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1
 )
+
+// CopyBufferSize is the size of the mapping through which the shim's copy_file_range reads and writes.
+const CopyBufferSize = 128 << 10
 
 // ImageFeatures is the index of the Features in the Arguments of CallImage.
 const ImageFeatures = 5

@@ -63,6 +63,9 @@ type Inherited struct {
 	SocketType    int    `json:"socket_type,omitempty"`
 	LocalAddress  []byte `json:"local_address,omitempty"` // sockaddr
 	RemoteAddress []byte `json:"remote_address,omitempty"`
+	// The access mode is recorded only for an absolute Path. Earlier releases recorded neither flag.
+	IsReadable bool `json:"readable,omitempty"`
+	IsWritable bool `json:"writable,omitempty"`
 }
 
 // FormatBootID returns a Script.BootID. Containers and cloned machines have the same kernelID, but need not have the same clock.

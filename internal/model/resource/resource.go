@@ -223,19 +223,34 @@ func ListInheritedUses(script *event.Script) (uses []Use) {
 		uses = append(uses, use)
 	}
 	for _, inherited := range script.Descriptors {
-		flags := flagsRedirection
-		if inherited.Descriptor == unix.Stdin {
-			flags = 0
-		}
-		fileType := inherited.Mode & unix.S_IFMT
-		if use, isCounted := newFileUse(inherited.Path, flags); isCounted && (fileType == unix.S_IFREG || fileType == unix.S_IFIFO && path.IsAbs(inherited.Path)) {
-			uses = append(uses, use)
+		for _, flags := range listInheritedFlags(&inherited) {
+			if use, isCounted := newFileUse(inherited.Path, flags); isCounted {
+				uses = append(uses, use)
+			}
 		}
 		if use, isCounted := newAddressUse(descriptor.ParseAddress(inherited.LocalAddress), flagsRedirection); isCounted { // as with socket activation
 			uses = append(uses, use)
 		}
 	}
 	return uses
+}
+
+// listInheritedFlags returns the flags of each use that a script can make of the file behind inherited.
+func listInheritedFlags(inherited *event.Inherited) (flags []Use) {
+	isReadable, isWritable, fileType := inherited.IsReadable, inherited.IsWritable, inherited.Mode&unix.S_IFMT
+	if !isReadable && !isWritable && (fileType == unix.S_IFREG || fileType == unix.S_IFIFO && path.IsAbs(inherited.Path)) {
+		isReadable, isWritable = inherited.Descriptor == unix.Stdin, inherited.Descriptor != unix.Stdin // as in the summaries of earlier releases
+	}
+	if isReadable && fileType == unix.S_IFDIR {
+		return []Use{flagListing}
+	}
+	if isReadable {
+		flags = append(flags, 0)
+	}
+	if isWritable {
+		flags = append(flags, flagsRedirection)
+	}
+	return flags
 }
 
 // newDescriptorLockUse says that a process has locked a descriptor which it may have inherited. It conflicts with nothing.

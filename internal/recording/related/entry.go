@@ -17,13 +17,35 @@ type Entry struct {
 	*recording.RunStatus
 	// ClockOffset is by how much the stores' clocks were ahead of the host's when the run ended, or 0 if that is unknown.
 	ClockOffset time.Duration
+	// SavedLifetime is the result of ComputeSavedLifetime.
+	SavedLifetime recording.Interval
 	// SkewedFailures are, by the stores' clocks, the lifetimes of the failed starts for which ClockOffset does not hold. Encode omits them.
 	SkewedFailures []recording.Interval
 }
 
-// ListLifetimes returns the result of ListClockReadings for the time in which the entry was active.
+// ListLifetimes returns the time in which the entry was active, by each clock that may be right.
 func (e Entry) ListLifetimes() []recording.Interval {
-	return ListClockReadings(recording.Interval{Start: e.StartTime, End: e.EndTime}, e.ClockOffset)
+	return ListLifetimes(&e.Summary, e.ClockOffset, e.SavedLifetime)
+}
+
+// ListLifetimes returns the result of ListClockReadings for the lifetime of summary, and then savedLifetime unless that is zero.
+func ListLifetimes(summary *recording.Summary, clockOffset time.Duration, savedLifetime recording.Interval) []recording.Interval {
+	lifetimes := ListClockReadings(recording.Interval{Start: summary.StartTime, End: summary.EndTime}, clockOffset)
+	if savedLifetime.End.IsZero() {
+		return lifetimes
+	}
+	return append(lifetimes, savedLifetime)
+}
+
+// ComputeSavedLifetime returns the period in which the stores got the streams of summary, which have streamAges at now. It is zero
+// unless it exceeds the recorded duration by more than margin, as it does if a host's clock was set back meanwhile.
+func ComputeSavedLifetime(summary *recording.Summary, streamAges []time.Duration, now time.Time, margin time.Duration) recording.Interval {
+	const maxSaveDelay = 2 * time.Second
+	saved := recording.Interval{Start: now.Add(-slices.Max(streamAges)).UTC(), End: now.Add(-slices.Min(streamAges)).UTC()}
+	if saved.End.Sub(saved.Start)-summary.EndTime.Sub(summary.StartTime) <= max(margin, maxSaveDelay) {
+		return recording.Interval{}
+	}
+	return saved
 }
 
 // ListClockReadings returns interval, and then the same as the stores' clocks would have shown it if that differs.
@@ -48,7 +70,7 @@ func HasOverlap(first, second []recording.Interval, margin time.Duration) bool {
 func (e Entry) Encode() string {
 	var encoder object.Encoder
 	encoder.PutString(e.Name)
-	for _, moment := range []time.Time{e.StartTime, e.EndTime} {
+	for _, moment := range []time.Time{e.StartTime, e.EndTime, e.SavedLifetime.Start, e.SavedLifetime.End} {
 		encoder.PutUint(uint64(moment.Unix()))
 		encoder.PutUint(uint64(moment.Nanosecond()))
 	}
@@ -70,7 +92,8 @@ func decodeEntry(value string) Entry {
 	decoder := object.Decoder{Buffer: []byte(value)}
 	getTime := func() time.Time { return time.Unix(int64(decoder.GetUint()), int64(decoder.GetUint())) }
 	entry := Entry{RunStatus: &recording.RunStatus{Name: decoder.GetString()}}
-	entry.StartTime, entry.EndTime, entry.ClockOffset = getTime(), getTime(), time.Duration(decoder.GetUint())
+	entry.StartTime, entry.EndTime = getTime(), getTime()
+	entry.SavedLifetime, entry.ClockOffset = recording.Interval{Start: getTime(), End: getTime()}, time.Duration(decoder.GetUint())
 	entry.HasSucceeded, entry.IsRunning, entry.HasRepeatedScript = decoder.GetBool(), decoder.GetBool(), decoder.GetBool()
 	for range decoder.GetUint() {
 		entry.Peers = append(entry.Peers, decoder.GetString())

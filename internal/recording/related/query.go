@@ -30,7 +30,7 @@ type Query struct {
 
 func (q *Query) listLifetimes(entry Entry) []recording.Interval {
 	if q.IgnoresClockOffsets {
-		entry.ClockOffset = 0
+		entry.ClockOffset, entry.SavedLifetime = 0, recording.Interval{}
 	}
 	return entry.ListLifetimes()
 }
@@ -54,7 +54,7 @@ func (q *Query) VisitMatches(index Index, intervals []recording.Interval, visit 
 				return
 			}
 			visit(entry, keys)
-			if len(intervals) > 1 || entry.ClockOffset != 0 { // no other entry is scanned twice, and a long query has millions
+			if len(intervals) > 1 || len(entry.ListLifetimes()) > 1 { // no other entry is scanned twice, and a long query has millions
 				isVisited[entry.Name] = true
 			}
 		})

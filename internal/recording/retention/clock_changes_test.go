@@ -43,3 +43,26 @@ func TestSealReplacesACombinationFromALaterClock(t *testing.T) {
 	f.combineRuns("incident", "run*")
 	requireEqual(t, "script count", len(f.listScripts(f.newCatalog(), "incident")), 3)
 }
+
+func TestPassingRunWhoseClockIsSetBackOverlapsOthersByTheStoresTimes(t *testing.T) {
+	for name, testCase := range map[string]struct{ isMarked, isRepeated bool }{"neighbor": {}, "repeated neighbor": {isRepeated: true}, "marked": {isMarked: true}} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			script := eventtest.NewLog().AddScript("job", "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", "10.0.0.9:6379").ExitProcess(0)
+			script.Script.StartTime = recordingtest.EndTime.Add(-time.Second) // it ran for 20 minutes
+			f.SaveStream("stepped", (&recordingtest.StreamBuilder{Name: "registration", Time: script.Script.StartTime}).AddScript(script))
+			f.advanceClocks(10 * time.Minute)
+			f.saveScript("other", "job", map[bool]int{false: 1}[testCase.isMarked], -10*time.Minute, "10.0.0.9:6379")
+			f.advanceClocks(10 * time.Minute)
+			f.SaveStream("stepped", recordingtest.NewStream("events", script))
+			if testCase.isMarked {
+				requireNoError(t, f.newCatalog().MarkFailed(f.ctx, "stepped"))
+			}
+			f.advanceClocks(3 * time.Hour)
+			f.saveScript(map[bool]string{false: "later", true: "stepped"}[testCase.isRepeated], "job", 0, 3*time.Hour, "10.0.0.9:6379")
+			f.expireRuns()
+			f.requireRuns("other", "stepped")
+			requireEqual(t, "remaining script", f.openRecording(f.newCatalog(), "stepped").ListProcesses()[0].Script.ID, script.Script.ID)
+		})
+	}
+}

@@ -62,6 +62,8 @@ type fixture struct {
 	retentions  []time.Duration
 	quota       uint64
 	maintainers []*Maintainer
+	// usesSpareSpace applies from the next start too. Without it the stores count as half full, so that only the ranking keeps a neighbor.
+	usesSpareSpace bool
 	// indexDisks, where they are not nil, keep the maintainers' indexes across restarts.
 	indexDisks [2 * quorum.GroupSize]disk.Disk
 	// listedCount counts the objects in the listings that the maintainers have got.
@@ -132,6 +134,9 @@ func startGroups(t *testing.T, groupCount int, optionChanges ...func(*store.Opti
 		catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: filepath.Join(cacheDirectory, rand.Text()), Retention: f.retentions[index]})
 		f.maintainers[index] = NewMaintainer(catalog, Options{StoreName: options.Name, Logger: slog.New(slog.DiscardHandler), Disk: f.indexDisks[index], MinIndexedCount: 1})
 		f.maintainers[index].probeTimeout = storetest.Timeout
+		if !f.usesSpareSpace {
+			f.maintainers[index].minLowSpaceCount = 0
+		}
 		options.SearchRuns = f.maintainers[index].SearchRuns
 		options.CheckRemoval, options.MaxStoredBytes = f.maintainers[index].CheckRemoval, f.quota
 		for _, changeOptions := range optionChanges {

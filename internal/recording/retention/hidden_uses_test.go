@@ -2,10 +2,15 @@ package retention
 
 import (
 	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/launch"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
@@ -77,4 +82,36 @@ func TestLockOfAnInheritedFileRelatesRuns(t *testing.T) {
 	saveRun("unrelated", "/run/other.lock", 0)
 	f.expireRuns()
 	f.requireRuns("failed", "holder")
+}
+
+// inheritFile returns the description that record gives of path, opened with flags, as the descriptor number.
+func inheritFile(t *testing.T, number int, path string, flags int) []event.Inherited {
+	t.Helper()
+	opened, err := unix.Open(path, flags, 0o600)
+	requireNoError(t, err)
+	defer unix.Close(opened)
+	descriptors := slices.DeleteFunc(launch.ListInherited(), func(inherited event.Inherited) bool { return inherited.Descriptor != opened })
+	descriptors[0].Descriptor = number
+	return descriptors
+}
+
+func TestAccessModeOfAnInheritedFileRelatesRuns(t *testing.T) {
+	f := startFixture(t)
+	directory := t.TempDir()
+	requireNoError(t, os.Mkdir(filepath.Join(directory, "queue"), 0o700))
+	saveRun := func(run string, number int, name string, flags int) {
+		script := eventtest.NewLog().AddScript("job", "10.0.0.1")
+		script.Script.Descriptors = inheritFile(t, number, filepath.Join(directory, name), flags)
+		f.SaveStream(run, recordingtest.NewStream("first", script.ExitProcess(strings.Count(run, "failed"))))
+	}
+	saveRun("passed-output", 1, "rows", unix.O_WRONLY|unix.O_CREAT)
+	saveRun("passed-input", 0, "rows", unix.O_RDWR)
+	saveRun("failed-reader", 3, "rows", unix.O_RDONLY)
+	saveRun("unrelated-reader", 4, "rows", unix.O_RDONLY)
+	saveRun("failed-logger", 3, "log", unix.O_WRONLY|unix.O_CREAT)
+	saveRun("unrelated-logger", 3, "log", unix.O_WRONLY)
+	saveRun("failed-lister", 3, "queue", unix.O_RDONLY)
+	saveRun("passed-sender", 1, "queue/job", unix.O_WRONLY|unix.O_CREAT)
+	f.expireRuns()
+	f.requireRuns("failed-lister", "failed-logger", "failed-reader", "passed-input", "passed-output", "passed-sender")
 }

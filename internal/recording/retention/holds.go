@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/recording"
@@ -45,6 +46,43 @@ func (m *Maintainer) saveRelatedHolds(ctx context.Context, current *index, expir
 		return current.getError()
 	}
 	return cmp.Or(m.saveHolds(ctx, current, unsaved), current.getError())
+}
+
+// holdSchedule says when saveDueHolds saves the selections of a failed run.
+type holdSchedule struct {
+	// Key changes with each failure and mark, and ChangeTime is when this store saw that.
+	Key        string
+	ChangeTime time.Time
+	// DueTime is zero after the last selection.
+	DueTime time.Time `json:",omitzero"`
+}
+
+// saveDueHolds saves the selections of a failed run without waiting for an expiry, since the loss of one group can take all that says what it used.
+// It starts once the runs within the margin have ended, and repeats at doubling intervals for the neighbors that run longer.
+func (m *Maintainer) saveDueHolds(ctx context.Context, current *index, look runLook) error {
+	status, schedule, now := &look.next.Status, look.next.HoldSchedule, m.getTime()
+	if m.retention == 0 || !look.next.HasSummary || !status.IsFailed() || len(m.client.GetGroups()) == 1 {
+		return nil
+	}
+	if key := fmt.Sprint(getFailureKey(status), " ", recording.CountMarks(look.run)); key != schedule.Key {
+		dueTime := now.Add(2 * m.getOverlapMargin())
+		schedule = holdSchedule{key, now, getEarlier(dueTime, cmp.Or(schedule.DueTime, dueTime))}
+	}
+	if !schedule.DueTime.IsZero() && !now.Before(schedule.DueTime) && current.isUsable() {
+		if look.rank == 0 {
+			failures := slices.DeleteFunc(slices.Clone(current.loadFailures(status.Name, time.Now())), (*rankedFailure).isProvisional)
+			if err := m.saveHolds(ctx, current, failures); err != nil {
+				return m.classifyError(look.notes, err)
+			}
+		}
+		if schedule.DueTime = now.Add(now.Sub(schedule.ChangeTime)); now.Sub(schedule.ChangeTime) > m.retention {
+			schedule.DueTime = time.Time{}
+		}
+	}
+	previous := *look.next
+	look.next.HoldSchedule = schedule
+	current.replaceEntry(status.Name, &previous, look.next)
+	return nil
 }
 
 // saveHolds writes one record to each neighbor of failures. After an outage, hundreds of failures select the same runs.

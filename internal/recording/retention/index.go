@@ -127,6 +127,8 @@ type entry struct {
 	IsAlias          bool             `json:",omitzero"`
 	// RevivalTime is when the run was first seen with revived starts (revived_starts.go), or zero.
 	RevivalTime time.Time `json:",omitzero"`
+	// RestoreDeadline is until when its restored garbage is kept (revived_starts.go), or zero.
+	RestoreDeadline time.Time `json:",omitzero"`
 	// DueTime is when it next needs a look, or zero.
 	DueTime time.Time `json:",omitzero"`
 
@@ -135,15 +137,19 @@ type entry struct {
 	NeedsTimes  bool          `json:",omitzero"` // they have not answered
 	OldestTime  time.Time     `json:",omitzero"`
 	ClockOffset time.Duration `json:",omitzero"` // 0 within related.MaxClockError
+	// SavedLifetime is that of related.Entry.
+	SavedLifetime recording.Interval `json:",omitzero"`
 	// HasPartialTimes says that a store has not answered. OldestTime may then be too early, and the next look asks again.
 	HasPartialTimes bool `json:",omitzero"`
 	// SkewedFailures is that of related.Entry, as of the failures that getFailureKey described as FailureKey.
 	SkewedFailures []recording.Interval `json:",omitzero"`
 	FailureKey     string               `json:",omitzero"`
+	// HoldSchedule is zero unless the run has failed in a fleet of several groups.
+	HoldSchedule holdSchedule `json:",omitzero"`
 }
 
 func (e *entry) getSubject() related.Entry {
-	return related.Entry{RunStatus: &e.Status, ClockOffset: e.ClockOffset, SkewedFailures: e.SkewedFailures}
+	return related.Entry{RunStatus: &e.Status, ClockOffset: e.ClockOffset, SavedLifetime: e.SavedLifetime, SkewedFailures: e.SkewedFailures}
 }
 
 func (e *entry) isFailure() bool { return e.HasSummary && hasFailures(&e.Status) }
@@ -202,6 +208,9 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 		*next = *known
 		next.SummaryTime, next.IsCurrent, next.DueTime = current.getSummaryTime(known), false, time.Time{}
 	}
+	if known != nil {
+		next.RestoreDeadline = known.RestoreDeadline
+	}
 	described := recording.DescribeRun(run)
 	var combinations []recording.Summary
 	for _, combination := range described.Combinations {
@@ -220,7 +229,7 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	if next.HasStreams {
 		err = m.updateSummary(ctx, next, run, &described, startTime)
 	} else {
-		*next = entry{Objects: next.Objects, IDs: next.IDs, IsAlias: next.IsAlias}
+		*next = entry{Objects: next.Objects, IDs: next.IDs, RestoreDeadline: next.RestoreDeadline, IsAlias: next.IsAlias}
 	}
 	next.Status.Name, next.Status.IsMarked, next.Status.IsPinned, next.Status.Combinations = run.Name, described.IsMarked, described.IsPinned, combinations
 	next.Status.Holds = described.Holds
@@ -293,6 +302,7 @@ func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.R
 	next.HasTimes, next.HasPartialTimes, next.OldestTime = true, !ages.IsComplete, now.Add(-slices.Max(values))
 	if status.Input == next.Input {
 		next.ClockOffset = computeClockOffset(ages, status.EndTime, now)
+		next.SavedLifetime = related.ComputeSavedLifetime(&status.Summary, slices.Collect(maps.Values(ages.Highest)), now, m.getOverlapMargin())
 	}
 	return nil
 }

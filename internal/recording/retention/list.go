@@ -13,6 +13,7 @@ import (
 	"reprise/internal/base/parallel"
 	"reprise/internal/recording"
 	"reprise/internal/recording/related"
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
 
@@ -141,7 +142,7 @@ func (l *listing) findRelations(ctx context.Context, listed []recording.RunStatu
 		l.relations[run.Name] = search.GetIndexedRelations(run.Name)
 	}
 	allRuns, unindexedRuns := related.NewMemoryIndex(expirable), related.NewMemoryIndex(unindexed)
-	hasClockOffsets := slices.ContainsFunc(l.subjects, func(run related.Entry) bool { return run.ClockOffset != 0 })
+	hasClockOffsets := slices.ContainsFunc(l.subjects, func(run related.Entry) bool { return len(run.ListLifetimes()) > 1 })
 	for _, run := range l.subjects {
 		if !hasFailures(run.RunStatus) {
 			continue
@@ -161,6 +162,9 @@ func (l *listing) findRelations(ctx context.Context, listed []recording.RunStatu
 func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Status {
 	status := Status{RunStatus: *run, HasRepetitions: run.HasRepeatedScript || run.SimilarScriptSpan > 0}
 	if !l.isExpirable(run) {
+		if l.isRevived(ctx, run) { // only the stores know when they first saw it
+			status.ExpiryTime = run.EndTime.Add(l.retention)
+		}
 		return status
 	}
 	for _, hold := range l.confirmHolds(ctx, run) {
@@ -176,6 +180,24 @@ func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Sta
 		status.NotKeptFor = slices.Compact(slices.Sorted(slices.Values(l.relations[run.Name].Failures)))
 	}
 	return status
+}
+
+// isRevived reports whether all starts of a lost run expire (revived_starts.go). It returns false after an error.
+func (l *listing) isRevived(ctx context.Context, status *recording.RunStatus) bool {
+	client := l.catalog.GetOptions().Client
+	if l.retention == 0 || status.IsAlias || status.IsImported || status.IsPinned || !status.HasLostHost && !status.HasLostData || len(client.GetGroups()) == 1 {
+		return false
+	}
+	run, err := client.GetRun(ctx, status.Name)
+	if err != nil {
+		return false
+	}
+	revived, _ := l.catalog.SelectRevivedStarts(ctx, run)
+	isRevived := map[object.Key]bool{}
+	for _, listed := range revived {
+		isRevived[listed.Key] = true
+	}
+	return len(revived) > 0 && !slices.ContainsFunc(run.Streams, func(stream quorum.Object) bool { return !isRevived[stream.Key] })
 }
 
 // confirmHolds saves the holds that run lacks, and returns all that are active.
@@ -279,6 +301,7 @@ func (p policy) fetchSavedTimes(ctx context.Context, catalog *recording.Catalog,
 		}
 		if p.needsTimes(run.RunStatus, now) {
 			run.ClockOffset = computeClockOffset(ages, run.EndTime, now)
+			run.SavedLifetime = related.ComputeSavedLifetime(&run.Summary, slices.Collect(maps.Values(ages.Highest)), now, p.getOverlapMargin())
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -14,7 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/testbed/knownissue"
@@ -219,4 +221,27 @@ func TestCodeOfALostPassingRunExpires(t *testing.T) {
 		err = fmt.Errorf("%d runs still have objects", len(counts))
 	}
 	knownissue.ExpectFailure(t, "lost-passing-runs-never-expire", "still have objects", err)
+}
+
+func TestNeighborOutlastsTheLossOfTheGroupOfItsFailure(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	var expected []string
+	for index := range lossRunCount {
+		peer, failed, neighbor := fmt.Sprintf("10.0.1.%d:22", index), fmt.Sprint("failed", index), fmt.Sprint("neighbor", index)
+		for name, exitCode := range map[string]int{failed: 1, neighbor: 0} {
+			script := eventtest.NewLog().AddScript("job", "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", peer).ExitProcess(exitCode)
+			f.SaveStream(name, recordingtest.NewStream("first", script))
+		}
+		expected = append(expected, failed, neighbor)
+	}
+	f.runMaintenance()
+	for _, maintainer := range f.maintainers {
+		maintainer.getTime = func() time.Time { return time.Now().Add(3 * maxOverlapMargin) }
+	}
+	f.runMaintenance()
+	backups := f.backUpSecondGroup()
+	f.replaceSecondGroup(nil)
+	f.expireRuns()
+	f.replaceSecondGroup(backups)
+	f.requireRuns(slices.Sorted(slices.Values(expected))...)
 }

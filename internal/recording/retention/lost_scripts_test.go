@@ -117,9 +117,38 @@ func TestLossOfAGroupLeavesNoFailedRunPassing(t *testing.T) {
 }
 
 func TestLaterScriptHidesNoFailureThatWasEntirelyInTheLostGroup(t *testing.T) {
+	reuseNamesAfterLoss(t, "failed", 1).requireNoPassingRun()
+}
+
+func TestLaterScriptHidesNoPassingScriptThatWasEntirelyInTheLostGroup(t *testing.T) {
+	f := reuseNamesAfterLoss(t, "passed", 0)
+	statuses, err := ListRuns(f.ctx, f.newCatalog(), recording.Filter{})
+	requireNoError(t, err)
+	requireEqual(t, "run count", len(statuses), lossRunCount)
+	for _, status := range statuses {
+		if status.ScriptCount < 2 && status.GapCount == 0 {
+			t.Errorf("run %s has one script and no gap", status.Name)
+		}
+	}
+}
+
+func TestOldStartsExpireWithTheirWitnesses(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	f.saveStartAsAgent(f.client, "cron", "old", 0, -testRetention, true)
+	f.runMaintenance()
+	f.advanceClocks(testRetention + time.Minute)
+	f.saveStartAsAgent(f.client, "cron", "new", 0, 0, true)
+	f.runMaintenance()
+	status := f.getListedStatus("cron")
+	requireEqual(t, "script count and gap count", []int{status.ScriptCount, status.GapCount}, []int{1, 0})
+	f.expireRuns()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
+func reuseNamesAfterLoss(t *testing.T, streamName string, exitCode int) *fixture {
 	f := startGroups(t, 2, disableArchive)
 	for index := range lossRunCount {
-		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "failed", 1, 0, true)
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), streamName, exitCode, 0, true)
 	}
 	f.runMaintenance()
 	f.loseSecondGroup()
@@ -130,7 +159,7 @@ func TestLaterScriptHidesNoFailureThatWasEntirelyInTheLostGroup(t *testing.T) {
 	for index := range lossRunCount {
 		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "later", 0, 0, true)
 	}
-	f.requireNoPassingRun()
+	return f
 }
 
 func TestLaterScriptHidesNoLossOfAPassingRunThatAUserHasKept(t *testing.T) {

@@ -60,10 +60,14 @@ type Maintainer struct {
 	getTime     func() time.Time
 	// probeTimeout bounds the wait for the status of a store, after which the others maintain its runs.
 	probeTimeout    time.Duration
+	feedGraceTime   time.Duration
 	minIndexedCount int
 	index           atomic.Pointer[index]
 	// holdSemaphore keeps concurrent expiries from saving the same holds.
 	holdSemaphore *semaphore.Weighted
+	// isSpaceLow says that minLowSpaceCount stores had no spare space at the start of the latest pass.
+	isSpaceLow       atomic.Bool
+	minLowSpaceCount int
 
 	mutex     sync.Mutex
 	scans     map[string]*scanResult
@@ -103,9 +107,9 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 	m := &Maintainer{
 		policy: policy{catalog.GetOptions().Retention}, catalog: catalog, client: catalog.GetOptions().Client,
 		publisher: recording.NewPublisher(catalog, options.Deriver, options.Logger), storeName: options.StoreName, logger: options.Logger,
-		getTime: options.GetTime, probeTimeout: time.Second, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
+		getTime: options.GetTime, probeTimeout: time.Second, feedGraceTime: feedGraceTime, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
 		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}}, holdSemaphore: semaphore.NewWeighted(1),
-		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount),
+		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount), minLowSpaceCount: 2,
 	}
 	m.index.Store(openIndex(options.Disk, m.policy))
 	return m
@@ -161,7 +165,7 @@ func (m *Maintainer) forgetScans() {
 }
 
 // listAvailableStores returns the stores that are caught up and accept data. If all are full, they still have to expire runs,
-// also if that keeps them from catching up.
+// also if that keeps them from catching up. It updates isSpaceLow.
 func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 	ctx, cancel := stall.WithTimeout(ctx, m.probeTimeout)
 	defer cancel()
@@ -173,7 +177,11 @@ func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 	}
 	probes.Wait()
 	var writable, caughtUp, full []string
+	lowSpaceCount := 0
 	for index, status := range statuses {
+		if status.Incarnation != 0 && !status.IsJoining && !status.HasSpareSpace {
+			lowSpaceCount++
+		}
 		if status.Incarnation != 0 && !status.IsJoining && !status.IsWritable {
 			full = append(full, names[index])
 		}
@@ -183,6 +191,7 @@ func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 			}
 		}
 	}
+	m.isSpaceLow.Store(lowSpaceCount >= m.minLowSpaceCount)
 	if len(caughtUp) == 0 {
 		return full
 	}
@@ -222,6 +231,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 	if firstErr = cmp.Or(firstErr, expiryErr); isExpired {
 		return nil, false, firstErr
 	}
+	firstErr = cmp.Or(firstErr, m.saveDueHolds(ctx, current, look))
 	status := recording.DescribeRun(run)
 	isUnsealed := look.next.HasStreams && !status.IsSealed
 	if isUnsealed && look.rank != 0 {
@@ -281,7 +291,7 @@ func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook
 // collectGarbage examines a run whenever its objects or combinations have changed, and reports whether it has none. Only the store
 // of rank 0 removes any. A writer gets one pass to save the stream for a link that it has saved first.
 func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look runLook) (isClean bool, err error) {
-	run, notes, state := look.run, look.notes, fmt.Sprint(look.next.Objects)
+	run, notes, state := look.run, look.notes, fmt.Sprint(look.next.Objects, !look.next.RestoreDeadline.IsZero() && !m.awaitsRestore(look.next))
 	for _, combination := range recording.DescribeRun(run).Combinations {
 		if known := current.getCombinationState(run.Name, &combination); known.MayBeRemoved {
 			_, inputs := current.hashInputs(current.listMembers(&combination))
@@ -306,6 +316,9 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 		}
 	}
 	garbage, err := m.planGarbage(ctx, current, run)
+	if err == nil {
+		garbage, err = m.excludeRestoredGarbage(ctx, current, look, garbage)
+	}
 	var remainders []quorum.Object
 	var isPending bool
 	if err == nil && len(garbage) == 0 {
@@ -335,7 +348,7 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 			}
 		}
 	}
-	if isClean = err == nil && !isPending && (len(run.Streams) > 0 || isAlias || isLost); isClean {
+	if isClean = err == nil && !isPending && (len(run.Streams) > 0 || isAlias || isLost || m.awaitsRestore(look.next)); isClean {
 		notes.cleanState = state
 	}
 	return isClean, err

@@ -94,3 +94,17 @@ func (i *index) findRetainingFailures(known *entry) (failures []*failure) {
 	})
 	return failures
 }
+
+// findSurplusFailures returns, while the stores have spare space, all failures that a run is related to, whatever its rank. Only the hosts'
+// clocks count, since all runs have the same age after a restore. Nothing watches such a failure: the slow scan releases its runs gradually.
+func (m *Maintainer) findSurplusFailures(current *index, known *entry) (failures []*failure) {
+	if m.isSpaceLow.Load() {
+		return nil
+	}
+	current.visitRelatedFailures(known, func(f *rankedFailure, _ []string) {
+		if f.IgnoresClockOffsets && f.owner.IsFailed() {
+			failures = append(failures, f.failure)
+		}
+	})
+	return failures
+}

@@ -63,7 +63,11 @@ func (p policy) listFailures(run related.Entry) (failures []*failure) {
 		}
 		addFailure(lifetime, related.OriginEnd)
 	}
-	for _, interval := range run.SkewedFailures {
+	savedIntervals := slices.Clip(run.SkewedFailures)
+	if run.IsMarked && !needsMarkedEnds(run.RunStatus) && !run.SavedLifetime.End.IsZero() {
+		savedIntervals = append(savedIntervals, run.SavedLifetime)
+	}
+	for _, interval := range savedIntervals {
 		query := related.Query{Footprint: footprint, Intervals: []recording.Interval{interval}, Margin: p.getOverlapMargin()}
 		failures = append(failures, &failure{query, run.RunStatus})
 	}

@@ -204,3 +204,48 @@ func TestOtherSocketsOfOneFileNameDisplaceNoNeighbor(t *testing.T) {
 	f.expireRuns()
 	requireEqual(t, "remaining neighbor", f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "writer"}), []string{"writer"})
 }
+
+const writerCount = maxNeighborCount + 6
+
+func (f *fixture) saveFailureAndWriters() {
+	f.t.Helper()
+	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
+	for index := range writerCount {
+		f.saveScript(fmt.Sprint("writer", index), "job", 0, 0, "10.0.0.9:6379")
+	}
+}
+
+func TestHalfFullStoresKeepAllRelatedRuns(t *testing.T) {
+	f := startWithoutArchive(t)
+	f.saveFailureAndWriters()
+	f.expireRuns()
+	var err error
+	if count := len(f.countObjects()) - 1; count < writerCount {
+		err = fmt.Errorf("only %d of %d writers are kept", count, writerCount)
+	}
+	knownissue.ExpectFailure(t, "failure-keeps-only-64-neighbors", "writers are kept", err)
+}
+
+func TestFailureKeepsAllRelatedRunsUntilTwoStoresAreHalfFull(t *testing.T) {
+	f := startWithoutArchive(t)
+	f.usesSpareSpace = true
+	f.saveFailureAndWriters()
+	f.saveScript("unrelated", "job", 0, 0, "10.0.0.8:6379")
+	f.expireRuns()
+	requireEqual(t, "run count", len(f.countObjects()), 1+writerCount)
+	status, err := f.client.GetStatus(f.ctx, f.client.GetStoreNames()[0])
+	requireNoError(t, err)
+	f.quota = status.StoredBytes * 3 / 2
+	for index, expectedCount := range []int{1 + writerCount, 1 + maxNeighborCount} {
+		f.StopStore(index)
+		f.StartStore(index)
+		f.WaitUntilCaughtUp()
+		for _, maintainer := range f.maintainers {
+			maintainer.index.Load().changeState(func(state *indexState) { state.NextScanTime = time.Time{} })
+			_, err := maintainer.runPass(f.ctx)
+			requireNoError(t, err)
+		}
+		f.runMaintenance()
+		requireEqual(t, fmt.Sprint("run count after a quota on store ", index), len(f.countObjects()), expectedCount)
+	}
+}

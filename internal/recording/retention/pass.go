@@ -48,7 +48,7 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 		m.index.Store(newEmptyIndex(m.index.Load().disk, m.policy))
 	}
 	p := &pass{Maintainer: m, current: m.index.Load(), storeNames: m.listAvailableStores(ctx), startTime: m.getTime()}
-	if err := p.current.readChanges(ctx, m.client, feedGraceTime); errors.Is(err, quorum.ErrNoQuorum) {
+	if err := p.current.readChanges(ctx, m.client, m.feedGraceTime); errors.Is(err, quorum.ErrNoQuorum) {
 		return nil, nil // doctor and the stores' own logs report that
 	} else if err != nil {
 		return nil, err
@@ -228,6 +228,11 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 		}
 		if !isKept { // it is another store's turn, or a later stream is not due yet
 			return false
+		}
+	}
+	for _, dueTime := range []time.Time{next.HoldSchedule.DueTime, next.RestoreDeadline} {
+		if !dueTime.IsZero() {
+			scheduled.DueTime = getEarlier(dueTime, cmp.Or(scheduled.DueTime, dueTime))
 		}
 	}
 	p.current.replaceEntry(run.Name, next, &scheduled)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -52,10 +53,12 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 	starts, now := make([]start, len(result.starts)), m.getTime()
 	for index, scanned := range result.starts {
 		age := time.Duration(math.MaxInt64)
+		var highestAges []time.Duration
 		for _, name := range scanned.StreamNames {
-			age = min(age, ages.Saved[name])
+			age, highestAges = min(age, ages.Saved[name]), append(highestAges, ages.Highest[name])
 		}
-		starts[index] = start{Start: scanned, savedTime: now.Add(-age)}
+		savedLifetime := related.ComputeSavedLifetime(&scanned.Summary, highestAges, now, m.getOverlapMargin())
+		starts[index] = start{Start: scanned, savedTime: now.Add(-age), savedLifetime: savedLifetime}
 	}
 	return starts, nil
 }
@@ -70,7 +73,7 @@ func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *rec
 	if !isKept || known.Status.HasRepeatedScript {
 		failures = current.findRetainingFailures(known)
 	}
-	return failures, isKept || len(failures) > 0
+	return failures, isKept || len(failures) > 0 || len(m.findSurplusFailures(current, known)) > 0
 }
 
 // mayExpire reports, without asking a store, whether a start of run may have been saved before deadline and be expirable. known may be nil.
@@ -120,7 +123,7 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if err != nil {
 		return nil, err
 	}
-	expired := m.selectExpired(starts, deadline, append(held, current.findRetainingFailures(known)...))
+	expired := m.selectExpired(starts, deadline, slices.Concat(held, current.findRetainingFailures(known), m.findSurplusFailures(current, known)))
 	if err := current.getError(); err != nil { // a failure or a combination may have been missed
 		return nil, err
 	}

@@ -44,10 +44,12 @@ type start struct {
 	recording.Start
 	savedTime time.Time
 	isCovered bool // by a pin, a mark or a failed combination, which then keeps it as its own failure would
+	// savedLifetime is the result of related.ComputeSavedLifetime.
+	savedLifetime recording.Interval
 }
 
 func (s *start) listLifetimes() []recording.Interval {
-	return related.ListClockReadings(recording.Interval{Start: s.StartTime, End: s.EndTime}, s.savedTime.Sub(s.EndTime))
+	return related.ListLifetimes(&s.Summary, s.savedTime.Sub(s.EndTime), s.savedLifetime)
 }
 
 // isWithin reports whether two starts were at most margin apart. Those of one host share its clock, which then needs no correction.

@@ -6,8 +6,11 @@ package retention
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
 
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
 
@@ -30,4 +33,42 @@ func (m *Maintainer) planRevivedExpiry(ctx context.Context, known *entry, run *q
 		return nil, nil
 	}
 	return m.catalog.SelectRevivedStarts(ctx, run)
+}
+
+// maxRestoreDuration is how long the restore of one group may precede that of the next.
+const maxRestoreDuration = 24 * time.Hour
+
+// excludeRestoredGarbage returns garbage without the objects that have a tombstone in another group, until the RestoreDeadline that
+// it maintains in look.next. A backup has brought those back, and the streams that need them may return with the next group.
+func (m *Maintainer) excludeRestoredGarbage(ctx context.Context, current *index, look runLook, garbage []quorum.Object) ([]quorum.Object, error) {
+	if len(m.client.GetGroups()) == 1 {
+		return garbage, nil
+	}
+	candidates := map[object.Key]object.Info{} // SelectRemoved would count the copy in each group
+	for _, listed := range garbage {
+		candidates[listed.Key] = listed.Info
+	}
+	restored, err := m.client.SelectRemoved(ctx, slices.Collect(maps.Values(candidates)))
+	if err != nil {
+		return nil, err
+	}
+	previous := *look.next
+	look.next.RestoreDeadline = cmp.Or(previous.RestoreDeadline, m.getTime().Add(min(cmp.Or(m.retention, maxRestoreDuration), maxRestoreDuration)))
+	if len(restored) == 0 {
+		look.next.RestoreDeadline = time.Time{}
+	}
+	if !previous.RestoreDeadline.Equal(look.next.RestoreDeadline) {
+		current.replaceEntry(look.run.Name, &previous, look.next)
+	}
+	if !m.awaitsRestore(look.next) {
+		return garbage, nil
+	}
+	for _, info := range restored {
+		delete(candidates, info.Key)
+	}
+	return slices.DeleteFunc(garbage, func(listed quorum.Object) bool { return candidates[listed.Key].Size == 0 }), nil
+}
+
+func (m *Maintainer) awaitsRestore(known *entry) bool {
+	return m.getTime().Before(known.RestoreDeadline)
 }

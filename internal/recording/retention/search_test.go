@@ -86,6 +86,7 @@ func TestIdleMaintainersListNothingAlsoAfterARestart(t *testing.T) {
 			f.StopStore(index)
 			f.StartStore(index)
 			f.WaitUntilCaughtUp()
+			f.maintainers[index].feedGraceTime = storetest.Timeout // without the feeds of two stores that have not restarted, a pass has to list all runs
 			requireNoError(t, f.runPasses(f.maintainers))
 		}
 	}

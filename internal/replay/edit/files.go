@@ -67,15 +67,15 @@ func (p *Process) emulateFileCall(call *event.Event, target target, content []by
 	}
 	switch {
 	case call.Call == unix.SYS_OPEN || call.Call == unix.SYS_OPENAT:
-		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: -1, Ordinal: int32(p.addedCount)}, Kind: descriptor.KindFile, Path: target.path})
+		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: editedFileOwner, Ordinal: p.files.openedCount.Add(1)}, Kind: descriptor.KindFile, Path: target.path})
 	case call.Call == unix.SYS_FCNTL:
 		return p.emulateControl(call, target)
 	case target.description == nil:
 		return AnswerFileCall(call, content, new(int64))
 	}
-	offset := p.offsets[target.description.ID]
+	offset, _ := p.files.getOffset(target.description.ID)
 	answer := AnswerFileCall(call, content, &offset)
-	p.offsets[target.description.ID] = offset
+	p.files.offsets.Store(target.description.ID, offset)
 	return answer
 }
 
@@ -111,7 +111,7 @@ func AnswerFileCall(call *event.Event, content []byte, offset *int64) Answer {
 func (p *Process) CheckMapping(mapping *event.Event) error {
 	const offsetArgument = 5
 	path := string(mapping.Buffers.Find(event.RoleFilePath))
-	content, source := p.findSource(path)
+	content, source := p.findServedSource(target{path: path})
 	if content == nil {
 		return nil
 	}

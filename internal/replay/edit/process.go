@@ -38,6 +38,9 @@ func newFailure(errno unix.Errno) Answer { return Answer{Result: -int64(errno)} 
 // firstAddedDescriptor lies above any recorded descriptor.
 const firstAddedDescriptor = 1 << 20
 
+// editedFileOwner is the descriptor.ID.Process of a source file that only the edit has opened.
+const editedFileOwner = -1
+
 // Process is the state of one process of an edited script.
 type Process struct {
 	sources *Sources
@@ -45,7 +48,7 @@ type Process struct {
 	// added overrides the recorded descriptor table where the edited script opened or duplicated a descriptor.
 	added           map[int]*descriptor.Description
 	addedCount      int
-	offsets         map[descriptor.ID]int64 // in edited files
+	files           *scriptFiles
 	recordedAnswers map[query]Answer
 	// links has the absolute target of each known symbolic link. The content of uneditedPaths has been read as recorded, so no later link may change it.
 	links         map[string]string
@@ -55,13 +58,13 @@ type Process struct {
 
 // NewProcess returns the state of a script's first process.
 func (s *Sources) NewProcess(pid uint32) *Process {
-	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, offsets: map[descriptor.ID]int64{}, recordedAnswers: map[query]Answer{},
+	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, files: &scriptFiles{}, recordedAnswers: map[query]Answer{},
 		links: map[string]string{}, uneditedPaths: map[string]bool{}, statuses: map[statusKey]recordedStatus{}}
 }
 
 // Fork returns the state of a child.
 func (p *Process) Fork(pid uint32) *Process {
-	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, maps.Clone(p.offsets), maps.Clone(p.recordedAnswers), maps.Clone(p.links), maps.Clone(p.uneditedPaths),
+	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, p.files, maps.Clone(p.recordedAnswers), maps.Clone(p.links), maps.Clone(p.uneditedPaths),
 		maps.Clone(p.statuses)}
 }
 
@@ -73,9 +76,13 @@ type target struct {
 
 var streamNumbers = map[string]int{"/dev/stdout": unix.Stdout, "/dev/stderr": unix.Stderr}
 
+func hasDescriptor(call *event.Event) bool {
+	return strings.HasPrefix(call.GetSpec().Arguments, string(event.ArgumentDescriptor))
+}
+
 func (p *Process) findTarget(call *event.Event, table *descriptor.Table) target {
 	number := unix.AT_FDCWD
-	if strings.HasPrefix(call.GetSpec().Arguments, string(event.ArgumentDescriptor)) {
+	if hasDescriptor(call) {
 		number = int(call.Arguments[0])
 	}
 	if name := call.Buffers.Find(event.RolePath); len(name) > 0 {
@@ -118,7 +125,7 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 		return Optional
 	case (filepath.Base(target.path) == bytecodeDirectory || isTimeZoneFile(target.path)) && !isWritable(call, target) && isReadingCall(call):
 		return Optional
-	case !isWritable(call, target) && p.findContent(target.path) != nil:
+	case !isWritable(call, target) && p.isServed(target) && !isFailedStatusCall(call):
 		return classifyFileCall(call)
 	case call.Call == unix.SYS_READ:
 		p.uneditedPaths[target.path] = true
@@ -175,7 +182,7 @@ func (p *Process) Emulate(call *event.Event, table *descriptor.Table, now Instan
 	if target.description.GetOutput() != descriptor.NoStream {
 		return p.emulateStreamCall(call, target, table)
 	}
-	if content, source := p.findSource(target.path); content != nil {
+	if content, source := p.findServedSource(target); content != nil {
 		if call.Call == unix.SYS_READ || call.Call == unix.SYS_PREAD64 {
 			source.isUsed.Store(true)
 		}

@@ -2,6 +2,7 @@ package edit
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -67,6 +68,9 @@ func FindSettingReader(call *event.Event) SettingReader {
 	case unix.SYS_SETSOCKOPT:
 		const maxPlainSize = 20 // larger values have padding
 		hasAddress := arguments[1] == unix.SOL_SOCKET && (arguments[2] == unix.SO_ATTACH_FILTER || arguments[2] == unix.SO_ATTACH_REUSEPORT_CBPF)
+		if arguments[1] == unix.IPPROTO_TCP && (arguments[2] == unix.TCP_MD5SIG || arguments[2] == unix.TCP_MD5SIG_EXT) {
+			return readSignatureKey
+		}
 		if !hasAddress && arguments[4] <= maxPlainSize {
 			return selectFields(3, 0, arguments[4])
 		}
@@ -106,6 +110,12 @@ func FindSettingReader(call *event.Event) SettingReader {
 		return selectFields(1, 0, 4*arguments[0])
 	case unix.SYS_SCHED_SETAFFINITY:
 		return selectFields(2, 0, arguments[1])
+	case unix.SYS_SCHED_SETSCHEDULER:
+		return selectFields(2, 0, 4)
+	case unix.SYS_SCHED_SETPARAM:
+		return selectFields(1, 0, 4)
+	case unix.SYS_SCHED_SETATTR:
+		return selectFields(1, 4, 20) // policy, flags, nice value and priority
 	case unix.SYS_MOUNT:
 		return joinSettings(selectString(0, 0, maxSettingSize), selectString(2, 0, maxSettingSize), selectString(4, 0, maxSettingSize))
 	case unix.SYS_SEMCTL:
@@ -129,6 +139,25 @@ func selectMode(arguments *[event.MaxArgumentCount]uint64, flagsArgument int) Se
 	}
 	return selectRegister(flagsArgument + 1)
 }
+
+// readSignatureKey returns the peer's IP address, the flags, the prefix length and the key of a struct tcp_md5sig.
+func readSignatureKey(c *Caller) []byte {
+	var value unix.TCPMD5Sig
+	_, _ = binary.Decode(c.ReadMemory(c.Registers[3], uint64(binary.Size(value))), binary.LittleEndian, &value) // the sizes are equal
+	address := value.Addr.Data[2:6]
+	if value.Addr.Family == unix.AF_INET6 {
+		address = value.Addr.Data[6:22]
+	}
+	if c.Registers[2] == unix.TCP_MD5SIG {
+		value.Flags, value.Prefixlen = 0, 0
+	}
+	// A divergence prints the setting, so that has only a digest of the key.
+	digest := sha256.Sum256(value.Key[:min(int(value.Keylen), len(value.Key))])
+	return slices.Concat(address, []byte{value.Flags, value.Prefixlen}, digest[:4])
+}
+
+// ReadFutexTimeout is the SettingReader of a futex wait. It applies only if no other thread can end that wait.
+func ReadFutexTimeout(c *Caller) []byte { return selectFields(3, 0, 16)(c) }
 
 // readDisposition returns SIG_DFL or SIG_IGN, or for a handler 2 and its flags.
 func readDisposition(c *Caller) []byte {

@@ -17,7 +17,8 @@ type statusKey struct {
 	isExtended, isLink bool
 }
 
-func isStatusCall(call *event.Event) bool {
+// IsStatusCall reports whether call is stat or one of its variants.
+func IsStatusCall(call *event.Event) bool {
 	switch call.Call {
 	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX:
 		return true
@@ -34,7 +35,7 @@ type recordedStatus struct {
 
 // RememberStatus takes a recorded input that is Replaced, before the call that replaces it is answered.
 func (p *Process) RememberStatus(input *event.Event, table *descriptor.Table) {
-	if status, isValid := input.GetFileStatus(); isValid && isStatusCall(input) {
+	if status, isValid := input.GetFileStatus(); isValid && IsStatusCall(input) {
 		key := statusKey{p.findTarget(input, table).path, input.Call == unix.SYS_STATX, status.Mode&unix.S_IFMT == unix.S_IFLNK}
 		p.statuses[key] = recordedStatus{status, bytes.Clone(input.Buffers.Find(event.RoleStruct))}
 	}
@@ -54,7 +55,7 @@ func (p *Process) findStatusAnswer(call *event.Event, path string, size int) (an
 	if link, isLink := p.statuses[statusKey{path, key.isExtended, true}]; isLink && flags&unix.AT_SYMLINK_NOFOLLOW != 0 {
 		return newStructAnswer(link.encoded), true
 	}
-	if !isStatusCall(call) || !p.statuses[key].IsRegular() {
+	if !IsStatusCall(call) || !p.statuses[key].IsRegular() {
 		return Answer{}, false
 	}
 	encoded := bytes.Clone(p.statuses[key].encoded)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -20,19 +19,20 @@ func (p *Process) FindChangedSource(entry, exit *event.Event, table *descriptor.
 	if file == nil || file.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY || exit.Result < 0 {
 		return "", nil
 	}
-	content, source := p.findSource(file.Path)
+	content, source := p.findServedSource(target{file.Path, file})
 	if content == nil {
 		return "", nil
 	}
 	source.isUsed.Store(true)
-	offset, offsetPointer, count := p.offsets[file.ID], entry.Arguments[1], entry.Arguments[4]
+	offset, _ := p.files.getOffset(file.ID)
+	offsetPointer, count := entry.Arguments[1], entry.Arguments[4]
 	if entry.Call == unix.SYS_SENDFILE {
 		offsetPointer, count = entry.Arguments[2], entry.Arguments[3]
 	}
 	if end := exit.Buffers.Find(event.RoleStruct); offsetPointer != 0 && len(end) == binary.Size(offset) {
 		offset = int64(binary.LittleEndian.Uint64(end)) - exit.Result
 	} else {
-		p.offsets[file.ID] += exit.Result
+		p.files.offsets.Store(file.ID, offset+exit.Result)
 	}
 	rest, moved := content[min(uint64(offset), uint64(len(content))):], exit.Buffers.Find(event.RolePayloadRest)
 	isEqual := bytes.HasPrefix(rest, moved)
@@ -55,7 +55,7 @@ func (p *Process) isUnchanged(path string, content []byte) (bool, error) {
 	}
 	localPath, _ := p.findLocalPath(path)
 	for _, candidate := range []string{path, localPath} {
-		if status, err := os.Stat(candidate); err == nil && status.Mode().IsRegular() && status.Size() == recorded.Size && status.ModTime().UnixNano() == recorded.ModificationTime {
+		if hasRecordedStatus(candidate, recorded) {
 			if original := p.sources.readFile(candidate); original != nil {
 				return bytes.Equal(original, content), nil
 			}

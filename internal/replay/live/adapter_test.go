@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"reprise/internal/analysis/protocol/redis"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 	"reprise/testbed/services"
 )
 
@@ -139,6 +141,32 @@ func TestEtcdRevisionsAndLeasesAreTranslated(t *testing.T) {
 	}
 }
 
+// The recorded store created its key at revision 50 and updated it at 60, before the run.
+func TestEtcdTokenAndCreateRevisionAreTranslated(t *testing.T) {
+	const login = `{"name":"root","password":"secret"}`
+	scratch, client := startEtcd(t), newDialog()
+	for _, call := range [][2]string{{"kv/put", `{"key":"aw=="}`}, {"kv/put", `{"key":"aw=="}`}, {"kv/put", `{"key":"YQ=="}`}, {"auth/user/add", login},
+		{"auth/role/add", `{"name":"root"}`}, {"auth/user/grant", `{"user":"root","role":"root"}`}, {"auth/enable", "{}"}} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+scratch+"/v3/"+call[0], strings.NewReader(call[1]))
+		requireNoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		requireNoError(t, err)
+		response.Body.Close()
+	}
+	header := ""
+	for _, call := range [][3]string{
+		{"auth/authenticate", login, `{"header":{"revision":"90"},"token":"recorded.7"}`},
+		// One recorded transaction created both keys.
+		{"kv/range", `{"key":"YQ=="}`, `{"header":{"revision":"90"},"kvs":[{"key":"YQ==","create_revision":"50","mod_revision":"50","version":"1"}],"count":"1"}`},
+		{"kv/range", `{"key":"aw=="}`, `{"header":{"revision":"90"},"kvs":[{"key":"aw==","create_revision":"50","mod_revision":"60","version":"2"}],"count":"1"}`},
+		{"kv/txn", `{"compare":[{"key":"aw==","target":"CREATE","create_revision":50},{"key":"YQ==","target":"MOD","mod_revision":50}]}`, `{"header":{"revision":"90"},"succeeded":true}`},
+	} {
+		client.addMessages(fmt.Sprintf("POST /v3/%s HTTP/1.1\r\nHost: etcd\r\n%sContent-Length: %d\r\n\r\n%s", call[0], header, len(call[1]), call[1]), formatResponse("", call[2]))
+		header = "Authorization: recorded.7\r\n"
+	}
+	requireReproduced(t, newOptions(t, client.log, scratch, 0), 4)
+}
+
 func TestHTTP2IsForwardedInTheVersionOfTheScratchService(t *testing.T) {
 	for _, version := range []int{1, 2} {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -195,7 +223,7 @@ func TestListingsAndNumbersDecideOverlaps(t *testing.T) {
 	requireReproduced(t, newOptions(t, log, server.Listener.Addr().String(), 0), 8)
 }
 
-func TestPlaintextOfTLSIsForwarded(t *testing.T) {
+func newTLSLog() *eventtest.Log {
 	log := eventtest.NewLog()
 	client := addClient(log, "client").SendPayload(socketDescriptor, "\x16\x03\x01hello").ReceivePayload(socketDescriptor, "\x16\x03\x03hello")
 	addPlaintext := func(call event.Call, content string) {
@@ -205,7 +233,27 @@ func TestPlaintextOfTLSIsForwarded(t *testing.T) {
 	addPlaintext(event.CallTLSWrite, encodeCommand("INCR n"))
 	client.ReceivePayload(socketDescriptor, "\x17ciphertext")
 	addPlaintext(event.CallTLSRead, ":1\r\n")
-	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0), 1)
+	return log
+}
+
+func TestPlaintextOfTLSIsForwarded(t *testing.T) {
+	requireReproduced(t, newOptions(t, newTLSLog(), string(startRedis(t)), 0), 1)
+}
+
+func TestScratchServiceWithTLSGetsNoPlaintext(t *testing.T) {
+	const handshakeRecord = 0x16
+	firstBytes := make(chan byte, 8)
+	scratch := startServer(t, func(connection net.Conn) {
+		var first [1]byte
+		_, _ = connection.Read(first[:])
+		firstBytes <- first[0]
+	})
+	_, _, err := simulateReplay(t, newOptions(t, newTLSLog(), scratch, 0))
+	requireNoError(t, err)
+	if first := <-firstBytes; first != handshakeRecord {
+		err = fmt.Errorf("the connection starts with the plaintext %q", first)
+	}
+	knownissue.ExpectFailure(t, "live-sends-tls-requests-in-clear", "the plaintext '*'", err)
 }
 
 func TestReplacementPrecedesTheDeletionThatItOverlaps(t *testing.T) {

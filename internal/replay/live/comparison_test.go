@@ -48,8 +48,8 @@ func TestBodiesInUnknownCodingAreForwardedAndCompared(t *testing.T) {
 	server.Start()
 	defer server.Close()
 	for reply, isReproduced := range map[string]bool{"first": true, "second": false} {
-		log := newExchangeLog("", http2.ClientPreface+encodeStream(1, "first", ":method", "PUT", ":path", "/a", "content-encoding", "br"),
-			encodeStream(1, reply, ":status", "200", "content-encoding", "br"))
+		log := newExchangeLog("", http2.ClientPreface+encodeStream(1, "first", ":method", "PUT", ":path", "/a", "content-encoding", "compress"),
+			encodeStream(1, reply, ":status", "200", "content-encoding", "compress"))
 		requireVerdict(t, log, server.Listener.Addr().String(), isReproduced)
 	}
 }

@@ -21,7 +21,7 @@ func TestUnansweredWritePrecedesTheNextWriteOfItsProcess(t *testing.T) {
 	client := newDialog()
 	client.loseReply(encodeCommand("SET mtu 9000"), "", syscall.ECONNRESET)
 	client.addMessages(encodeCommand("SET mtu 1500"), "+OK\r\n")
-	standIn, err := Prepare(t.Context(), newOptions(t, client.log, "127.0.0.1:7000")) // it connects to nothing
+	standIn, err := Prepare(t.Context(), newOptions(t, client.log, string(startRedis(t))))
 	requireNoError(t, err)
 	if effects := standIn.clients[0].effects; !slices.Contains(effects[0].successors, effects[1]) {
 		t.Error("the two writes are forwarded concurrently, expected the unanswered one first")

@@ -90,7 +90,11 @@ func (s *StandIn) loadEdges(ctx context.Context, concurrent []*effect, further [
 		breakCycles(slices.Concat(implied, inferred))
 	}
 	inferred = append(inferred, repairOrder(concurrent, slices.Concat(implied, inferred))...)
-	if len(concurrent) > 0 {
+	planned, err := s.planUnknownWrites(ctx, concurrent, slices.Concat(implied, inferred))
+	if err != nil {
+		return err
+	}
+	if inferred = append(inferred, planned...); len(concurrent) > 0 {
 		if err := s.releaseGatedEffects(ctx, implied, inferred); err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 
 // The recorded service has either executed a write with an unknown outcome or dropped it. The replay decides as follows:
 //
+//   - On a Redis server it tries the possible outcomes; see outcome_search.go. The other rules apply where that is impossible.
 //   - It withholds the write if the recorded values contradict its effect; see witnesses.go and counters.go.
 //   - It withholds the write if the scratch service answers all later reads of its footprint as recorded without it; see unanswered.go.
 //   - It forwards any other. After a divergence, a sequencer also tries the opposite decision.
@@ -39,6 +40,10 @@ type unknownWrite struct {
 	isContradicted, isConfirmed bool
 	// mayBeModified means that another unknown write to the console may compute a value from this one.
 	mayBeModified bool
+	// isUndecided means that the later replies fit two outcomes that leave different states.
+	isUndecided bool
+	// isPlanned means that an outcomeSearch has made the decision.
+	isPlanned bool
 	// isWithheld is the decision, which a sequencer makes again in each pass.
 	isWithheld bool
 }
@@ -125,6 +130,7 @@ func decideUnknownWrites(effects []*effect) {
 	}
 	for _, write := range writes {
 		write.unknown.isWithheld = write.unknown.isContradicted
+		write.unknown.isUndecided = write.unknown.isUndecided && !write.unknown.isContradicted && !write.unknown.isConfirmed
 		if write.isWithheld() && write.connection.protocol.Trials == nil { // the decision is final, so it explains no reply
 			write.statement.footprints, write.writes = nil, nil
 		}
@@ -153,6 +159,7 @@ func alignPipeline(writes []*effect) {
 // decideWithholding sets isWithheld. isAnsweredWithout reports whether the scratch service gives a reader its recorded reply now.
 func (w *unknownWrite) decideWithholding(isAnsweredWithout func(reader *effect) bool) {
 	switch {
+	case w.isPlanned:
 	case w.isConfirmed:
 		w.isWithheld = false
 	case w.isContradicted, w.previous != nil && w.previous.isWithheld:
@@ -189,17 +196,30 @@ func (q *sequencer) listWithholdingAlternatives(parent alternative) (alternative
 func (s *StandIn) ListUnknownWrites() (withheld, unconfirmed []causal.AccessID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.listWrites(func(write *unknownWrite) bool { return write.isWithheld }),
+		s.listWrites(func(write *unknownWrite) bool { return !write.isWithheld && !write.isConfirmed })
+}
+
+// ListUndecidedWrites returns the sends of the writes that cause replay.StatusUndecided. It is final after Finish.
+func (s *StandIn) ListUndecidedWrites() []causal.AccessID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.listWrites((*unknownWrite).leavesStateUndecided)
+}
+
+// leavesStateUndecided is false for a write that was withheld together with an earlier one of its pipeline.
+func (w *unknownWrite) leavesStateUndecided() bool {
+	return w.isUndecided && (w.isPlanned || !w.isWithheld)
+}
+
+// listWrites requires s.mutex.
+func (s *StandIn) listWrites(isListed func(*unknownWrite) bool) (sends []causal.AccessID) {
 	for _, client := range s.clients {
 		for _, write := range client.effects {
-			send := causal.AccessID{Process: client.index, Number: write.sendAccess}
-			switch {
-			case write.unknown == nil || !write.isComplete:
-			case write.unknown.isWithheld:
-				withheld = append(withheld, send)
-			case !write.unknown.isConfirmed:
-				unconfirmed = append(unconfirmed, send)
+			if write.unknown != nil && write.isComplete && isListed(write.unknown) {
+				sends = append(sends, causal.AccessID{Process: client.index, Number: write.sendAccess})
 			}
 		}
 	}
-	return withheld, unconfirmed
+	return sends
 }

@@ -23,6 +23,7 @@ type dialog struct {
 	log          *eventtest.Log
 	client       *eventtest.Process
 	milliseconds int
+	isUndecided  bool // set by requireDecision
 }
 
 func newDialog() *dialog {
@@ -65,6 +66,7 @@ func (d *dialog) requireDecision(t *testing.T, scratch, expected string) {
 	if divergence, _ := finishStandIn(t, standIn); divergence != nil {
 		t.Fatalf("divergence %+v, expected none", divergence)
 	}
+	d.isUndecided = len(standIn.ListUndecidedWrites()) > 0
 	actual := confirmed
 	withheldWrites, unconfirmedWrites := standIn.ListUnknownWrites()
 	if len(withheldWrites) > 0 {
@@ -108,6 +110,9 @@ func TestUnknownRedisWriteFollowsLaterReplies(t *testing.T) {
 				client.loseReply(encodeCommand(test.lost), "", errno)
 				client.addMessages(encodeCommand(test.next), test.nextReply+"\r\n")
 				client.requireDecision(t, string(scratch), test.decision)
+				if expected := test.next == "GET other" || test.next == "EXISTS vlan"; client.isUndecided != expected {
+					t.Errorf("isUndecided is %v, expected %v", client.isUndecided, expected)
+				}
 				if actual := scratch.runCommand(t, test.query); actual != test.expected {
 					t.Errorf("%s returns %q, expected %q", test.query, actual, test.expected)
 				}

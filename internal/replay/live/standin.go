@@ -130,7 +130,7 @@ func (p *process) awaitEffect(accessNumber uint64, awaited *effect) {
 	p.byReply[accessNumber], awaited.receivers = append(p.byReply[accessNumber], awaited), append(awaited.receivers, p)
 }
 
-// Prepare checks the routes and loads their requests. It connects to nothing, and does not
+// Prepare checks the routes and loads their requests. It connects only for an outcomeSearch, and does not
 // retain options.Index. Its error is a *RefusalError if the routes or the recording are unsuitable.
 func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	routes, err := parseRoutes(ctx, &options)
@@ -488,6 +488,9 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 	}
 	if s.failure == nil && completeCount < requestCount {
 		return forwardedCount, fmt.Errorf("only %d of %d requests were forwarded to the scratch service", completeCount, requestCount)
+	}
+	if len(s.listWrites((*unknownWrite).leavesStateUndecided)) > 0 {
+		result.Status = replay.StatusUndecided
 	}
 	return forwardedCount, s.failure
 }

@@ -172,11 +172,46 @@ func (x witnessIndex) examineWrite(write *effect) {
 		hasEvidence[evidenceAbsent], areReadersFinal = false, false
 	}
 	isUnchanged := areReadersFinal && hasEvidence[evidenceUnchanged] && !hasEvidence[evidencePossible]
-	unknown.isConfirmed = hasEvidence[evidencePresent]
+	unknown.isConfirmed, unknown.isUndecided = hasEvidence[evidencePresent], isUnobserved(write, earlier, later)
 	unknown.isContradicted = !unknown.isConfirmed && (hasEvidence[evidenceAbsent] || isUnchanged || isOverwritten && showsOnlyOtherValue(write, later))
 	if areReadersFinal && hasEvidence[evidencePossible] {
 		unknown.readers = readers
 	}
+}
+
+// isUnobserved reports whether no reply among later can depend on write, and they do not replace all that it changes.
+func isUnobserved(write *effect, earlier, later []*effect) bool {
+	remaining := slices.Clone(write.unknown.changes)
+	for _, witness := range later {
+		isRead, isUnrelated := classifyWitness(write, witness)
+		if isUnrelated || !witness.SendTime.After(write.SendTime) {
+			continue
+		}
+		if isRead && findEvidence(write, witness, earlier) != evidenceNone || isRepeatedAssignment(write, witness) {
+			return false
+		}
+		isShown := false
+		remaining = slices.DeleteFunc(remaining, func(change protocol.Operation) bool {
+			accesses := listKeyAccesses(witness, &change)
+			isShown = isShown || len(accesses) > 0 && isDetermined(accesses[0].found) ||
+				len(accesses) == 0 && isRead && mayOverlap(witness.statement.footprints, []protocol.Operation{change})
+			return slices.ContainsFunc(accesses, func(access registerAccess) bool { return access.isWrite && isDetermined(access.left) })
+		})
+		if isShown || len(remaining) == 0 && !write.hasUnknownEffects {
+			return false
+		}
+	}
+	return true
+}
+
+// isRepeatedAssignment reports whether witness is a successful retry of write, and leaves the same state however often it is executed.
+func isRepeatedAssignment(write, witness *effect) bool {
+	if witness.statement.isFailed || !bytes.Equal(write.Sent, witness.Sent) {
+		return false
+	}
+	subject, _ := parseAssignment(write)
+	return write.isPut() || bytes.HasPrefix(write.Sent, []byte("DELETE /")) || write.isOpaque && subject != "" ||
+		write.connection.protocol.Traits.HasAny(protocol.TraitConfiguration)
 }
 
 // changesLater reports whether reader repeats the reply of the same request among earlier, and a later one gets another.

@@ -52,6 +52,8 @@ type Summary struct {
 	// LiveUnconfirmedWrites those that were forwarded although no recorded value shows their effect.
 	LiveWithheldWrites    []string `json:"live_withheld_writes,omitempty"`
 	LiveUnconfirmedWrites []string `json:"live_unconfirmed_writes,omitempty"`
+	// LiveUndecidedWrites has those of both lists for which another outcome fits the replies too, and leaves another state.
+	LiveUndecidedWrites []string `json:"live_undecided_writes,omitempty"`
 }
 
 // ProcessSummary is the state in which the replay left one process.
@@ -100,7 +102,7 @@ type Gap struct {
 func NewSummary(log event.Log, options *replay.Options, result *replay.Result, formatter *display.Formatter) *Summary {
 	processes := log.ListProcesses()
 	summary := &Summary{Status: result.Status, RecordedEdgeCount: options.Plan.RecordedEdgeCount, InferredEdgeCount: options.Plan.InferredEdgeCount, Gaps: []Gap{}}
-	summary.IsOutputExact = result.Status == replay.StatusReproduced && options.Sources == nil
+	summary.IsOutputExact = result.Status.HasMatched() && options.Sources == nil
 	if result.Status == replay.StatusStopped {
 		summary.Status, summary.IsStopped = replay.StatusReproduced, true
 	}
@@ -262,6 +264,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	writeUnknownOutcomes(&text, s.LiveWithheldWrites, "not forwarded, since later replies show no effect")
 	writeUnknownOutcomes(&text, s.LiveUnconfirmedWrites, "forwarded, but no recorded value confirms the effect")
+	writeUnknownOutcomes(&text, s.LiveUndecidedWrites, "not decided by any reply, so the scratch service's state may differ from the recorded one")
 	if divergence := s.Divergence; divergence != nil {
 		headline := map[replay.Status]string{replay.StatusDiverged: "diverged", replay.StatusGap: "halted: after a gap, the replay differs"}[s.Status]
 		fmt.Fprintf(&text, "reprise: %s at %s:%d\n  expected: %s\n  actual:   %s\n", headline, display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
@@ -274,7 +277,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 			text.WriteString("  The process had shared memory. What the kernel or another process wrote there is not recorded, and may be the cause.\n")
 		}
 	} else {
-		headline := map[replay.Status]string{replay.StatusReproduced: "reproduced", replay.StatusGap: "halted at a gap after"}[s.Status]
+		headline := map[replay.Status]string{replay.StatusReproduced: "reproduced", replay.StatusGap: "halted at a gap after", replay.StatusUndecided: "undecided after"}[s.Status]
 		if s.IsStopped {
 			headline = "stopped after"
 		}

@@ -102,6 +102,8 @@ const (
 	CommandNone = 9
 	// CommandClearBits clears bits of a 32-bit word. Arguments: address, mask.
 	CommandClearBits = 10
+	// CommandSetCopySize precedes a copy_file_range within one file. Argument: the number of bytes that its recorded reads request.
+	CommandSetCopySize = 11
 )
 
 // Command is followed by PayloadSize bytes.

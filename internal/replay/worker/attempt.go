@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -54,6 +55,13 @@ type assignedWorker struct {
 func (c *Coordinator) newAttempt(local replay.Options) *attempt {
 	processes := c.options.Recording.ListProcesses()
 	a := &attempt{options: c.options, ordinals: slices.Repeat([]int{-1}, len(processes)), accessCount: &c.accessCount, isSettled: make(chan struct{})}
+	// On several workers with gates, the order of the times would cost a network delay for each access of a trace.
+	isDistributedTrace := len(c.options.Addresses) > 1 && c.options.UsesAllWorkers && !local.RunsAhead && c.options.Until == nil
+	if planned := local; local.OrdersAccesses() && !isDistributedTrace {
+		local.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
+			return replay.StreamTimeGates(ctx, &planned, c.options.Until, deliver)
+		}
+	}
 	a.options.Replay, a.settle, a.hasCommitted.L = local, sync.OnceFunc(func() { close(a.isSettled) }), &a.mutex
 	_, _ = rand.Read(a.id[:]) // never fails
 	shares, messageInterval := c.divideScripts()
@@ -95,7 +103,7 @@ func (a *attempt) buildResult(processes []event.Process) (*replay.Result, error)
 			statuses[index] = a.committer.getStatus(statuses[index])
 		}
 	}
-	if a.isUntilReached && a.divergence == nil && a.committer == nil && (!a.isQuiescent() || a.requestScripts()) {
+	if a.isUntilReached && a.divergence == nil && a.committer == nil && (a.options.Replay.OrdersAccesses() || !a.isQuiescent() || a.requestScripts()) {
 		return &replay.Result{Status: replay.StatusStopped, Processes: statuses}, nil // the other workers were stopped, and hold no process
 	}
 	return replay.NewResult(processes, statuses, a.divergence)
@@ -137,7 +145,7 @@ func (a *attempt) startWorker(ctx context.Context, ordinal int) error {
 	spec := jobSpec{
 		Recording: a.options.RecordingID, Ordinal: ordinal, Selected: a.workers[ordinal].share, MessageInterval: a.messageInterval,
 		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil, ReportsNotices: true, ReportsOpenWrites: true, SendsStartRounds: true,
-		TerminatesLines: local.TerminatesLines,
+		TerminatesLines: local.TerminatesLines, ReportsOutputTimes: local.SortsOutput(),
 	}
 	for _, remote := range a.workers {
 		spec.Addresses = append(spec.Addresses, remote.address)
@@ -188,10 +196,15 @@ func (a *attempt) pollWorker(ctx context.Context, ordinal int) error {
 func (a *attempt) addReport(ordinal int, content []byte) (request pollRequest, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if err := a.merger.addContent(ordinal, content); err != nil || a.committer == nil {
-		return pollRequest{IsFull: a.merger.isFull(ordinal), StartRound: a.startRound, Blocked: a.blocked}, err
+	if err := a.merger.addContent(ordinal, content); err != nil {
+		return pollRequest{}, err
 	}
-	err = a.commitReports()
+	if a.committer == nil {
+		return pollRequest{IsFull: a.merger.isFull(ordinal), StartRound: a.startRound, Blocked: a.blocked}, a.output.WriteSorted()
+	}
+	if err = a.commitReports(); err == nil {
+		err = a.output.WriteSorted()
+	}
 	return pollRequest{Paused: a.committer.listPaused(a.workers[ordinal].share)}, err
 }
 
@@ -218,6 +231,8 @@ func (a *attempt) handleRecord(ordinal int, merged *record) error {
 		return a.addNotice(process, merged.content)
 	case merged.kind == recordOpenWrite:
 		return a.addOpenWrite(process, merged.content)
+	case merged.kind == recordOutputTime:
+		return a.addOutputTime(process, merged.content)
 	case a.committer != nil:
 		return a.committer.addRecord(merged)
 	case isEvent && local.Observe != nil:
@@ -256,6 +271,18 @@ func (a *attempt) addOpenWrite(process int, content []byte) error {
 		return a.output.AddOpenWrite(notice)
 	}
 	a.committer.addOpenWrite(process, notice)
+	return nil
+}
+
+func (a *attempt) addOutputTime(script int, content []byte) error {
+	if len(content) != 8 || !a.options.Replay.SortsOutput() || a.options.Recording.ListProcesses()[script].Parent != event.NoParent {
+		return fmt.Errorf("unexpected output time of %d bytes for process %d", len(content), script)
+	}
+	heldCount := 0
+	if a.committer != nil {
+		heldCount = len(a.committer.processes[script].outputs)
+	}
+	a.output.AddOutputTime(script, int64(binary.LittleEndian.Uint64(content)), heldCount)
 	return nil
 }
 

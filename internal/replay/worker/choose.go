@@ -71,6 +71,10 @@ func (c *Coordinator) divideScripts() (shares placement.Division, messageInterva
 	if len(c.workers) == 1 {
 		return placement.Division{options.Replay.Selected}, 0
 	}
+	if options.Replay.OrdersAccesses() && !options.Replay.RunsAhead && !options.UsesAllWorkers {
+		options.Notify(fmt.Sprintf("using 1 of %d workers: with --trace or --until each access waits for the previous one, unless scripts run ahead", len(c.workers)))
+		return placement.Division{options.Replay.Selected}, 0
+	}
 	var roundTripTime time.Duration
 	model.Workers, roundTripTime = c.summarizeProbes()
 	if roundTripTime >= minPacedRoundTripTime {

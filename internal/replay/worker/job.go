@@ -126,6 +126,11 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 			j.report.addRecord(record{kind: recordOpenWrite, subject: notice.Process, content: content})
 		}
 	}
+	if j.spec.ReportsOutputTimes {
+		options.ForwardOutputTime = func(script int, time int64) {
+			j.report.addRecord(record{kind: recordOutputTime, subject: uint32(script), content: binary.LittleEndian.AppendUint64(nil, uint64(time))})
+		}
+	}
 	if options.TerminatesLines = j.spec.TerminatesLines; j.spec.RunsAhead {
 		j.ranges.configure(&options, j.spec.ReportsOutput)
 		return options

@@ -92,8 +92,8 @@ type jobSpec struct {
 	MessageInterval time.Duration
 
 	RunsAhead, ReportsEvents, ReportsOutput, TerminatesLines bool
-	// A coordinator of an earlier release may not know recordWriteNotice, recordOpenWrite and pollRequest.StartRound.
-	ReportsNotices, ReportsOpenWrites, SendsStartRounds bool
+	// A coordinator of an earlier release may not know recordWriteNotice, recordOpenWrite, recordOutputTime and pollRequest.StartRound.
+	ReportsNotices, ReportsOpenWrites, ReportsOutputTimes, SendsStartRounds bool
 }
 
 // export asks for the counter of Process to be sent to the worker Peer once it reaches Access.

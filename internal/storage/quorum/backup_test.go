@@ -290,3 +290,29 @@ func TestStoreRefusesTheBackupOfAGroupThatItsFileLacks(t *testing.T) {
 	_, err = store.Open(options)
 	requireErrorText(t, err, `is a backup of group "group1"`)
 }
+
+// readDroppingConnection never answers the first read of a backup.
+type readDroppingConnection struct {
+	storerpc.Connection
+	hasDropped *atomic.Bool
+}
+
+func (c readDroppingConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	if request.Method != storerpc.MethodRead || c.hasDropped.Swap(true) {
+		c.Connection.Send(request, onResponse)
+	}
+}
+
+func TestBackupRepeatsASlowReadWhileTheStoreAnswersOthers(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	requireWhole := f.saveUnpinnedRun("run")
+	var hasDropped atomic.Bool
+	options := store.BackupOptions{Directory: t.TempDir(), Group: f.Groups[0], Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+		return readDroppingConnection{f.client.DialStore(endpoint), &hasDropped}
+	}}
+	_, err := store.WriteBackup(t.Context(), options)
+	requireSuccess(t, err)
+	f.restoreGroupFrom(options.Directory)
+	requireWhole()
+}

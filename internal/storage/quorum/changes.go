@@ -89,7 +89,7 @@ func (c *Client) readFeeds(ctx context.Context, members []*member, cursors Chang
 			} else if next.isCatchingUp {
 				catchingUp, failures = append(catchingUp, next), append(failures, next.member.wrapError(errors.New("it is not caught up")))
 			} else if results = append(results, next); len(results) == 2 && (results[0].isReset || results[1].isReset) {
-				deadline = time.After(disputeTimeout)
+				deadline = time.After(max(disputeTimeout, graceTime))
 			} else if len(results) == 2 {
 				deadline = time.After(graceTime)
 			}

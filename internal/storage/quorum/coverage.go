@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -79,15 +80,38 @@ func (c *Client) AddCoverage(ctx context.Context, holders []Object, coverage *Co
 	return nil
 }
 
-// CopyCoverage saves the pin or mark with the given key in each other group that is not full.
+// CopyCoverage saves the pin or mark with the given key in each other group, unless that refuses it as full.
 // The loss of the key's own group then releases no stream that has survived it, or that returns with an earlier backup.
 func (c *Client) CopyCoverage(ctx context.Context, run *Run, key object.Key) error {
+	var holders []*group
+	if key.Kind == object.KindPin { // PutRecord avoids the key's own group if that is full
+		holders = append(holders, c.selectGroup(key))
+	}
+	return c.copyToOtherGroups(ctx, run, key, run.EncodeCoverage(), holders)
+}
+
+// CopyRecords is CopyCoverage for the records of the run name whose names start with prefix.
+func (c *Client) CopyRecords(ctx context.Context, name, prefix string) error {
+	if len(c.getGroups()) == 1 {
+		return nil
+	}
+	run, err := c.getVerifiedRun(ctx, name, prefix)
+	for index := 0; err == nil && index < len(run.Records); index++ {
+		if record := run.Records[index]; strings.HasPrefix(record.Name, prefix) {
+			saved := slices.DeleteFunc(run.selectObjects(object.KindRecord), func(listed Object) bool { return listed.Name != record.Name || !listed.isSaved })
+			err = c.copyToOtherGroups(ctx, run, object.Key{Run: name, Kind: record.Kind, Name: record.Name}, record.Data, listGroupsOf(saved))
+		}
+	}
+	return err
+}
+
+func (c *Client) copyToOtherGroups(ctx context.Context, run *Run, key object.Key, data []byte, holders []*group) error {
 	inUse := slices.Concat(*c.groupSet.writable.Load(), listGroupsOf(run.Streams))
 	for _, group := range c.getGroups() {
-		if group == c.selectGroup(key) || !slices.Contains(inUse, group) {
+		if slices.Contains(holders, group) || !slices.Contains(inUse, group) {
 			continue
 		}
-		if err := c.putEntry(ctx, group, key, run.EncodeCoverage()); err != nil && !errors.Is(err, storerpc.CodeFull) {
+		if err := c.putEntry(ctx, group, key, data); err != nil && !errors.Is(err, storerpc.CodeFull) {
 			return err
 		}
 	}

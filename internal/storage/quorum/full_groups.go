@@ -2,6 +2,7 @@ package quorum
 
 // New data avoids a group that is full, so that adding a group helps a fleet whose others are. A stream stays in the group
 // of its first request: one store may accept that, and a removal would not find this copy if the stream went on in another group.
+// An agent's new data also avoids a group that is down.
 
 import (
 	"context"
@@ -24,6 +25,32 @@ func (g *group) isFull() bool {
 		}
 	}
 	return fullCount >= 2
+}
+
+// isDown reports whether SetStoreDown holds for two stores.
+func (g *group) isDown() bool {
+	downCount := 0
+	for _, member := range g.members {
+		if member.isDown.Load() {
+			downCount++
+		}
+	}
+	return downCount >= 2
+}
+
+// SetStoreDown says whether a store of GetStoreNames has failed its latest probe. The caller must go on probing it.
+func (c *Client) SetStoreDown(storeName string, isDown bool) {
+	if member, err := c.findMember(storeName); err == nil {
+		member.isDown.Store(isDown)
+	}
+}
+
+// NeedsFailover reports whether the writer waits for a group that is down, while a new stream would get another.
+func (w *StreamWriter) NeedsFailover() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isWaiting := !w.needsRoomCheck && w.window.saved.Length < w.window.getEnd().Length
+	return isWaiting && w.group.isDown() && !slices.Contains(w.client.listGroupsWithRoom(), w.group)
 }
 
 // AreAllGroupsFull reports whether two stores of each group refused new data in their latest answer to GetStatus. A store that failed to answer is not full.
@@ -67,16 +94,18 @@ func (w *StreamWriter) waitForGroupWithRoom() {
 	}
 }
 
-// listGroupsWithRoom returns the writable groups that are not known to be full, or all of them if each is.
+// listGroupsWithRoom returns the writable groups that are not known to be full, or all of them if each is. Of those it omits the ones that are down, unless each is.
 func (c *Client) listGroupsWithRoom() []*group {
-	writable := *c.groupSet.writable.Load()
-	if groups := slices.DeleteFunc(slices.Clone(writable), (*group).isFull); len(groups) > 0 {
-		return groups
+	groups := *c.groupSet.writable.Load()
+	for _, isAvoided := range []func(*group) bool{(*group).isFull, (*group).isDown} {
+		if remaining := slices.DeleteFunc(slices.Clone(groups), isAvoided); len(remaining) > 0 {
+			groups = remaining
+		}
 	}
-	return writable
+	return groups
 }
 
-// ListStoresForNewData is GetStoreNames without the full groups that new data avoids. It is as current as the calls of GetStatus.
+// ListStoresForNewData is GetStoreNames without the groups that new data avoids. It is as current as the calls of GetStatus.
 func (c *Client) ListStoresForNewData() (names []string) {
 	for _, group := range c.listGroupsWithRoom() {
 		for _, member := range group.members {
@@ -90,7 +119,7 @@ func (c *Client) ListStoresForNewData() (names []string) {
 func (c *Client) listFullGroupsLast(key object.Key) []*group {
 	var withRoom, full []*group
 	for _, group := range c.listGroupsFrom(selectGroupAmong(c.listGroupsWithRoom(), key)) {
-		if group.isFull() {
+		if group.isFull() || group.isDown() {
 			full = append(full, group)
 		} else {
 			withRoom = append(withRoom, group)

@@ -64,6 +64,8 @@ type member struct {
 	dialUnchecked func() storerpc.Connection
 	// isFull says that the store answered the latest GetStatus, and had no room.
 	isFull atomic.Bool
+	// isDown is the argument of the latest SetStoreDown.
+	isDown atomic.Bool
 	// statusTime is when the store answered the latest GetStatus, or nil if it did not.
 	statusTime atomic.Pointer[time.Time]
 	epoch      atomic.Uint64 // in its latest status

@@ -213,8 +213,8 @@ func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, na
 	return intent, c.putEntry(ctx, intent.group, key, data)
 }
 
-func (c *Client) getVerifiedRun(ctx context.Context, name string) (*Run, error) {
-	run, err := c.getRun(ctx, name)
+func (c *Client) getVerifiedRun(ctx context.Context, name string, recordPrefixes ...string) (*Run, error) {
+	run, err := c.getRun(ctx, name, recordPrefixes...)
 	if err == nil && !run.IsVerified {
 		err = fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", name, ErrNoQuorum)
 	}
@@ -242,7 +242,7 @@ func checkExpirable(decided, current *Run, selected []Object) error {
 		err = ErrNoQuorum
 	case !decided.includesObjects(current.selectObjects(object.KindPin)):
 		err = ErrPinned
-	case !decided.includesObjects(current.selectObjects(kinds...)):
+	case !decided.includesObjects(slices.DeleteFunc(current.selectObjects(kinds...), isWitness)): // each new start has one
 		err = ErrRunChanged
 	default:
 		return nil

@@ -19,7 +19,7 @@ func sumObjectFileSizes(t *testing.T, directory string) (total int64) {
 		if err != nil || slices.Contains([]string{"journal", "lineage", "inventory", "epochs"}, entry.Name()) {
 			return fs.SkipDir
 		}
-		if info, err := entry.Info(); err == nil && !entry.IsDir() && entry.Name() != "running" {
+		if info, err := entry.Info(); err == nil && !entry.IsDir() && entry.Name() != "running" && entry.Name() != "contacts" {
 			total += info.Size()
 		}
 		return nil

@@ -1,12 +1,14 @@
 package quorum_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"reprise/internal/storage/quorum"
+	"reprise/testbed/knownissue"
 )
 
 // restoreBackupThatSpansArchiving copies the directories in the order of their names, as rsync does, and has the stores archive
@@ -47,4 +49,16 @@ func TestBackupOfRunningStoresHasObjectsOlderThanArchiveDelay(t *testing.T) {
 	if getRun(t, f.client, "old").IsEmpty() {
 		t.Fatal("the run is lost")
 	}
+}
+
+func TestBackupOfRunningStoresHasRecentObjects(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("recent")
+	f.restoreBackupThatSpansArchiving()
+	var err error
+	if getRun(t, f.client, "recent").IsEmpty() {
+		err = errors.New("the run is lost")
+	}
+	knownissue.ExpectFailure(t, "backup-of-running-store-omits-recent-runs", "the run is lost", err)
 }

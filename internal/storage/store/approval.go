@@ -4,7 +4,7 @@ package store
 //
 //   - an administrator sends the tombstone;
 //   - the tombstone has the signature of an administrator, or those of two stores;
-//   - both peers have made the removal. This spreads merged tombstones and those of version 0.1.0, which have no signatures.
+//   - both peers have made the removal. This spreads the tombstones without signatures that earlier releases make.
 //
 // A peer's signed tombstone needs the third reason if it overrides a pin, a mark or a combination. It may come from a backup of another time than the pin.
 
@@ -183,6 +183,9 @@ func (e *engine) approveRemoval(request *storerpc.Request, response *storerpc.Re
 	removals, err := object.DecodeRemovals(encoded)
 	if err != nil {
 		return storerpc.CodeInvalid.Errorf("%v", err)
+	}
+	if request.Run == "" && e.options.Signer != nil {
+		return e.approveMerge(encoded, response)
 	}
 	if e.options.CheckRemoval == nil || e.options.Signer == nil {
 		return storerpc.CodeFenced.Errorf("this store has no retention policy")

@@ -37,6 +37,9 @@ func mayRead(role pki.Role) bool {
 func mayFollowChanges(role pki.Role) bool { return role == pki.RoleStore || role == pki.RoleAdmin }
 
 func mayAppend(caller pki.Principal, key object.Key, hasEntries bool) bool {
+	if caller.Role == pki.RoleAgent && storerpc.IsWitness(key) {
+		return strings.HasPrefix(key.Name, storerpc.WitnessPrefix+storerpc.GetOwnerPrefix(caller.Name))
+	}
 	if caller.Role == pki.RoleAgent && key.Kind != object.KindBlob && !strings.HasPrefix(key.Name, storerpc.GetOwnerPrefix(caller.Name)) {
 		return false
 	}
@@ -58,7 +61,7 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		return isRemovalCheck || mayAppend(caller, request.Key, hasEntries)
 	case storerpc.MethodListChanges:
 		return mayFollowChanges(caller.Role)
-	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations:
+	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations, storerpc.MethodListUnseenTombstones, storerpc.MethodSaveContacts:
 		return caller.Role == pki.RoleStore
 	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
 		return caller.Role == pki.RoleAdmin

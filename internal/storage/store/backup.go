@@ -32,13 +32,28 @@ const (
 
 // backupSource is one incarnation of a store, and the changes that the backup has listed of it.
 type backupSource struct {
-	name       string
-	connection storerpc.Connection
-	status     storerpc.Status // before its first listing
-	cursor     changeCursor
+	name        string
+	connection  storerpc.Connection
+	status      storerpc.Status // before its first listing
+	cursor      changeCursor
+	answerCount atomic.Uint64
 }
 
+// callStore repeats a request that has timed out while the store answered others, behind which it may have waited.
 func (s *backupSource) callStore(ctx context.Context, request *storerpc.Request) (*storerpc.Response, error) {
+	for {
+		previousCount := s.answerCount.Load()
+		response, err := s.callStoreOnce(ctx, request)
+		if err == nil {
+			s.answerCount.Add(1)
+		}
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || s.answerCount.Load() == previousCount {
+			return response, err
+		}
+	}
+}
+
+func (s *backupSource) callStoreOnce(ctx context.Context, request *storerpc.Request) (*storerpc.Response, error) {
 	ctx, cancel := storerpc.WithTimeout(ctx, s.connection, peerTimeout)
 	defer cancel()
 	response, err := storerpc.Call(ctx, s.connection, request)
@@ -180,6 +195,7 @@ func (w *backupWriter) copyStore(ctx context.Context) error {
 	lineage.EpochNames, err = replica.disk.ListDirectory(epochDirectory)
 	_, creationErr := replica.disk.ListDirectory(lineageDirectory)
 	histories := primary.status.Histories
+	err = cmp.Or(err, replica.writeContactsFile(contactsFile{Contacts: endStatus.Contacts}))
 	return cmp.Or(err, creationErr, replica.writeHistoryFiles(histories, len(histories) > 0), replica.writeLineageFile(lineage, 1))
 }
 

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/base/atomicfile"
@@ -206,6 +207,25 @@ func getFileIdentity(path string) string {
 		return ""
 	}
 	return fmt.Sprintf("%d %d.%09d\n", status.Ino, status.Btime.Sec, status.Btime.Nsec)
+}
+
+// syncCopiedFiles syncs everything in directory, which is the root of disk. The recovery takes a file for durable
+// if its content says so, and that is false for a copy that the kernel has not written yet.
+func syncCopiedFiles(disk Disk, directory string) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(loadConcurrency)
+	_ = fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error { // the recovery reports what is unreadable
+		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) {
+			syncs.Go(func() error {
+				if err := disk.Sync(path); !errors.Is(err, fs.ErrPermission) { // as for lost+found
+					return err
+				}
+				return nil
+			})
+		}
+		return nil
+	})
+	return syncs.Wait()
 }
 
 // markRunning follows checkCopy. It ignores errors, since a store must start on a full disk.

@@ -29,6 +29,7 @@ type engine struct {
 	groups             groupState
 	epoch              epochState
 	lineage            lineageState
+	contacts           contactState
 	quarantineRequests singleflight.Group
 	pulling            map[object.Key]chan struct{} // protected by mutex
 }
@@ -37,6 +38,7 @@ func newEngine(store *Store) *engine {
 	e := &engine{repository: newRepository(&store.environment), store: store, pulling: map[object.Key]chan struct{}{}}
 	e.view.Store(&storerpc.View{Own: e.incarnation})
 	e.lineage.saveWakeup = newSignal()
+	e.contacts.copyLock, e.contacts.saveLock = newChannelLock(), newChannelLock()
 	for index := range e.peers {
 		e.peers[index] = newPeer(e, index)
 	}

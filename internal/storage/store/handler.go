@@ -53,7 +53,7 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	case request.Method == storerpc.MethodGetStatus:
 		response, status := e.newResponse(), e.getStatus()
 		if mayFollowChanges(caller.Role) && request.Limit == storerpc.IncludeLineage {
-			status.Lineage = e.getLineage()
+			status.Lineage, status.Contacts = e.getLineage(), e.contacts.cloneFile().Contacts
 		}
 		if mayRead(caller.Role) && s.options.ListLostRuns != nil {
 			status.LostRunNames, status.LostRunCount = s.options.ListLostRuns()
@@ -181,6 +181,11 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		return e.quarantine.readObjects(func(replica *repository) error { return replica.listObjects(request, response) })
 	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
 		return e.resolveQuarantined(request, response)
+	case storerpc.MethodListUnseenTombstones:
+		e.listUnseenTombstones(caller.Name, request, response)
+		return nil
+	case storerpc.MethodSaveContacts:
+		return e.acceptContacts(request)
 	case storerpc.MethodFindUnlinked:
 		return e.findUnlinked(request, response)
 	case storerpc.MethodGetStreamAges:
@@ -205,6 +210,7 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		if err := e.checkListingClient(request); err != nil {
 			return err
 		}
+		e.contacts.waitForCopies()
 		defer e.attachGroupReport(response)
 		return e.listObjects(request, response)
 	case storerpc.MethodListChanges:
@@ -249,6 +255,6 @@ func (e *engine) getStatus() storerpc.Status {
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
 		SegmentVersion: segment.ChainedVersion, DiskError: diskError, CopyWarning: e.store.copyWarning,
-		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(),
+		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(), HasSpareSpace: e.hasSpareSpace(e.storedBytes),
 	}
 }

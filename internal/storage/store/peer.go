@@ -47,6 +47,11 @@ type peer struct {
 	isCaughtUp atomic.Bool
 	// hasRepairedLink means that blobs may be missing although nothing has changed on the peer.
 	hasRepairedLink atomic.Bool
+	// hasSavedContact says that the peer has saved its contact with this incarnation. isCopied precedes isCaughtUp.
+	hasSavedContact, isCopied atomic.Bool
+
+	sourceLock    channelLock
+	checkedSource uint64 // see checkTombstoneSource
 
 	mutex     sync.Mutex
 	requested map[object.Key]struct{} // objects for which a writer is waiting
@@ -57,11 +62,15 @@ type peer struct {
 }
 
 func newPeer(e *engine, index int) *peer {
-	return &peer{engine: e, index: index, identifyWakeup: newSignal(), pullWakeup: newSignal(), requested: map[object.Key]struct{}{}}
+	return &peer{engine: e, index: index, identifyWakeup: newSignal(), pullWakeup: newSignal(), sourceLock: newChannelLock(), requested: map[object.Key]struct{}{}}
 }
 
 func (p *peer) callPeer(request *storerpc.Request) (*storerpc.Response, error) {
-	ctx, cancel := storerpc.WithTimeout(p.engine.ctx, p.engine.store.connections[p.index], peerTimeout)
+	return p.callPeerWithin(request, peerTimeout)
+}
+
+func (p *peer) callPeerWithin(request *storerpc.Request, timeout time.Duration) (*storerpc.Response, error) {
+	ctx, cancel := storerpc.WithTimeout(p.engine.ctx, p.engine.store.connections[p.index], timeout)
 	defer cancel()
 	return storerpc.Call(ctx, p.engine.store.connections[p.index], request)
 }
@@ -84,6 +93,9 @@ func (p *peer) runIdentification() {
 		}
 		hasRevocations := p.noteRevocationSource()
 		e.notePeerGroups(p.index, status)
+		if e.view.Load().Peers[p.index] != response.View.Own && !p.prepareRecognition(response.View.Own) {
+			return false
+		}
 		e.lineage.addPeerIncarnation(p.index)
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
@@ -118,6 +130,9 @@ func (p *peer) runAntiEntropy() {
 		e.setPeerCursor(p.index, safeCursor)
 		if err == nil && p.backlog.isComplete() {
 			e.lineage.addCopiedLineage(p.index, safeCursor)
+			if !p.isCopied.Swap(true) && e.peers[1-p.index].isCopied.Load() {
+				e.saveCatchUp()
+			}
 			if e.notePeerCopied(p.index, p.backlog.incarnation); !p.isCaughtUp.Swap(true) {
 				e.logger.Info("caught up", "peer", name)
 				if e.isCaughtUp() {
@@ -278,6 +293,9 @@ func (p *peer) pullObject(item *backlogItem, endTransfer func()) error {
 			operation, err = parseAppend(item.Key, from, response.Payload)
 		}
 		if err == nil && item.Kind == object.KindTombstone {
+			if err := p.checkTombstoneSource(response.View); err != nil {
+				return err
+			}
 			if isAccepted, err := p.acceptTombstone(item, operation); !isAccepted {
 				return err
 			}

@@ -200,7 +200,7 @@ func moveObjects(source, destination *repository, files []listedFile, onDamage f
 	// A store deletes the links of a run without streams, and the blobs that no link names. Streams without their pins could expire after an error.
 	for _, phase := range [][]listedFile{pins, streams, others, blobs} {
 		err := parallel.RunWithLimit(source.ctx, len(phase), copyConcurrency, func(_ context.Context, index int) error {
-			return copyObject(source, destination, phase[index], onDamage)
+			return copyObject(source, destination, phase[index], phase[index].getInfo(), onDamage)
 		})
 		if err = cmp.Or(err, context.Cause(source.ctx)); err != nil {
 			return nil, err
@@ -214,9 +214,9 @@ func isDamage(readErr error) bool {
 	return errors.Is(readErr, object.ErrCorrupt) || errors.Is(readErr, fs.ErrNotExist)
 }
 
-// copyObject copies what is intact of an object. If its key was used again after a forgotten removal, the copy gets a later generation.
-func copyObject(source, destination *repository, listed listedFile, onDamage func()) error {
-	for target := listed.getInfo(); !destination.hasContent(target); target.Generation++ {
+// copyObject copies what is intact of an object to target. If its key was used again after a forgotten removal, the copy gets a later generation.
+func copyObject(source, destination *repository, listed listedFile, target object.Info, onDamage func()) error {
+	for ; !destination.hasContent(target); target.Generation++ {
 		var readErr error
 		err := destination.copyEntries(target, object.Position{}, func(from object.Position) (entries []byte, _ error) {
 			entries, readErr = listed.file.readEntries(source.disk, from.Size, target.Size, copyReadSize)

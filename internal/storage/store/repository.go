@@ -39,6 +39,8 @@ type repository struct {
 	journal     *journal
 	// spaceCheckTime is when the disk last had enough free space.
 	spaceCheckTime atomic.Pointer[time.Time]
+	// freeBytes is the result of the latest check, or 0 if that failed.
+	freeBytes atomic.Uint64
 
 	// revocations is read by every request, and replaced with mutex held.
 	revocations atomic.Pointer[map[string]bool]

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise/internal/storage/lsm"
@@ -20,6 +21,8 @@ const (
 	scrubFileCost = 16 << 10
 )
 
+var errDiscarded = errors.New("no peer has that part")
+
 // runRepair scrubs suspect objects until each is intact.
 func (e *engine) runRepair() {
 	e.repeatStep(repairInterval, e.scrubWakeup, func() bool {
@@ -27,8 +30,12 @@ func (e *engine) runRepair() {
 		suspects := slices.SortedFunc(maps.Keys(e.suspects), func(a, b *objectFile) int { return a.key.Compare(b.key) })
 		e.mutex.Unlock()
 		isDone := true
+		var discardErr error
 		for _, file := range suspects {
 			err := e.scrubFile(file, e.repairEntries, func(int) {})
+			if errors.Is(err, errDiscarded) && !errors.Is(discardErr, lsm.ErrDamaged) {
+				discardErr = err
+			}
 			if err != nil && !errors.Is(err, storerpc.CodeRemoved) {
 				isDone = false
 				continue
@@ -43,6 +50,12 @@ func (e *engine) runRepair() {
 					peer.hasRepairedLink.Store(true)
 				}
 			}
+		}
+		if errors.Is(discardErr, lsm.ErrDamaged) {
+			e.checkIndexError(discardErr)
+		}
+		if discardErr != nil {
+			e.fail(discardErr)
 		}
 		return isDone
 	})
@@ -202,9 +215,9 @@ func (e *engine) repairEntries(file *objectFile, at object.Position, header []by
 
 // discardDamage gives up an object from a damaged entry that neither peer has, which would otherwise block
 // their catch-up for ever. Unless another disk has failed too, that entry was never saved. The store has lost
-// data, so its incarnation ends; recovery then cuts the file at the first damage after the slot's position.
+// data, so runRepair ends its incarnation; recovery then cuts the file at the first damage after the slot's position.
 func (e *engine) discardDamage(file *objectFile, at object.Position) error {
-	err := fmt.Errorf("%s is damaged at offset %d, and no peer has that part", file.key, at.Size)
+	err := fmt.Errorf("%s is damaged at offset %d, and %w", file.key, at.Size, errDiscarded)
 	if file.key.Kind != object.KindStream {
 		at = object.Position{}
 	}
@@ -216,14 +229,13 @@ func (e *engine) discardDamage(file *objectFile, at object.Position) error {
 		if eraseErr := e.disk.Erase(getBundlePath(archived.Bundle), archived.Offset, int64(bundleFieldOffset)); isIOError(eraseErr) {
 			return eraseErr
 		}
-		e.checkIndexError(fmt.Errorf("%w: %w", lsm.ErrDamaged, err))
+		return fmt.Errorf("%w: %w", lsm.ErrDamaged, err)
 	}
-	e.fail(err)
 	return err
 }
 
 // fetchReplacement returns a peer's entries from at, up to end at most, or nil.
-// isOnlyCopy is set if both peers have answered that they lack them.
+// isOnlyCopy is set if both peers have answered that they lack them, or that their copy of a record is corrupt too.
 func (e *engine) fetchReplacement(key object.Key, at, end object.Position) (replacement []byte, isOnlyCopy bool) {
 	type result struct {
 		entries []byte
@@ -243,13 +255,16 @@ func (e *engine) fetchReplacement(key object.Key, at, end object.Position) (repl
 			results <- result{entries, err}
 		}()
 	}
+	// An unreadable record fails every listing. Other objects stay, since discarding a link, a pin or a mark would release intact data.
+	mayDiscardAll := key.Kind == object.KindRecord && !storerpc.KeepsStreams(key)
 	isOnlyCopy = true
 	for range e.peers {
 		next := <-results
 		if len(next.entries) > 0 {
 			return next.entries, false
 		}
-		isOnlyCopy = isOnlyCopy && (isAbsence(next.err) || errors.Is(next.err, storerpc.CodeBehind))
+		isCorrupt := errors.Is(next.err, storerpc.CodeDamaged) && strings.Contains(next.err.Error(), object.ErrCorrupt.Error()) // an I/O error may pass
+		isOnlyCopy = isOnlyCopy && (isCorrupt && mayDiscardAll || isAbsence(next.err) || errors.Is(next.err, storerpc.CodeBehind))
 	}
 	return nil, isOnlyCopy
 }

@@ -38,6 +38,7 @@
 // A tombstone deletes objects only with the approval of an administrator or of two
 // stores (approval.go), and is forgotten once no disk can lack it (epoch.go).
 // Objects of a backup that may have missed a forgotten one are quarantined (quarantine.go).
+// Restored objects are copied before the tombstones of a later backup take effect (contacts.go).
 package store
 
 import (
@@ -192,6 +193,9 @@ func Open(options Options) (*Store, error) {
 		if s.copyWarning = loadCopyWarning(options.Directory); s.copyWarning != "" {
 			s.logger.Warn("the data directory is a copy that may lack runs", "reason", s.copyWarning)
 		}
+		if err := syncCopiedFiles(s.disk, options.Directory); err != nil {
+			s.logger.Error("cannot sync the data directory; if it was just restored, a power loss can damage it", "error", err)
+		}
 		markRunning(options.Directory, options.Name)
 	}
 	for index, endpoint := range options.Peers {
@@ -212,6 +216,7 @@ func (s *Store) loadEngine() *engine {
 	e.loadInventory(isOverlaid)
 	isIndexDamaged := isOverlaid || errors.Is(s.engine.Load().getIndexError(), lsm.ErrDamaged)
 	e.recoveryErr = errors.Join(lineageErr, e.recoverState(isIndexDamaged), e.loadEpoch())
+	e.loadContacts()
 	for index, cursor := range e.getPeerCursors() {
 		e.peers[index].backlog.resumeAt(cursor)
 	}
@@ -274,7 +279,7 @@ func (s *Store) Run(ctx context.Context) {
 			s.metrics.failures.Inc()
 			s.logger.Error("disk failed; refusing writes until recovery", "error", context.Cause(e.ctx))
 		}
-		if time.Since(start) > maxRecoveryDelay {
+		if time.Since(start) > maxRecoveryDelay || errors.Is(context.Cause(e.ctx), errDiscarded) { // a discard is progress
 			delay = minRecoveryDelay
 		}
 		select {

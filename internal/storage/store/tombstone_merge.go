@@ -5,10 +5,12 @@ package store
 // no removal, so it needs no agreement: the result replicates like any tombstone.
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
 )
 
 const (
@@ -18,8 +20,8 @@ const (
 	mergeDelay = 10 * time.Second
 )
 
-// mergeTombstones replaces small tombstones by one, if there are enough of them. The result has
-// no signatures, so it takes only removals that all three stores have: after the loss of any disk, two still do.
+// mergeTombstones replaces small tombstones by one, if there are enough of them. The result lacks
+// their signatures, so it takes only removals that all three stores have.
 func (e *engine) mergeTombstones() error {
 	var minAge time.Duration
 	for _, peer := range e.options.Peers {
@@ -39,11 +41,12 @@ func (e *engine) mergeTombstones() error {
 	for len(due) >= e.options.TombstoneMergeCount {
 		var candidates [][]byte // each ends with the removal of its own tombstone
 		var queried []byte
+		var keys []object.Key
 		for ; len(due) > 0 && len(queried) < maxMergedSize; due = due[1:] {
 			_, end := e.findFile(due[0].key)
 			if data, err := e.readData(due[0], end); err == nil {
 				tombstone, _ := object.DecodeTombstone(data) // checkEntry has accepted it
-				queried = append(queried, tombstone.Removals...)
+				queried, keys = append(queried, tombstone.Removals...), append(keys, due[0].key)
 				candidates = append(candidates, object.AppendRemoval(tombstone.Removals, object.NewRemoval(object.Info{Key: due[0].key})))
 			}
 		}
@@ -61,9 +64,40 @@ func (e *engine) mergeTombstones() error {
 		if len(merged) == 0 {
 			return nil
 		}
-		if err := e.saveTombstone(merged); err != nil {
+		signatures, err := e.signMergedRemovals(object.Tombstone{Removals: merged, Keys: keys})
+		if err == nil {
+			err = e.saveTombstone(object.Tombstone{Removals: merged, Signatures: signatures}.Encode())
+		}
+		if err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// signMergedRemovals returns the signatures of this store and a peer, with which two stores that are restored from
+// a backup accept the removals from the third. It returns none if both peers refuse, as earlier releases do.
+func (e *engine) signMergedRemovals(proposal object.Tombstone) (signatures [][]byte, failure error) {
+	if e.options.Signer == nil {
+		return nil, nil
+	}
+	for _, peer := range e.peers {
+		response, err := peer.callPeer(&storerpc.Request{Method: storerpc.MethodApproveRemoval, Payload: [][]byte{proposal.Encode()}})
+		if err == nil {
+			return [][]byte{e.options.Signer.Sign(storerpc.GetApprovalMessage(proposal.Removals)), response.Payload}, nil
+		} else if !errors.Is(err, storerpc.CodeFenced) {
+			failure = err
+		}
+	}
+	return nil, failure
+}
+
+// approveMerge serves a MethodApproveRemoval without a run. It signs only removals that this store has made or that need no approval.
+func (e *engine) approveMerge(data []byte, response *storerpc.Response) error {
+	if count := len(e.findUnapproved(data, false)) / object.RemovalSize; count > 0 {
+		return storerpc.CodeFenced.Errorf("this store has not made %d of the removals", count)
+	}
+	proposal, _ := object.DecodeTombstone(data) // the caller has checked it
+	response.Payload = e.options.Signer.Sign(storerpc.GetApprovalMessage(proposal.Removals))
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 // The methods of retention.
 const (
 	// MethodApproveRemoval returns the store's signature of the removals in Payload,
-	// if its own reading of Run allows them, and otherwise CodeFenced.
+	// if its own reading of Run allows them, and otherwise CodeFenced. Without a Run it must have made them.
 	MethodApproveRemoval Method = iota + 11
 	// MethodGetStreamAges returns a JSON list with a StreamAge for each stream of Run.
 	MethodGetStreamAges

@@ -61,6 +61,14 @@ func GetOwnerPrefix(agentName string) string { return agentName + " " }
 // GetOwner returns the agent whose GetOwnerPrefix starts name, or "".
 func GetOwner(name string) string { return name[:max(strings.IndexByte(name, ' '), 0)] }
 
+// WitnessPrefix and the name of a stream name an empty record, which says that the stream has existed.
+const WitnessPrefix = "witness1/"
+
+// IsWitness reports whether key is that of such a record.
+func IsWitness(key object.Key) bool {
+	return key.Kind == object.KindRecord && strings.HasPrefix(key.Name, WitnessPrefix)
+}
+
 // Request is a message to a store.
 type Request struct {
 	Method      Method
@@ -120,6 +128,8 @@ type Status struct {
 	ObjectCount  int    `json:"object_count"`
 	DamagedCount int    `json:"damaged_count"`
 	StoredBytes  uint64 `json:"stored_bytes"`
+	// HasSpareSpace says that the disk and the quota have room for StoredBytes once more.
+	HasSpareSpace bool `json:"spare_space,omitempty"`
 	// MonotonicTime is the store's CLOCK_MONOTONIC in nanoseconds. Values are
 	// comparable only within one incarnation.
 	MonotonicTime int64 `json:"monotonic_time"`
@@ -147,8 +157,9 @@ type Status struct {
 	LostRunCount int      `json:"lost_run_count,omitempty"`
 	// View is that of the response, and is set by the client.
 	View View `json:"-"`
-	// Lineage is set only for a peer or an administrator that requests it.
-	Lineage *Lineage `json:"lineage,omitempty"`
+	// Lineage and Contacts are set only for a peer or an administrator that requests them.
+	Lineage  *Lineage `json:"lineage,omitempty"`
+	Contacts Contacts `json:"contacts,omitempty"`
 	GroupReport
 }
 

@@ -53,7 +53,11 @@ func (s *sweep) retryEdges(cursor *processCursor, current *step) bool {
 			if awaited.isGated || awaited.isRejected {
 				continue
 			}
-			result := s.awaitEntry(awaited, strengthExitGate)
+			gateStrength := strengthExitGate
+			if awaited.isPinned {
+				gateStrength = strengthPinnedGate
+			}
+			result := s.awaitEntry(awaited, gateStrength, awaited)
 			if result == waitUnwinding {
 				return false
 			}
@@ -61,6 +65,8 @@ func (s *sweep) retryEdges(cursor *processCursor, current *step) bool {
 				s.order.writeWait(cursor.index, current, awaited.source, true, false)
 				s.moveGate(awaited.edge, current.access)
 				awaited.isEnforced = true
+			} else if cycle := s.predictedBreaks[waitID{edge: awaited.edge}]; cycle != nil && !awaited.isRejected {
+				s.rejectEdge(awaited, cycle) // its gate has yielded to the others only because of that prediction
 			}
 		}
 	}

@@ -36,7 +36,7 @@ type orderLog struct {
 }
 
 // orderWriter writes the part of the order log of one window. It buffers instructions without
-// their slots until the previous window has assigned its own.
+// their slots until the previous window has assigned its own. A nil writer discards the instructions.
 type orderWriter struct {
 	*orderLog
 	window *window
@@ -108,12 +108,18 @@ func (w *orderWriter) addAccessInstruction(opcode, process, accessNumber uint32,
 }
 
 func (w *orderWriter) requestSlot(node nodeID, useChange, offset int32) {
+	if w == nil {
+		return
+	}
 	requests := &w.requests[node.process%slotShardCount]
 	*requests = append(*requests, slotRequest{node, useChange, offset})
 }
 
 // writeSave creates a node with the clock of an Entry.
 func (w *orderWriter) writeSave(node nodeID, accessNumber, useCount uint32) {
+	if w == nil {
+		return
+	}
 	w.addAccessInstruction(indexfile.OpcodeSave, node.process, accessNumber, node, int32(useCount))
 }
 
@@ -121,6 +127,9 @@ func (w *orderWriter) retainNode(node nodeID)  { w.requestSlot(node, 1, noOffset
 func (w *orderWriter) releaseNode(node nodeID) { w.requestSlot(node, -1, noOffset) }
 
 func (w *orderWriter) writeJoin(target, node nodeID) {
+	if w == nil {
+		return
+	}
 	offset := w.addInstruction(target.process<<indexfile.ProcessShift|indexfile.OpcodeJoin, 0)
 	w.requestSlot(target, 0, offset-4)
 	w.requestSlot(node, 0, offset)
@@ -128,6 +137,9 @@ func (w *orderWriter) writeJoin(target, node nodeID) {
 
 // writeWait makes the event of a step follow node. isUse counts one use of node.
 func (w *orderWriter) writeWait(process uint32, waiting *step, node nodeID, isInferred, isUse bool) {
+	if w == nil {
+		return
+	}
 	opcode, useChange := uint32(indexfile.OpcodeWait), int32(0)
 	if waiting.kind != stepWaitEntry {
 		if opcode |= indexfile.OpcodeExitFlag; waiting.operand != waiting.access {

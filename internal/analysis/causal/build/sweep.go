@@ -23,7 +23,9 @@ type strength uint8
 const (
 	strengthEntryGate strength = iota // the preference that sends are entered in order
 	strengthExitGate
-	strengthEdge // plus about twice the confidence; see getStrength
+	strengthProbedGate // the gate at an Exit from which a lookahead starts
+	strengthPinnedGate // a gate at an Exit that is known to stay; see lookahead.go
+	strengthEdge       // plus about twice the confidence; see getStrength
 	// strengthStructure is a wait for the process's own effect, which is never broken.
 	strengthStructure = strengthEdge + 2*strength(infer.Recorded) + 1
 )
@@ -50,12 +52,16 @@ type dependency struct {
 	isGated, isRejected bool
 	// isEnforced means that the order log has that wait. It stays there if the edge is rejected later.
 	isEnforced bool
+	// isPinned means that the wait of the Exit has strengthPinnedGate.
+	isPinned bool
 }
 
 // waitFrame is an element of the stack.
 type waitFrame struct {
-	edge     indexfile.EdgeID
+	waitID
 	strength strength
+	// exitGate is set if the wait holds the Exit of a send.
+	exitGate *dependency
 }
 
 type waitResult uint8
@@ -119,6 +125,10 @@ type openEffects struct {
 
 // sweep is the state of one window.
 type sweep struct {
+	lookaheadState
+	window     *window
+	isCanceled func() bool
+	// order and cursors are nil in a lookahead.
 	order       *orderWriter
 	cursors     []processCursor
 	stack       []waitFrame
@@ -144,23 +154,36 @@ func (b *builder) runSweep(ctx context.Context, current *window, order *orderWri
 	if order.cursors == nil {
 		order.cursors = make([]processCursor, len(b.programs))
 	}
-	s := &sweep{order: order, cursors: order.cursors}
-	getStepCount := func(process uint32) int { return current.end[process].stepCount - current.start[process].stepCount }
-	var unfinished []*processCursor
-	roundCount := 1
+	s := &sweep{window: current, isCanceled: func() bool { return ctx.Err() != nil }, order: order, cursors: order.cursors}
 	for process := range uint32(len(s.cursors)) {
 		cursor := &s.cursors[process]
 		previous := cursor.steps
 		*cursor = processCursor{index: process, enteredCount: current.start[process].enteredCount, depth: notWaiting, openEffects: open[process]}
-		if getStepCount(process) > 0 {
+		if s.getStepCount(process) > 0 {
 			cursor.steps = previous // for its buffer
 			cursor.steps.SetRange(b.stepStore, &b.programs[process], current.start[process].stepCount, current.end[process].stepCount)
-			unfinished, roundCount = append(unfinished, cursor), max(roundCount, getStepCount(process)/stepsPerTurn)
 		}
 	}
-	for round := 1; round <= roundCount && ctx.Err() == nil; round++ {
+	s.executeWindow()
+	return s
+}
+
+func (s *sweep) getStepCount(process uint32) int {
+	return s.window.end[process].stepCount - s.window.start[process].stepCount
+}
+
+// executeWindow executes the remaining steps.
+func (s *sweep) executeWindow() {
+	var unfinished []*processCursor
+	roundCount, processCount := 1, uint32(len(s.window.end))
+	for process := range processCount {
+		if s.getStepCount(process) > 0 {
+			unfinished, roundCount = append(unfinished, s.getCursor(process)), max(roundCount, s.getStepCount(process)/stepsPerTurn)
+		}
+	}
+	for round := 1; round <= roundCount && !s.isCanceled(); round++ {
 		for _, cursor := range unfinished {
-			for limit := max(getStepCount(cursor.index)*round/roundCount, stepsPerTurn); cursor.stepCount < limit || len(cursor.impliedSteps) > 0; {
+			for limit := max(s.getStepCount(cursor.index)*round/roundCount, stepsPerTurn); cursor.stepCount < limit || len(cursor.impliedSteps) > 0; {
 				next := cursor.peekStep()
 				if next == nil {
 					break
@@ -171,14 +194,13 @@ func (b *builder) runSweep(ctx context.Context, current *window, order *orderWri
 		unfinished = slices.DeleteFunc(unfinished, func(cursor *processCursor) bool { return cursor.peekStep() == nil })
 	}
 	// An effect without a reply is not needed by its process, but its edges can still form a cycle.
-	for index := 0; current.isLast && index < len(s.cursors); index++ {
-		for _, key := range slices.Sorted(maps.Keys(s.cursors[index].effects)) {
-			if effect := s.cursors[index].effects[key]; effect != nil && ctx.Err() == nil {
+	for index := uint32(0); s.window.isLast && index < processCount; index++ {
+		for _, key := range slices.Sorted(maps.Keys(s.getCursor(index).effects)) {
+			if effect := s.getCursor(index).effects[key]; effect != nil && !s.isCanceled() {
 				s.completeEffect(effect)
 			}
 		}
 	}
-	return s
 }
 
 func (s *sweep) listOpenEffects() map[uint32]openEffects {
@@ -195,6 +217,7 @@ func (s *sweep) listOpenEffects() map[uint32]openEffects {
 func (s *sweep) executeStep(cursor *processCursor, current *step) bool {
 	isDone := true
 	cursor.depth = len(s.stack)
+	s.workCount++
 	switch current.kind {
 	case stepWaitEntry, stepWaitExit:
 		isDone = s.executeWait(cursor, current)
@@ -242,7 +265,7 @@ func (c *processCursor) isComplete(key nodeKey) bool {
 
 func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
 	source, isInferred := nodeID{current.process, current.node}, current.confidence != infer.Recorded
-	if owner := &s.cursors[source.process]; owner.enteredCount >= current.sourceAccess && owner.isComplete(source.key) && !current.hasFlag(stepConfigured) {
+	if owner := s.getCursor(source.process); owner.enteredCount >= current.sourceAccess && owner.isComplete(source.key) && !current.hasFlag(stepConfigured) {
 		s.order.writeWait(cursor.index, current, source, isInferred, true)
 		return true
 	}
@@ -265,9 +288,9 @@ func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *depende
 	if current.hasFlag(stepTimeOrdered) { // the recording itself had the two sends in this order, so another wait is the wrong one
 		gateStrength = awaited.strength
 	}
-	result := s.awaitEntry(awaited, gateStrength)
+	result := s.awaitEntry(awaited, gateStrength, nil)
 	// An effect inherits the edge from its Entry if the start is complete.
-	isInherited := result == waitSatisfied && !current.hasFlag(stepConfigured) && s.cursors[awaited.source.process].isComplete(awaited.source.key)
+	isInherited := result == waitSatisfied && !current.hasFlag(stepConfigured) && s.getCursor(awaited.source.process).isComplete(awaited.source.key)
 	if result == waitSatisfied {
 		s.order.writeWait(cursor.index, current, awaited.source, true, isInherited)
 	}
@@ -295,25 +318,29 @@ func (s *sweep) moveGate(edge indexfile.EdgeID, accessNumber uint32) {
 }
 
 // awaitEntry runs until the access at the start of an edge is entered. Its effect may still be open.
-func (s *sweep) awaitEntry(awaited *dependency, waitStrength strength) waitResult {
-	s.stack = append(s.stack, waitFrame{awaited.edge, waitStrength})
-	return s.popWait(s.advanceProcess(&s.cursors[awaited.source.process], awaited.sourceAccess))
+func (s *sweep) awaitEntry(awaited *dependency, waitStrength strength, exitGate *dependency) waitResult {
+	s.stack = append(s.stack, waitFrame{waitID{awaited.edge, true}, waitStrength, exitGate})
+	return s.popWait(s.advanceProcess(s.getCursor(awaited.source.process), awaited.sourceAccess))
 }
 
 // awaitDependency completes the start of an edge, or rejects the edge.
 func (s *sweep) awaitDependency(awaited *dependency) waitResult {
-	owner := &s.cursors[awaited.source.process]
-	s.stack = append(s.stack, waitFrame{awaited.edge, awaited.strength})
+	owner := s.getCursor(awaited.source.process)
+	s.stack = append(s.stack, waitFrame{waitID: waitID{edge: awaited.edge}, strength: awaited.strength})
 	result := s.popWait(s.advanceProcess(owner, awaited.sourceAccess) &&
 		(owner.isComplete(awaited.source.key) || s.completeEffect(owner.effects[awaited.source.key])))
-	if result == waitBroken {
-		if awaited.isRejected = true; !awaited.isEnforced {
-			s.moveGate(awaited.edge, 0)
-		}
-		isRecorded := awaited.strength > strengthEdge+2*strength(infer.Proven)
-		s.rejections = append(s.rejections, indexfile.Rejection{Cycle: slices.Clone(s.cycle), From: owner.index, IsRecorded: isRecorded})
+	if result == waitBroken && !awaited.isRejected { // retryEdges may have rejected it during the wait
+		s.rejectEdge(awaited, s.cycle)
 	}
 	return result
+}
+
+func (s *sweep) rejectEdge(awaited *dependency, cycle []indexfile.EdgeID) {
+	if awaited.isRejected = true; !awaited.isEnforced {
+		s.moveGate(awaited.edge, 0)
+	}
+	isRecorded := awaited.strength > strengthEdge+2*strength(infer.Proven)
+	s.rejections = append(s.rejections, indexfile.Rejection{Cycle: slices.Clone(cycle), From: awaited.source.process, IsRecorded: isRecorded})
 }
 
 func (s *sweep) popWait(isSatisfied bool) waitResult {
@@ -353,12 +380,27 @@ func (s *sweep) breakCycle(depth int) bool {
 			s.brokenDepth = candidate
 		}
 	}
+	weakest := s.stack[s.brokenDepth].strength
+	movesGate := weakest == strengthExitGate && s.parent == nil
+	if movesGate && s.predictedBreaks == nil {
+		s.predictBreaks()
+	}
+	if brokenDepth, cycle := s.findPredictedBreak(depth); cycle != nil && weakest != strengthEntryGate {
+		s.brokenDepth, s.cycle = brokenDepth, append(s.cycle[:0], cycle...)
+		return false
+	}
+	if movesGate {
+		s.selectMovedGate(depth)
+	}
 	// Each edge ends at the node that the wait below it needs, so the cycle runs down the stack.
 	s.cycle = s.cycle[:0]
 	for offset, size := 0, len(s.stack)-depth; offset < size; offset++ {
 		if frame := s.stack[depth+(s.brokenDepth-depth-offset+size)%size]; frame.strength != strengthStructure {
 			s.cycle = append(s.cycle, frame.edge)
 		}
+	}
+	if s.brokenWaits != nil && weakest >= strengthEdge {
+		s.brokenWaits[s.stack[s.brokenDepth].waitID] = slices.Clone(s.cycle)
 	}
 	return false
 }

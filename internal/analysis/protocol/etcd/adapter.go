@@ -21,10 +21,12 @@ const postponedLifetime = 365 * 24 * 3600
 
 // Fields that only a live replay needs.
 var (
-	rangeMinRevisions = [...]field{{10, "min_mod_revision"}, {12, "min_create_revision"}}
-	rangeMaxRevisions = [...]field{{11, "max_mod_revision"}, {13, "max_create_revision"}}
-	lockLease         = field{2, "lease"}
-	electionLeader    = field{2, "leader"}
+	rangeMinRevisions      = [...]field{{10, "min_mod_revision"}, {12, "min_create_revision"}}
+	rangeMaxRevisions      = [...]field{{11, "max_mod_revision"}, {13, "max_create_revision"}}
+	lockLease              = field{2, "lease"}
+	electionLeader         = field{2, "leader"}
+	loginToken             = field{2, "token"}
+	keyValueCreateRevision = field{2, "create_revision"}
 )
 
 // call is a recorded exchange with etcd, in either encoding.
@@ -109,7 +111,7 @@ func CompareCalls(request, recorded, actual []byte) (isEqual, isEtcd bool) {
 		case parsed.interpretCall().isOpaque:
 			return parsed.describeUnmodeledResponse()
 		}
-		description = fmt.Append(nil, listCounts(parsed.method, parsed.response, 0))
+		description = fmt.Append(nil, parsed.listCounts())
 		for _, operation := range parsed.listOperations() {
 			operation.Revision, operation.PreviousRevision, operation.StoreRevision = 0, 0, 0
 			description = fmt.Appendln(description, &operation)
@@ -120,24 +122,48 @@ func CompareCalls(request, recorded, actual []byte) (isEqual, isEtcd bool) {
 	return isEqual, isEtcd
 }
 
-// listCounts returns the numbers of found and deleted keys in a response, also inside its transactions.
-func listCounts(method string, response message, depth int) (counts []int64) {
-	switch {
-	case method == methodRange:
-		return []int64{response.getInteger(rangeCount)}
-	case method == methodDeleteRange:
-		return []int64{response.getInteger(deleteCount)}
-	case method != methodTransaction || depth > maxTransactionDepth:
-		return nil
+// visitResponses visits a response, and those inside its transactions.
+func visitResponses(method string, response message, depth int, visit func(method string, response message)) {
+	if visit(method, response); method != methodTransaction || depth > maxTransactionDepth {
+		return
 	}
 	for _, step := range response.listMessages(transactionResponses) {
 		for _, alternative := range transactionSteps {
 			if nested, isFound := findMessage(step, alternative.response); isFound {
-				counts = append(counts, listCounts(alternative.method, nested, depth+1)...)
+				visitResponses(alternative.method, nested, depth+1, visit)
 			}
 		}
 	}
+}
+
+// listCounts returns the numbers of found and deleted keys in the response.
+func (c *call) listCounts() (counts []int64) {
+	visitResponses(c.method, c.response, 0, func(method string, response message) {
+		if count, exists := map[string]field{methodRange: rangeCount, methodDeleteRange: deleteCount}[method]; exists {
+			counts = append(counts, response.getInteger(count))
+		}
+	})
 	return counts
+}
+
+// keyRevision is the create_revision of a key if isCreation is set, and otherwise its mod_revision.
+type keyRevision struct {
+	key        string
+	revision   int64
+	isCreation bool
+}
+
+// listKeyRevisions returns the revisions at which each key in the response was created and modified.
+func (c *call) listKeyRevisions() (revisions []keyRevision) {
+	visitResponses(c.method, c.response, 0, func(method string, response message) {
+		if keyValues, exists := map[string]field{methodRange: rangeKeyValues, methodPut: putReplaced, methodDeleteRange: deleteRemoved}[method]; exists {
+			for _, keyValue := range response.listMessages(keyValues) {
+				key := string(keyValue.getBytes(commonKey))
+				revisions = append(revisions, keyRevision{key, keyValue.getInteger(keyValueCreateRevision), true}, keyRevision{key, keyValue.getInteger(keyValueRevision), false})
+			}
+		}
+	})
+	return revisions
 }
 
 type lease struct {
@@ -145,24 +171,34 @@ type lease struct {
 	deadline time.Time // in the recorded run
 }
 
-// adapter translates revisions, grants the recorded lease IDs, and deletes a key when its lease had ended.
+// adapter translates revisions and tokens, grants the recorded lease IDs, and deletes a key when its lease had ended.
 type adapter struct {
 	mutex sync.Mutex
 	// revisions maps those of the recorded service to those of the scratch service.
 	revisions map[int64]int64
 	leases    map[int64]lease
 	keyLeases map[string]int64
+	// tokens maps those that the recorded service issued to those of the scratch service.
+	tokens map[string]string
+	// keyRevisions overrides revisions in a comparison: keys that share a recorded revision may have different ones in the scratch service.
+	keyRevisions map[keyRevision]int64
+	// isModRevision marks the entries of revisions that a create_revision must not replace.
+	isModRevision map[int64]bool
 }
 
 // NewAdapter returns the protocol.Adapter of HTTP. It changes only the requests to etcd.
 func NewAdapter(func(string) []byte) protocol.Adapter {
-	return &adapter{revisions: map[int64]int64{}, leases: map[int64]lease{}, keyLeases: map[string]int64{}}
+	return &adapter{
+		revisions: map[int64]int64{}, leases: map[int64]lease{}, keyLeases: map[string]int64{}, tokens: map[string]string{},
+		keyRevisions: map[keyRevision]int64{}, isModRevision: map[int64]bool{},
+	}
 }
 
 func (a *adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, comparedIndex int) {
-	parsed, isEtcd := parseCall(recorded.Sent, recorded.Reply)
+	authorized := a.translateToken(recorded)
+	parsed, isEtcd := parseCall(authorized, recorded.Reply)
 	if !isEtcd {
-		return [][]byte{recorded.Sent}, 0
+		return [][]byte{authorized}, 0
 	}
 	switch parsed.method {
 	case methodWatch, methodCompact, methodStatus, methodMemberList, methodLeaseTimeToLive: // they change no key
@@ -198,6 +234,34 @@ func (a *adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, 
 	return append(requests, parsed.formatRequest(path, path, a.translateMessage(parsed.method, sent, 0))), len(requests)
 }
 
+// translateToken returns the request with the scratch service's token. It leaves a token that the recorded service refused.
+func (a *adapter) translateToken(recorded *protocol.Recorded) []byte {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.tokens) == 0 {
+		return recorded.Sent
+	}
+	parsed, _ := parseCall(recorded.Sent, recorded.Reply)
+	if parsed.exchange.Request == nil || parsed.response == nil && bytes.Contains(recorded.Reply, []byte("invalid auth token")) {
+		return recorded.Sent
+	}
+	for _, name := range []string{"Token", "Authorization"} {
+		if token := parsed.exchange.Request.Header.Get(name); a.tokens[token] != "" && token != "" {
+			return bytes.Replace(recorded.Sent, []byte(token), []byte(a.tokens[token]), 1)
+		}
+	}
+	return recorded.Sent
+}
+
+// getToken takes the response to a login. In JSON a string is not in base64, unlike bytes.
+func getToken(response message) string {
+	if object, isJSON := response.(jsonMessage); isJSON {
+		token, _ := object.findValue(loginToken).(string)
+		return token
+	}
+	return string(response.getBytes(loginToken))
+}
+
 // listLeaseIDs returns the leases that a request needs.
 func listLeaseIDs(method string, sent message) (ids []int64) {
 	switch method {
@@ -227,6 +291,19 @@ func (a *adapter) translateRevision(sent message, f field) message {
 	return sent
 }
 
+// translateComparison prefers the revisions that a reply has shown for the compared key.
+func (a *adapter) translateComparison(comparison message) message {
+	key := string(comparison.getBytes(compareKey))
+	for _, target := range []field{compareRevision, compareCreateRevision} {
+		if translated, isKnown := a.keyRevisions[keyRevision{key, comparison.getInteger(target), target == compareCreateRevision}]; isKnown {
+			comparison = comparison.setInteger(target, translated)
+		} else {
+			comparison = a.translateRevision(comparison, target)
+		}
+	}
+	return comparison
+}
+
 // translateBound translates an inclusive bound. Clients derive one from the revision that it excludes, which is the bound plus step.
 func (a *adapter) translateBound(sent message, f field, step int64) message {
 	if excluded, isKnown := a.revisions[sent.getInteger(f)+step]; isKnown && sent.getInteger(f) != 0 {
@@ -245,9 +322,7 @@ func (a *adapter) translateMessage(method string, sent message, depth int) messa
 	if method != methodTransaction || depth > maxTransactionDepth {
 		return sent
 	}
-	sent = sent.mapMessages(transactionCompare, func(comparison message) message {
-		return a.translateRevision(a.translateRevision(comparison, compareRevision), compareCreateRevision)
-	})
+	sent = sent.mapMessages(transactionCompare, a.translateComparison)
 	for _, branch := range []field{transactionSuccess, transactionFailure} {
 		sent = sent.mapMessages(branch, func(step message) message {
 			for _, alternative := range transactionSteps {
@@ -285,5 +360,17 @@ func (a *adapter) AddReply(recorded *protocol.Recorded, actual []byte) {
 			a.keyLeases[string(operation.Key)], leaseID = leaseID, 0
 		}
 	}
-	delete(a.revisions, 0)
+	revisions, scratchRevisions := expected.listKeyRevisions(), received.listKeyRevisions()
+	for index, current := range revisions[:min(len(revisions), len(scratchRevisions))] {
+		if current.revision == 0 {
+			continue
+		}
+		a.keyRevisions[current] = scratchRevisions[index].revision
+		if !current.isCreation || !a.isModRevision[current.revision] {
+			a.revisions[current.revision], a.isModRevision[current.revision] = scratchRevisions[index].revision, !current.isCreation
+		}
+	}
+	if delete(a.revisions, 0); expected.method == methodAuthenticate {
+		a.tokens[getToken(expected.response)] = getToken(received.response)
+	}
 }

@@ -168,12 +168,13 @@ func isRefusal(status int) bool {
 	}
 }
 
-// NormalizeBody removes the response headers, which identify the server, the revisions, which
+// NormalizeBody removes the response headers, which identify the server, a token, the revisions, which
 // count the writes of all keys since the server was created, and the lifetimes that the adapter changes.
 func (gateway) NormalizeBody(body []byte) []byte {
 	messages := parseJSONMessages(body)
 	for _, response := range messages {
 		object, _ := response.(jsonMessage)
+		delete(object, loginToken.name)
 		removeRevisions(map[string]any(object))
 	}
 	normalized, _ := json.Marshal(messages) // they were decoded from JSON

@@ -13,6 +13,8 @@ type Body struct {
 	Header http.Header
 	// Query is the raw query of a request's target.
 	Query string
+	// IsValue marks the body of a PUT or of a successful response, which is the content of the resource.
+	IsValue bool
 	// Content is nil if a coding cannot be undone.
 	Content []byte
 	// ChunkEnds are the offsets in Content that chunk headers interrupt. They are empty if the body was compressed.
@@ -56,9 +58,12 @@ func mayBeEncoded(content []byte) bool {
 }
 
 // AddBytes takes the next transfer, and returns the bodies that it completes or abandons.
-func (b *BodyScanner) AddBytes(content []byte) (bodies []Body) {
+func (b *BodyScanner) AddBytes(content []byte) []Body { return b.ScanBytes(content, false) }
+
+// ScanBytes is AddBytes. If includesPlain is true, it also takes a message that starts in content and is not encoded.
+func (b *BodyScanner) ScanBytes(content []byte, includesPlain bool) (bodies []Body) {
 	if IsMessageStart(content) {
-		if bodies = b.FlushBody(); mayBeEncoded(content) {
+		if bodies = b.FlushBody(); includesPlain || mayBeEncoded(content) {
 			b.scanner, b.isResponse = &messageScanner{chunkEnds: []int{}}, bytes.HasPrefix(content, []byte(versionPrefix))
 		}
 	}
@@ -87,9 +92,10 @@ func (b *BodyScanner) FlushBody() []Body {
 	}
 	var body Body
 	if ended.isResponse {
-		body.Header = ended.exchange.Response.Header
+		body.Header, body.IsValue = ended.exchange.Response.Header, ended.exchange.Response.StatusCode == http.StatusOK
 	} else {
 		body.Header, body.Query = ended.exchange.Request.Header, ended.exchange.Request.URL.RawQuery
+		body.IsValue = ended.exchange.Request.Method == http.MethodPut
 	}
 	if body.Content = rest.DecodeBody(body.Header, ended.scanner.body); bytes.Equal(body.Content, ended.scanner.body) {
 		body.ChunkEnds = ended.scanner.chunkEnds

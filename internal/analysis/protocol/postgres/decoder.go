@@ -258,7 +258,7 @@ func (d *decoder) emitRequest() error {
 			return fmt.Errorf("invalid PostgreSQL message %q: %.100q", messageType, err.Error())
 		}
 	}
-	if current.label == "" {
+	if current.visitCopiedValues(); current.label == "" {
 		var action protocol.Action
 		current.label, action = describeRequest(request.Send.Bytes[0], messageType)
 		if len(current.statements) == 0 {

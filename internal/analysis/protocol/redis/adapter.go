@@ -106,8 +106,8 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 			return formatCommand("SREM", members...)
 		}
 	case "XADD":
-		if index := slices.IndexFunc(arguments[1:], func(argument []byte) bool { return string(argument) == "*" }); index >= 0 && reply.marker == '$' && len(arguments[1+index:])%2 == 1 {
-			arguments[1+index] = reply.content
+		if index := findGeneratedID(arguments); index > 0 && reply.marker == '$' {
+			arguments[index] = reply.content
 			return formatCommand(name, arguments...)
 		}
 	case "XREAD":
@@ -183,10 +183,15 @@ func formatScriptCall(script string, keys []protocol.Expiration, commonTime time
 		if !commonTime.IsZero() {
 			key.Limit = commonTime
 		}
-		database, _ := strconv.Atoi(strings.TrimPrefix(key.Namespace, "db")) // 0 has no namespace
-		arguments = append(arguments, fmt.Append(nil, database), []byte(key.Key), fmt.Append(nil, key.Limit.UnixMilli()))
+		arguments = append(arguments, fmt.Append(nil, ParseDatabase(key.Namespace)), []byte(key.Key), fmt.Append(nil, key.Limit.UnixMilli()))
 	}
 	return formatCommand("EVAL", arguments...)
+}
+
+// ParseDatabase returns the number of the database that has namespace.
+func ParseDatabase(namespace string) int {
+	database, _ := strconv.Atoi(strings.TrimPrefix(namespace, "db")) // 0 has no namespace
+	return database
 }
 
 func formatCommand(name string, arguments ...[]byte) []byte {

@@ -22,6 +22,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/andybalholm/brotli"
 	"github.com/klauspost/compress/zstd"
 
 	"reprise/internal/analysis/protocol"
@@ -175,6 +176,8 @@ func newDecompressor(coding string, encoded io.Reader) (io.ReadCloser, error) {
 		return gzip.NewReader(encoded)
 	case "deflate":
 		return zlib.NewReader(encoded)
+	case "br":
+		return io.NopCloser(brotli.NewReader(encoded)), nil
 	case "zstd":
 		decoder, err := zstd.NewReader(encoded, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(protocol.MaxBufferedSize))
 		if err != nil {

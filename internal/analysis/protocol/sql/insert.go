@@ -238,6 +238,7 @@ func (a *access) listUpsertWrites(key footprint, inserted insertedRow, isCertain
 		}
 		write, assignment := a.newOperation(protocol.KindWrite, key, current.column), a.findAssignment(current.column)
 		write.Value, write.IsUncertain = a.getWrittenValue(current.datum), !isCertain
+		write.IsRelative = assignment != nil && assignment.IsRelative
 		switch {
 		case inserted.returned.findCell(current.column) != nil:
 			write.IsIndirect = assignment == nil

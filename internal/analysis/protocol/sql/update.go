@@ -166,6 +166,7 @@ func (a *access) newColumnWrite(changed returnedRow, assignment syntax.Assignmen
 	} else if result, isInteger := parseInteger(string(write.Value.Bytes)); isInteger && write.Kind == protocol.KindCounter {
 		write.Previous = formatInteger(result - write.Delta)
 	}
+	write.IsRelative = assignment.IsRelative && write.Kind == protocol.KindWrite
 	return write
 }
 

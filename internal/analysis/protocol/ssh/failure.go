@@ -14,6 +14,8 @@ type Failure struct {
 	RequestTag, ReplyTag protocol.Tag
 	Action               protocol.Action
 	ErrorClass           protocol.ErrorClass
+	// IsExitStatus is protocol.Request.IsExitStatus.
+	IsExitStatus bool
 }
 
 // maxMethodCount bounds the methods that a failed login lists.
@@ -74,7 +76,7 @@ func (s *Session) GetFinalFailure() *Failure { return s.login.failure }
 // parseExit returns the Failure that a channel request of the server reports for the command of c, or nil.
 func (c *Channel) parseExit(request *fieldReader, tag protocol.Tag) *Failure {
 	kind, failure := string(request.readString()), Failure{Request: "exec " + c.command, RequestTag: c.commandTag, ReplyTag: tag}
-	failure.ErrorClass = protocol.ErrorOther
+	failure.ErrorClass, failure.IsExitStatus = protocol.ErrorOther, true
 	if request.readBytes(1); c.Program != "exec" {
 		return nil
 	}

@@ -21,7 +21,7 @@ func TestExitStatusOfACommandIsAFailure(t *testing.T) {
 	for reply, payload := range map[string][]byte{
 		"exit status 3": newRequest("exit-status", []byte{0, 0, 0, 3}), "killed by SIGKILL": newRequest("exit-signal", encodeString([]byte("KILL"))),
 	} {
-		expected := Failure{"exec false", reply, protocol.Tag{Access: 1}, protocol.Tag{Access: 2}, 0, protocol.ErrorOther}
+		expected := Failure{"exec false", reply, protocol.Tag{Access: 1}, protocol.Tag{Access: 2}, 0, protocol.ErrorOther, true}
 		if message := table.applyMessage(server, payload, protocol.Tag{Access: 2}); message == nil || message.Kind != KindFailure || *message.Failure != expected {
 			t.Errorf("emitted %+v, expected %+v", message, expected)
 		}

@@ -65,6 +65,8 @@ var handlers = []handler{
 	{function: "detect_sqlite_lock", calls: []event.Call{unix.SYS_FCNTL}, isPrologue: true, arguments: map[int]int{1: unix.F_SETLK}},
 	{function: "detect_sqlite_lock", calls: []event.Call{unix.SYS_FCNTL},
 		isPrologue: true, arguments: map[int]int{1: unix.F_OFD_SETLK}},
+	{function: "execute_write_lease", calls: []event.Call{unix.SYS_FCNTL}, capability: shim.CapabilityHelpers | shim.CapabilityAgent,
+		operands: []operand{argument0}, arguments: map[int]int{1: unix.F_SETLEASE, 2: unix.F_WRLCK}},
 	{function: "execute_header_read", calls: []event.Call{unix.SYS_PREAD64}, arguments: map[int]int{2: sqliteHeaderSize, 3: 0}},
 	{function: "execute_shared_mmap", calls: []event.Call{unix.SYS_MMAP}, arguments: map[int]int{2: unix.PROT_READ, 3: unix.MAP_SHARED}},
 	{function: "execute_memfd_create", calls: []event.Call{unix.SYS_MEMFD_CREATE},

@@ -91,6 +91,9 @@ var libcFunctions = []hookedFunction{
 	{"CUSTOM", "getenv", "", 0},
 	{"LOOKUP", "mmap", "", event.FeatureCopyCalls},
 	{"CUSTOM", "copy_file_range", "", event.FeatureCopyCalls},
+	{"CUSTOM", "_dl_find_object", "", event.FeatureUnwindTables},
+	{"ARGUMENT", "dladdr", "resolve_hook_stub(a), b, c, d, e", event.FeatureResolvedStubs},
+	{"ARGUMENT", "dladdr1", "resolve_hook_stub(a), b, c, d, e", event.FeatureResolvedStubs},
 	{"PARALLEL", "deflate", "a ? ((uint32_t *)a)[2] : 0, 0", event.FeatureParallelCalls}, // avail_in of zlib's z_stream
 	// The arguments, with GDBM_NOMMAP. GDBM maps its whole file again each time that it grows.
 	{"ARGUMENT", "gdbm_open", "a, b, c | 0x80, d, e", event.FeatureUnmappedGDBM},

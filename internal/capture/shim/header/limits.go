@@ -19,6 +19,9 @@ const stubSize, maxStubCount = 32, 2048
 var texts = []struct{ name, value string }{
 	{"PARAMETER_PREFIX", shim.ParameterPrefix},
 	{"CHILD_FLAG", launch.ChildFlag},
+	// A tool of Valgrind translates the code of its guest, and fails at hooks and patched instructions.
+	{"TRANSLATOR_SUFFIX", "-amd64-linux"},
+	{"TRANSLATOR_LAUNCHER_PREFIX", "valgrind"},
 	{"SUDO_SUFFIX", "/sudo"},
 	{"USER_CHANGER_SUFFIX", "/runuser"}, // of a program that is not setuid, and whose child could not open the ring
 	{"SHIM_FILE_NAME", shim.FileName},
@@ -94,7 +97,7 @@ var limits = []constant{
 	{"PROBED_WORD_DIVISOR", 5},       // for each further level, so 3 words and then none
 	{"MAX_PROBED_PAGE_COUNT", 512},
 
-	{"COPY_BUFFER_SIZE", 128 << 10},
+	{"COPY_BUFFER_SIZE", event.CopyBufferSize},
 	{"TRANSFER_QUOTA_DIVISOR", 128}, // what a process sends to sockets with sendfile takes at most 1/128 of the ring per second
 
 	{"TRACKED_FUTEX_COUNT", 16}, // see yield_to_woken_thread

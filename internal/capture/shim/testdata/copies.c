@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/time.h>
 
 CASE(copy_between_files) {
@@ -29,6 +30,16 @@ CASE(copy_rest_to_same_file) {
 }
 
 static void print_result(long result) { printf(" %ld\n", result < 0 ? -errno : result); }
+
+CASE(copy_with_invalid_operands) {
+  int target = memfd_create("target", 0), source = memfd_create("source", 0);
+  write(source, "content", 7);
+  print_result(copy_file_range(open("/etc/passwd", O_RDONLY), 0, target, 0, 10, 0));
+  print_result(copy_file_range(open("/proc/version", O_RDONLY), 0, target, 0, 10, 0));
+  print_result(copy_file_range(open("/", O_RDONLY), 0, target, 0, 10, 0));
+  print_result(copy_file_range(source, (off_t *)8, target, 0, 10, 0));
+  print_result(lseek(target, 0, SEEK_END));
+}
 
 CASE(vmsplice_and_tee) {
   static char content[1 << 20] = "abcdef", copy[4];
@@ -86,4 +97,19 @@ CASE(splice_to_output_waits) {
   pthread_create(&(pthread_t){0}, 0, fill_source_slowly, 0);
   while ((result = splice(source_ends[0], 0, 1, 0, 99, 0)) > 0) {}
   print_result(result);
+}
+
+CASE(socket_splice_to_output) {
+  int ends[2];
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+  print_result(splice(ends[0], 0, 1, 0, 0, 0));
+  print_result(splice(ends[0], 0, 1, 0, 9, SPLICE_F_NONBLOCK));
+  print_result(tee(ends[0], 1, 9, 0));
+  if (!fork()) usleep(10000), _exit(write(ends[1], "abcdef", 6));
+  print_result(splice(ends[0], 0, 1, 0, 2, 0));
+  print_result(splice(ends[0], 0, dup(1), 0, 1L << 40, 0));
+  setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 10000}, sizeof(struct timeval));
+  print_result(splice(ends[0], 0, 1, 0, 9, 0));
+  shutdown(ends[1], SHUT_WR);
+  print_result(splice(ends[0], 0, 1, 0, 9, 0));
 }

@@ -1,5 +1,6 @@
 // Mappings whose content changes by other means than the process's stores.
 #include "cases.h"
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 
@@ -159,4 +160,10 @@ CASE(access_beyond_end_of_file) {
   signal(SIGBUS, extend_file);
   volatile char *pages = map_file(4, 3 * PAGE, PROT_READ, MAP_SHARED);
   printf("%c\n", pages[2 * PAGE]);
+}
+
+CASE(library_of_hooked_function) {
+  Dl_info info = {0};
+  dladdr(dlsym(RTLD_DEFAULT, "getenv"), &info);
+  puts(info.dli_fname ?: "none");
 }

@@ -153,3 +153,17 @@ CASE(waiter_of_mutex_does_not_starve) {
     pthread_mutex_unlock(&contended_mutex);
   }
 }
+
+static void *set_flag(void *flag) {
+  usleep(1000);
+  return *(void *volatile *)flag = flag;
+}
+
+CASE(preemption_with_full_signal_queue) {
+  void *volatile flag = 0;
+  pthread_t thread;
+  setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){0, 0});
+  pthread_create(&thread, 0, set_flag, (void *)&flag);
+  while (!flag) {}
+  printf("%d\n", pthread_join(thread, 0));
+}

@@ -17,7 +17,7 @@ func (d *Detector) FindAnomaly(ctx context.Context, last *graph.Operation) *find
 		return nil
 	}
 	if last.IsRejected() {
-		if found := d.findRejectionCause(ctx, last, d.admitHolderSearch); found != nil && found.IsCycle {
+		if found := d.findRejectionCause(ctx, last, MaxHolderScanCount); found != nil && found.IsCycle {
 			return found
 		}
 		return nil
@@ -37,9 +37,9 @@ func (d *Detector) FindAnomaly(ctx context.Context, last *graph.Operation) *find
 // graph.
 const MaxHolderScanCount = 1 << 22
 
-// admitHolderSearch reports whether MaxHolderScanCount allows another search. A deadlock that the service reported is always examined.
-func (d *Detector) admitHolderSearch(rejected *graph.Operation) bool {
-	if d.HolderScanCount < MaxHolderScanCount || rejected.Rejection == protocol.RejectionDeadlock {
+// admitHolderSearch reports whether maxScanCount allows another search. A deadlock that the service reported is always examined.
+func (d *Detector) admitHolderSearch(rejected *graph.Operation, maxScanCount int) bool {
+	if d.HolderScanCount < maxScanCount || rejected.Rejection == protocol.RejectionDeadlock {
 		return true
 	} else if d.isUnexamined == nil {
 		d.isUnexamined = map[*graph.Request]bool{}

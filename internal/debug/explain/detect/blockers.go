@@ -58,16 +58,24 @@ func newRequestBlocker(held *graph.Request, kind finding.Kind, evidence strength
 // setRelease notes the end of a hold. release may be nil.
 func (b *blocker) setRelease(release *graph.Request, note string) *blocker {
 	if release != nil {
-		b.end, b.notes[release] = release.SendTime, note
+		b.end, b.notes[release] = getReleaseTime(release), note
 	}
 	return b
+}
+
+// getReleaseTime returns when release ended a hold. An SQL statement keeps its locks until it has completed or failed.
+func getReleaseTime(release *graph.Request) time.Time {
+	if release.IsSQL() {
+		return release.GetEndTime()
+	}
+	return release.SendTime
 }
 
 // getWaiterNote returns the role of the call that the hold delayed. isFirst marks the wait of the failing script.
 func (b *blocker) getWaiterNote(isFirst bool) string {
 	switch {
 	case isFirst && b.kind == finding.Timeout:
-		return "times out"
+		return noteTimeout
 	case b.isPossibility || b.doubt != "":
 		return "possibly waits for it"
 	default:

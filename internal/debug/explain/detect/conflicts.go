@@ -3,6 +3,7 @@ package detect
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
@@ -31,6 +32,8 @@ var (
 // rateConflict rates write as the reason for the refusal of rejected. check is the read that preceded write, or nil.
 func (d *Detector) rateConflict(rejected, write *graph.Operation, check *graph.Request) conflictLink {
 	switch {
+	case lacksDefinition(rejected):
+		return d.rateDefinition(rejected, write)
 	case rejected.IsSQL() && rejected.HasError(protocol.ErrorForeignKey, protocol.ErrorDuplicate, protocol.ErrorConstraint):
 		return d.rateViolation(rejected, write, check)
 	case rejected.IsHTTP() && rejected.IsInsert() && (rejected.IsWide() || write.Target != rejected.Target):
@@ -75,6 +78,8 @@ func (d *Detector) rateViolation(rejected, write *graph.Operation, check *graph.
 			return linkProbable
 		}
 		return linkPossible
+	case rejected.HasError(protocol.ErrorDuplicate) && write.IsUpdate():
+		return rateUpdatedValues(rejected, write)
 	case hasKey, rejected.HasError(protocol.ErrorDuplicate) && !rejected.IsWide() && rejected.KeyColumns == write.KeyColumns:
 		return linkEstablished
 	case rejected.HasError(protocol.ErrorDuplicate) && len(values) > 0:
@@ -88,6 +93,84 @@ func (d *Detector) rateViolation(rejected, write *graph.Operation, check *graph.
 	default:
 		return linkPossible
 	}
+}
+
+// rateUpdatedValues is rateConflict for a duplicate key and an update, which can have made it only by a value that it set.
+func rateUpdatedValues(rejected, update *graph.Operation) conflictLink {
+	link, message := linkExcluded, strings.ToLower(string(rejected.Received))
+	namesColumns := getViolatedKeyPattern().Match(rejected.Received)
+	for _, own := range update.ListKeyCandidates(update.Key) {
+		isNamed := graph.ContainsWord(message, strings.ToLower(string(own.Field)))
+		switch {
+		case !own.IsWrite() || namesColumns && !isNamed:
+		case own.Value.State != protocol.StateKnown:
+			link = max(link, linkPossible)
+		case !graph.ContainsWord(message, strings.ToLower(string(own.Value.Bytes))):
+		case isNamed:
+			return linkEstablished
+		default:
+			link = linkProbable
+		}
+	}
+	return link
+}
+
+// lacksDefinition reports whether an SQL server refused a statement because a table, a column or another object of the schema was missing.
+func lacksDefinition(rejected *graph.Operation) bool {
+	return rejected.IsSQL() && rejected.HasError(protocol.ErrorNotFound)
+}
+
+// rateDefinition is rateConflict if lacksDefinition. No change of rows explains that error, which first quotes the missing name.
+func (d *Detector) rateDefinition(rejected, write *graph.Operation) conflictLink {
+	link, names := linkExcluded, graph.ListQuotations(strings.ToLower(string(rejected.Received)))
+	for _, statement := range d.listStatements(write) {
+		switch {
+		case !statement.Action.HasAny(protocol.ActionDefine) || statement.IsFailed():
+		case len(names) == 0:
+			link = linkProbable
+		case graph.ContainsWord(strings.ToLower(string(statement.Sent)), names[0][strings.LastIndexByte(names[0], '.')+1:]):
+			return linkEstablished
+		default:
+			link = linkPossible
+		}
+	}
+	return link
+}
+
+// findBestConflict returns, of the writes that isCandidate accepts, the last with the best link to the refusal of rejected, or nil.
+// It rates only MaxSpanLength operations of each request. check is as for rateConflict.
+func (d *Detector) findBestConflict(rejected *graph.Operation, writes []*graph.Operation, check *graph.Request,
+	isCandidate func(*graph.Operation) bool) (best *graph.Operation) {
+	bestLink, ratedCounts := linkExcluded, map[*graph.Request]int{}
+	for _, write := range slices.Backward(writes) {
+		if bestLink == linkEstablished || best != nil && len(ratedCounts) > graph.MaxObservationCount {
+			break
+		} else if ratedCounts[write.Request] == graph.MaxSpanLength || !isCandidate(write) {
+			continue
+		}
+		ratedCounts[write.Request]++
+		if link := d.rateConflict(rejected, write, check); link > bestLink {
+			best, bestLink = write, link
+		}
+	}
+	return best
+}
+
+// findWriteOfUnknownRows returns the SQL write without a footprint that best explains a missing definition or a duplicate key, or nil.
+// ListOverlapping omits such a write, as of ALTER TABLE or an INSERT without column names, once a known row of its table was written.
+func (d *Detector) findWriteOfUnknownRows(rejected *graph.Operation) *graph.Operation {
+	if !rejected.IsSQL() || !rejected.HasError(protocol.ErrorNotFound, protocol.ErrorDuplicate) {
+		return nil
+	}
+	var writes []*graph.Operation
+	for _, earlier := range d.Requests[max(rejected.Position-graph.MaxSearchDistance, 0):rejected.Position] {
+		if earlier.ChannelID == rejected.ChannelID && earlier.HasMutation() && !d.IsSameActor(earlier, rejected.Request) {
+			writes = append(writes, earlier.Operations[:min(len(earlier.Operations), graph.MaxSpanLength)]...)
+		}
+	}
+	return d.findBestConflict(rejected, writes, nil, func(write *graph.Operation) bool {
+		return write.HasUnknownFootprint() && graph.MayOverlap(write, rejected)
+	})
 }
 
 // rateCommonValues is rateConflict for two inserts, if the error does not say which value has to be unique.

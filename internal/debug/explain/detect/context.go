@@ -121,7 +121,7 @@ func (d *Detector) addEarlierRequests(found *finding.Finding, shown *graph.Reque
 		hasUnknownEffect := other.MayHaveWritten() && (!other.HasIndependentKeys() || other.Action == 0) ||
 			other.Action.HasAny(protocol.ActionDefine|protocol.ActionTerminate)
 		isListed := slices.ContainsFunc(found.ContextSteps, func(step *graph.Step) bool { return step.Request == other })
-		return hasUnknownEffect && !isListed && other.SendTime.Before(shown.GetEndTime()) && !other.IsFailed() &&
+		return hasUnknownEffect && !isListed && other.SendTime.Before(shown.GetEndTime()) && (!other.IsFailed() || other.HasExitStatus) &&
 			(!d.IsSameActor(other, shown) || found.Kind == finding.ExternalWrite && found.Notes[other] == "") &&
 			!isSameLibrary(other, shown)
 	}

@@ -85,11 +85,14 @@ func (d *Detector) FindCycleOnOneFootprint(ctx context.Context, last *graph.Oper
 			return last.IsWide() && own.IsWide() && own.IsRead() && graph.MayOverlap(own, other)
 		})
 	}
-	other := graph.FindLast(between, func(other *graph.Operation) bool {
+	isConflict := func(other *graph.Operation) bool {
 		wasSeen := first.IsRead() && first.Value.State == protocol.StateKnown && first.HasObserved(other)
-		return other.IsWrite() && isForeign(other) && findMissing(other) != nil && !wasSeen &&
-			(!last.IsRejected() || d.rateConflict(last, other, first.Request) > linkExcluded)
-	})
+		return other.IsWrite() && isForeign(other) && findMissing(other) != nil && !wasSeen && !last.WritesOtherBytes(other.Request)
+	}
+	other := graph.FindLast(between, isConflict)
+	if other != nil && last.IsRejected() {
+		other = d.findBestConflict(last, between, first.Request, isConflict)
+	}
 	if other != nil {
 		first = findMissing(other)
 	} else if base, lost := d.findDiscardedAddition(first, last, before, isForeign); lost != nil {
@@ -160,11 +163,14 @@ func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.
 	if write.IsRejected() {
 		link = d.rateConflict(write, other, read.Request)
 	}
+	isCheckedInsert := write.IsInsert() && (read.IsWide() || read.Value.State == protocol.StateAbsent)
 	var found *finding.Finding
 	switch {
 	case link == linkExcluded:
 		return nil
-	case write.IsInsert() && other.Kind != protocol.KindDelete && (read.IsWide() || read.Value.State == protocol.StateAbsent):
+	case isCheckedInsert && other.IsUpdate() && !write.IsRejected():
+		return nil
+	case isCheckedInsert && other.Kind != protocol.KindDelete && !other.IsUpdate():
 		if !write.IsRejected() && !d.haveCommonValue(write.Request, other.Request) && write.KeyColumns == "" {
 			return nil
 		}
@@ -178,7 +184,7 @@ func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.
 		found = finding.NewCycle(finding.WriteConflict, other, "%s %s %s after %s had read it, %s %s's write was rejected.", otherName,
 			graph.DescribeChange(other, read, "changed"), d.FormatKey(other), name, link.getConjunction(), name)
 		found.AddNote(other, "changes it").AddNote(write, "is rejected")
-	case write.Kind == protocol.KindWrite && !write.IsUncertain && (!read.IsWide() || write.IsGuessed):
+	case write.Kind == protocol.KindWrite && !write.IsUncertain && !write.IsRelative && (!read.IsWide() || write.IsGuessed):
 		if other.Outcome != protocol.OutcomeAcknowledged {
 			return nil
 		}
@@ -286,19 +292,20 @@ func (d *Detector) listCyclesAcrossFootprints(last *graph.Operation) (cycles []*
 	earlier, _ := d.ListActorRequests(last.Request, graph.MaxSpanLength)
 	beforeLast, _ := d.ListNeighbors(last)
 	for _, ownRequest := range earlier {
-		if last.IsWrite() && slices.ContainsFunc(ownRequest.Operations, func(own *graph.Operation) bool {
+		if last.IsWrite() && slices.ContainsFunc(ownRequest.ListKeyCandidates(last.Key), func(own *graph.Operation) bool {
 			return own.IsWrite() && own.Target == last.Target && !own.IsFile
 		}) {
 			break // the previous unit of work
 		}
-		for _, first := range ownRequest.Operations {
-			if first.IsOnLock() || first.IsBookkeeping() || first.IsImplicitRead() || first.MayBeImport ||
-				first.Target == last.Target && first.ChannelID == last.ChannelID {
-				continue
-			}
-			_, afterFirst := d.ListNeighbors(first)
-			other := graph.FindFirst(afterFirst, (*graph.Operation).IsWrite)
-			if other == nil || d.IsSameActor(other.Request, last.Request) || first.IsRead() && first.HasObserved(other) {
+		dependencies := d.listLaterWrites(ownRequest)
+		if d.crossCycleCount += len(dependencies); d.crossCycleCount > maxCrossCycleCount && len(dependencies) > maxCycleCount {
+			dependencies = dependencies[:maxCycleCount]
+			d.AddSearchLimit(graph.LimitOperations)
+		}
+		for _, dependency := range dependencies {
+			first, other := dependency[0], dependency[1]
+			isFarther := len(cycles) == maxCycleCount && getFootprintDistance(first, last) >= distances[cycles[maxCycleCount-1]]
+			if isFarther || first.Target == last.Target && first.ChannelID == last.ChannelID || d.IsSameActor(other.Request, last.Request) {
 				continue
 			}
 			spanBefore, spanAfter := d.ListActorRequests(other.Request, graph.MaxSpanLength)
@@ -309,11 +316,35 @@ func (d *Detector) listCyclesAcrossFootprints(last *graph.Operation) (cycles []*
 			})
 			if found := d.newCrossCycle(first, other, second, last); found != nil && !slices.ContainsFunc(cycles, found.HasSameStatements) {
 				cycles, distances[found] = append(cycles, found), getFootprintDistance(first, last)
+				slices.SortStableFunc(cycles, func(first, second *finding.Finding) int { return distances[first] - distances[second] })
+				cycles = cycles[:min(len(cycles), maxCycleCount)]
 			}
 		}
 	}
-	slices.SortStableFunc(cycles, func(first, second *finding.Finding) int { return distances[first] - distances[second] })
-	return cycles[:min(len(cycles), maxCycleCount)]
+	return cycles
+}
+
+// maxCrossCycleCount bounds the results of listLaterWrites that all calls of listCyclesAcrossFootprints examine in full.
+const maxCrossCycleCount = 200_000
+
+// listLaterWrites returns pairs of an operation of subject and the next write of its footprint, if another thread or process made that.
+func (d *Detector) listLaterWrites(subject *graph.Request) [][2]*graph.Operation {
+	pairs, isKnown := d.laterWrites[subject]
+	if isKnown {
+		return pairs
+	}
+	for _, own := range subject.Operations {
+		if own.IsOnLock() || own.IsBookkeeping() || own.IsImplicitRead() || own.MayBeImport {
+			continue
+		}
+		_, after := d.ListNeighbors(own)
+		if write := graph.FindFirst(after, (*graph.Operation).IsWrite); write != nil &&
+			d.GetRelation(write.Request, subject) > graph.SameThread && (!own.IsRead() || !own.HasObserved(write)) {
+			pairs = append(pairs, [2]*graph.Operation{own, write})
+		}
+	}
+	d.laterWrites[subject] = pairs
+	return pairs
 }
 
 // getFootprintDistance is lower for footprints of one component, of one namespace, and with a longer common prefix.

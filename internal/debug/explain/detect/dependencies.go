@@ -286,12 +286,9 @@ func (d *Detector) OnlyAddsRows(write *graph.Operation) bool {
 	if table == "" || !write.IsDatabaseRequest() || write.Kind == protocol.KindDelete {
 		return false
 	}
-	statements, _ := d.SelectActorRequests(write.Request, graph.MaxSearchDistance, func(other *graph.Request) bool {
-		return write.Transaction.ID != 0 && other.ID.Process == write.ID.Process && other.Connection == write.Connection &&
-			other.Transaction.ID == write.Transaction.ID
-	})
+	statements := d.listStatements(write)
 	insertCount := 0
-	for _, statement := range append(slices.Clip(statements), write.Request) {
+	for _, statement := range statements {
 		const control = protocol.ActionBegin | protocol.ActionCommit | protocol.ActionSession
 		switch action := statement.Action &^ (control | protocol.ActionQuery | protocol.ActionAggregate); {
 		case action == protocol.ActionInsert:
@@ -300,7 +297,16 @@ func (d *Detector) OnlyAddsRows(write *graph.Operation) bool {
 			return false
 		}
 	}
-	return insertCount > 0 && len(statements) < graph.MaxSearchDistance
+	return insertCount > 0 && len(statements) <= graph.MaxSearchDistance
+}
+
+// listStatements returns the request of an SQL write, and up to MaxSearchDistance earlier ones of its transaction.
+func (d *Detector) listStatements(write *graph.Operation) []*graph.Request {
+	statements, _ := d.SelectActorRequests(write.Request, graph.MaxSearchDistance, func(other *graph.Request) bool {
+		return write.Transaction.ID != 0 && other.ID.Process == write.ID.Process && other.Connection == write.Connection &&
+			other.Transaction.ID == write.Transaction.ID
+	})
+	return append(slices.Clip(statements), write.Request)
 }
 
 // FindFinalWrite returns the last of the consecutive writes of one actor to a file, or else write itself.
@@ -463,7 +469,8 @@ func (d *Detector) markAsActedOn(found *finding.Finding, read, write *graph.Oper
 
 // MayHaveAffected reports whether an earlier write can have changed the reply of read. A new row that the reply lacks has not.
 func (d *Detector) MayHaveAffected(write, read *graph.Operation) bool {
-	if !write.IsWrite() || read.IgnoresUpdate(write) {
+	isOldName := write.Kind == protocol.KindDelete && write.IsFile && write.Call.IsRename()
+	if !write.IsWrite() || read.IgnoresUpdate(write) || read.MayBeImport && isOldName && d.isTemporaryFile(write) {
 		return false
 	}
 	return read.Value.State != protocol.StateAbsent && !read.LacksRowOf(write) || !d.OnlyAddsRows(write)
@@ -482,4 +489,11 @@ func (d *Detector) listRefill(removal *graph.Operation, later []*graph.Operation
 		}
 	}
 	return additions
+}
+
+// isTemporaryFile reports whether the process of removal had made the first write of that file.
+func (d *Detector) isTemporaryFile(removal *graph.Operation) bool {
+	before, _ := d.ListNeighbors(removal)
+	creation := graph.FindFirst(before, (*graph.Operation).IsWrite)
+	return creation != nil && creation.ID.Process == removal.ID.Process
 }

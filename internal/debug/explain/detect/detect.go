@@ -25,10 +25,15 @@ type Detector struct {
 	// rareTokens is the last result of listRareTokens, for rareTokensRequest.
 	rareTokens        []string
 	rareTokensRequest *graph.Request
+	// laterWrites holds the results of listLaterWrites, and crossCycleCount is the part of maxCrossCycleCount that is used.
+	laterWrites     map[*graph.Request][][2]*graph.Operation
+	crossCycleCount int
 }
 
 // NewDetector returns a detector for requests.
-func NewDetector(requests *graph.Graph) *Detector { return &Detector{Graph: requests} }
+func NewDetector(requests *graph.Graph) *Detector {
+	return &Detector{Graph: requests, laterWrites: map[*graph.Request][][2]*graph.Operation{}}
+}
 
 // FailureDetector finds what may have led to one failure.
 type FailureDetector struct {
@@ -63,7 +68,7 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 			found.SetEvidence(finding.QuotedInMessage, !d.Failure.IsKilled)
 			found.AddEvidence(finding.FollowedByWork)
 		}
-		found.SetEvidence(finding.EndedScript, d.hasEndedScript(found))
+		found.SetEvidence(finding.EndedScript, d.hasEndedScript(ctx, found))
 		d.addEarlierException(found)
 		d.markCleanUp(found, found.Fault.ID.Process)
 	}

@@ -329,6 +329,7 @@ func (d *FailureDetector) explainSignal(ctx context.Context) *finding.Finding {
 	found.Fault.IsIdleWait = len(origin.Unfinished) > 0 || d.ListInterruptedAttempts() != nil
 	if sender := d.FindFatalSender(ctx, origin.ID.Process); sender != nil {
 		found.AddStatement("%s sent it a signal.", d.FormatAccess(sender.Process, sender.Number))
+		d.addSenderStep(ctx, found, *sender)
 	}
 	return found
 }

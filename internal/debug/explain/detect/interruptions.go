@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
@@ -13,6 +16,9 @@ import (
 
 // A script that makes many requests is nearly always waiting for one. That a signal ended it in such a wait does not make the wait its
 // cause.
+
+// The roles of the call in which a wait ended.
+const noteTimeout, noteInterruption = "times out", "is interrupted"
 
 // getUsualDuration returns the median duration of the script's earlier waits for requests of the same shape. It is 0 if there were fewer
 // than two.
@@ -81,13 +87,72 @@ func (d *FailureDetector) describeTermination(ctx context.Context, found *findin
 		if change := d.findUnknownOutcome(graph.GetMainOperation(waited.Request)); change != nil {
 			found.Statements = append(found.Statements, change.Statements...)
 		}
-		found.Notes[waited.Request] = "is interrupted"
+		found.Notes[waited.Request] = noteInterruption
 	}
 	sender := d.FindFatalSender(ctx, victim)
 	if sender != nil {
 		found.AddStatement("%s sent it a signal.", d.FormatAccess(sender.Process, sender.Number))
+		d.addSenderStep(ctx, found, *sender)
 	}
 	if sender != nil && !d.IsOwn(sender.Process) || sender == nil && d.Processes[victim].Parent == event.NoParent {
 		found.Kind = finding.Killed
+	}
+}
+
+// findForeignSender returns the access by which another script sent the signal that ended a wait, or nil.
+func (d *FailureDetector) findForeignSender(ctx context.Context, waited *graph.Wait) *causal.AccessID {
+	for victim := waited.Process; victim != event.NoParent && d.wasEndedDuring(waited); victim = d.Processes[victim].Parent {
+		if process := &d.Processes[victim]; graph.IsSignaled(process) || process.WaitStatus == event.UnknownStatus {
+			if sender := d.FindFatalSender(ctx, victim); sender != nil && !d.IsOwn(sender.Process) {
+				return sender
+			}
+		}
+	}
+	if waited.Block == nil || waited.Block.Record == nil || waited.Block.Record.GetErrno() != unix.EINTR {
+		return nil
+	}
+	for _, edge := range d.ListRecentSignals(waited.Process) {
+		if edge.To.Number == waited.Block.Record.AccessNumber+1 && !d.IsOwn(edge.From.Process) {
+			return &edge.From
+		}
+	}
+	return nil
+}
+
+// describeTimeout says how the wait of the process name ended.
+func (d *FailureDetector) describeTimeout(ctx context.Context, name string, waited *graph.Wait) finding.Statement {
+	switch {
+	case d.findForeignSender(ctx, waited) != nil:
+		return finding.NewStatement("%s was interrupted: it %s.", name, d.DescribeWait(waited))
+	case waited.AttemptCount > 1:
+		return finding.NewStatement("%s gave up: it %s.", name, d.DescribeWait(waited))
+	default:
+		return finding.NewStatement("%s timed out: it %s.", name, d.DescribeWait(waited))
+	}
+}
+
+// addForeignSender names the other script that ended the wait of found. The recording does not show that a time limit was its reason.
+func (d *FailureDetector) addForeignSender(ctx context.Context, found *finding.Finding, waited *graph.Wait) {
+	if sender := d.findForeignSender(ctx, waited); sender != nil {
+		found.AddStatement("%s sent the signal that ended the wait.", d.FormatAccess(sender.Process, sender.Number))
+		if found.Notes[waited.Request] == noteTimeout {
+			found.Notes[waited.Request] = noteInterruption
+		}
+		for _, step := range found.AccessSteps {
+			if step.Note == noteTimeout {
+				step.Note = noteInterruption
+			}
+		}
+		if d.addSenderStep(ctx, found, *sender); found.Kind == finding.Timeout {
+			found.Kind = finding.Killed
+		}
+	}
+}
+
+// addSenderStep adds the access sender to the steps of found, if another script made it.
+func (d *FailureDetector) addSenderStep(ctx context.Context, found *finding.Finding, sender causal.AccessID) {
+	step, err := d.ReadAccessStep(ctx, sender)
+	if d.KeepReadError(err); !d.IsOwn(sender.Process) {
+		step.Note, found.AccessSteps = "sends the signal", append(found.AccessSteps, step)
 	}
 }

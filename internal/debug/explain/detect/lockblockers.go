@@ -148,7 +148,7 @@ func (a *peerActivity) listOpenTransactions() (transactions []*openTransaction) 
 	slices.Reverse(transactions)
 	return slices.DeleteFunc(transactions, func(open *openTransaction) bool {
 		if open.end != nil || len(open.statements) == 0 {
-			return len(open.statements) == 0 || open.end.SendTime.Before(middle)
+			return len(open.statements) == 0 || getReleaseTime(open.end).Before(middle)
 		}
 		return !a.getSessionEnd(open.statements[0]).After(middle)
 	})

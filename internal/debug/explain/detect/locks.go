@@ -57,9 +57,8 @@ func (d *Detector) findLostLock(use *graph.Operation) *finding.Finding {
 		if !graph.MayOverlap(own.Acquisition, use) || !d.IsSameActor(own.Acquisition.Request, use.Request) {
 			continue
 		}
-		for _, other := range d.LockHolds {
-			if position := other.Acquisition.Position; position > own.Acquisition.Position && position < use.Position &&
-				graph.MayOverlap(other.Acquisition, own.Acquisition) {
+		for _, other := range d.ListLockHolds(own.Acquisition.Position+1, use.Position) {
+			if graph.MayOverlap(other.Acquisition, own.Acquisition) {
 				if found := d.findBrokenLock(own, other); found != nil {
 					found.AddAlternative(use, finding.Alternative{Restored: own.Acquisition})
 					return found.AddNote(use, "no longer holds it")

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"context"
 	"path"
 	"slices"
 	"strings"
@@ -55,7 +56,7 @@ func (d *FailureDetector) quotesErrno(text string, call graph.FailedCall, target
 
 // hasEndedScript reports whether the script had no chance to handle a fault: its process was ended in that wait or by the exception
 // of that call, and each parent ended with it. An error that the script only printed needs a replay.
-func (d *FailureDetector) hasEndedScript(found *finding.Finding) bool {
+func (d *FailureDetector) hasEndedScript(ctx context.Context, found *finding.Finding) bool {
 	const minReservedExitCode = 124 // of timeout(1) and of a shell whose child was killed
 	processIndex := found.Fault.ID.Process
 	if !d.IsInChain(processIndex) || !found.HasEvidence(finding.LastObservation) || found.HasEvidence(finding.FollowedByWork) {
@@ -66,7 +67,7 @@ func (d *FailureDetector) hasEndedScript(found *finding.Finding) bool {
 			break
 		}
 		parent := &d.Processes[link.ID.Process]
-		if !graph.IsSignaled(parent) && unix.WaitStatus(parent.WaitStatus).ExitStatus() < minReservedExitCode && !d.hasUncaughtError(link) {
+		if !graph.IsSignaled(parent) && unix.WaitStatus(parent.WaitStatus).ExitStatus() < minReservedExitCode && !d.hasUncaughtError(ctx, link) {
 			return false
 		}
 	}
@@ -77,18 +78,19 @@ func (d *FailureDetector) hasEndedScript(found *finding.Finding) bool {
 	if found.HasEvidence(finding.EndedInWait) && d.FindTerminatedAncestor(processIndex) >= 0 {
 		return true
 	}
-	return found.HasEvidence(finding.QuotedInMessage) && d.hasUncaughtError(d.FindTrace(processIndex))
+	return found.HasEvidence(finding.QuotedInMessage) && d.hasUncaughtError(ctx, d.FindTrace(processIndex))
 }
 
 // hasUncaughtError reports whether a process ended with a Python exception that a call or a library raised, and that its own code
 // neither raised nor caught. The traceback must be its last message, and must not follow an exception that reached its own code.
-func (d *FailureDetector) hasUncaughtError(source *graph.Trace) bool {
+func (d *FailureDetector) hasUncaughtError(ctx context.Context, source *graph.Trace) bool {
 	chain := d.listTracebacks(source)
 	if len(chain) == 0 || unix.WaitStatus(d.Processes[source.ID.Process].WaitStatus).ExitStatus() != 1 {
 		return false
 	}
 	last := chain[len(chain)-1]
-	return last.startsAtModule && !last.isRaisedByScript && !last.isFollowedByMessage && findEarlierException(chain) == nil
+	return last.startsAtModule && !last.isRaisedByScript && !last.isFollowedByMessage && findEarlierException(chain) == nil &&
+		!d.mayHavePrinted(ctx, source.ID.Process, last)
 }
 
 // addEarlierException names the exception that the script was handling when a call raised the quoted error of found.
@@ -117,6 +119,26 @@ func (d *FailureDetector) markCleanUp(found *finding.Finding, processIndex int) 
 
 // reportsDefect reports whether the message is that of an error in the code. A syntax error after any input may be about that input.
 func (d *FailureDetector) reportsDefect() bool {
-	return graph.GetDefectPattern().MatchString(d.Failure.Summary) || graph.GetSyntaxErrorPattern().MatchString(d.Failure.Summary) &&
+	for line := range strings.Lines(d.Failure.Summary) {
+		if defect := graph.GetDefectPattern().FindString(line); defect != "" && !d.isRelayedLine(strings.TrimSpace(line), defect) {
+			return true
+		}
+	}
+	return graph.GetSyntaxErrorPattern().MatchString(d.Failure.Summary) &&
 		(len(d.ListInputs(1)) == 0 && len(d.Failure.GetOrigin().ReceiveTimes) == 0 || graph.GetCompiledFilePattern().MatchString(d.Failure.Recent))
+}
+
+// isRelayedLine reports whether a peer had sent the script a line of its message, or a line that is the part of it with phrase.
+func (d *FailureDetector) isRelayedLine(line, phrase string) bool {
+	return slices.ContainsFunc(d.Observations, func(observed *graph.Request) bool {
+		if observed.IsFile || !d.IsOwn(observed.ID.Process) || observed.IsOpaque && !d.IsHidden[observed.ChannelID] {
+			return false
+		}
+		for received := range strings.Lines(string(observed.Received)) {
+			if strings.Contains(received, line) || strings.Contains(received, phrase) && strings.Contains(line, strings.TrimSpace(received)) {
+				return true
+			}
+		}
+		return false
+	})
 }

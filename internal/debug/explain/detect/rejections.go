@@ -13,13 +13,13 @@ import (
 
 // explainRejection returns the request of another actor that made the peer refuse one, or nil.
 func (d *Detector) explainRejection(ctx context.Context, rejected *graph.Operation) *finding.Finding {
-	return d.findRejectionCause(ctx, rejected, func(*graph.Operation) bool { return true })
+	const budgetFactor = 8 // the refusals before a failure are examined latest first
+	return d.findRejectionCause(ctx, rejected, budgetFactor*MaxHolderScanCount)
 }
 
-// findRejectionCause is explainRejection. It returns nil if the cause may be the holder of a lock, and admitSearch does not allow the
-// search for it.
-func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Operation,
-	admitSearch func(*graph.Operation) bool) *finding.Finding {
+// findRejectionCause is explainRejection. It returns nil if the cause may be the holder of a lock, and HolderScanCount has reached
+// maxScanCount.
+func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Operation, maxScanCount int) *finding.Finding {
 	if rejected.ViolatesCheckByItself() {
 		return nil
 	} else if !rejected.IsConflict() {
@@ -32,11 +32,12 @@ func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Opera
 		}
 	}
 	if found == nil && (rejected.Rejection != protocol.RejectionDuplicate && rejected.Rejection != protocol.RejectionSerialization ||
-		rejected.KeyColumns == "") && !d.isPlainCreation(rejected) {
-		if !admitSearch(rejected) {
+		rejected.KeyColumns == "") {
+		if !d.admitHolderSearch(rejected, maxScanCount) {
 			return nil
+		} else if !d.isPlainCreation(rejected) {
+			found = d.findLockWait(rejected.Request)
 		}
-		found = d.findLockWait(rejected.Request)
 	}
 	if found == nil {
 		found = d.findRejectingWrite(ctx, rejected)
@@ -58,8 +59,9 @@ func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Opera
 func (d *Detector) isPlainCreation(rejected *graph.Operation) bool {
 	isLockUse := func(other *graph.Operation) bool { return other.Expires || other.IsRelease() }
 	operations := d.ListOverlapping(rejected)
+	d.HolderScanCount += len(operations)
 	return !rejected.IsOnLock() && !rejected.IsRefusedForLock() && slices.ContainsFunc(operations, (*graph.Operation).IsDecodedLock) &&
-		d.NewRequestWait(rejected.Request, rejected.GetEndTime()).AttemptCount == 1 && !slices.ContainsFunc(operations, isLockUse)
+		!slices.ContainsFunc(operations, isLockUse) && d.NewRequestWait(rejected.Request, rejected.GetEndTime()).AttemptCount == 1
 }
 
 // findUnstatedConflict matches an error that gives no reason, if the script had read the refused value and another actor then sent the
@@ -99,6 +101,12 @@ func (d *Detector) findRejectingWrite(ctx context.Context, rejected *graph.Opera
 	if isVague {
 		similar, count := d.findWriteOfValues(rejected, values)
 		write, sharedCount = cmp.Or(similar, write), count
+	}
+	if other := d.findWriteOfUnknownRows(rejected); other != nil {
+		if link := d.rateConflict(rejected, other, nil); link >= linkProbable && (write == nil || link > d.rateConflict(rejected, write, nil)) &&
+			(link == linkEstablished || lacksDefinition(rejected)) {
+			write, sharedCount, isVague = other, 0, false
+		}
 	}
 	if write == nil || d.IsSameActor(write.Request, rejected.Request) {
 		return nil
@@ -272,12 +280,7 @@ func isSQLKeyword(token string) bool { return getSQLKeywordPattern().MatchString
 
 // countTokens counts the tokens that a request sent or wrote.
 func countTokens(subject *graph.Request, tokens []string) (count int) {
-	text := string(graph.GetBody(subject.Sent))
-	for _, own := range subject.Operations {
-		if own.IsWrite() {
-			text += " " + own.Target + " " + string(own.Value.Bytes)
-		}
-	}
+	text := subject.GetWrittenText()
 	for _, token := range tokens {
 		if graph.ContainsWord(text, token) {
 			count++

@@ -32,7 +32,8 @@ func (d *FailureDetector) explainMissingReply(ctx context.Context, subject *grap
 	if waited.Block.IsUnfinished && d.Processes[waited.Process].WaitStatus == event.UnknownStatus && d.Failure.Time.After(waited.End) {
 		waited.End = d.Failure.Time // the end of the process has no time
 	}
-	found := d.explainTimeout(ctx, waited, finding.NewStatement("%s timed out: it %s.", name, d.DescribeWait(waited)))
+	found := d.explainTimeout(ctx, waited, d.describeTimeout(ctx, name, waited))
+	d.addForeignSender(ctx, found, waited)
 	d.addReplyEvidence(found, waited)
 	if record := waited.Block.Record; record != nil && record.IsError() {
 		found.AccessSteps = append(found.AccessSteps, d.NewNotedStep(record, record.GetErrorName()))
@@ -161,13 +162,19 @@ func (d *FailureDetector) explainDisconnect(subject *graph.Request, socket *insp
 	}
 	opening := finding.NewStatement("%s closed the connection %s after %s sent %s, with no reply.", display.Escape(subject.Channel),
 		d.DescribeDuration(subject.SendTime, socket.Disconnect), name, subject.Text.Sent)
+	// A script learns of the end of an idle connection only at its next request.
+	mayHaveBeenClosed := socket.Disconnect.Sub(subject.SendTime) < graph.TimeTolerance
+	if mayHaveBeenClosed {
+		opening = finding.NewStatement("%s closed the connection, which %s noticed when it sent %s and got no reply.",
+			display.Escape(subject.Channel), name, subject.Text.Sent)
+	}
 	found, hasBlocker := d.explainWait(d.NewRequestWait(subject, socket.Disconnect), opening)
 	if !hasBlocker {
 		if found = d.findUnknownOutcome(graph.GetMainOperation(subject), opening); found == nil {
 			found = &finding.Finding{Kind: finding.KindError, Channel: subject.Channel, Statements: []finding.Statement{opening},
 				Notes: map[*graph.Request]string{subject: "gets no reply"}}
 		}
-		if socket.Disconnect.Sub(subject.SendTime) < graph.TimeTolerance {
+		if mayHaveBeenClosed {
 			d.addIdleTime(found, socket, subject.SendTime)
 		}
 	}
@@ -183,7 +190,7 @@ func (d *FailureDetector) explainTimeout(ctx context.Context, waited *graph.Wait
 	}
 	if race := d.findMessageRace(ctx, subject); race != nil && subject.Kind != protocol.KindPush && waited.Request.WaitsForMessage() {
 		race.Statements = append([]finding.Statement{opening}, race.Statements...)
-		return race.AddNote(subject, "times out")
+		return race.AddNote(subject, noteTimeout)
 	}
 	if change := d.findUnknownOutcome(subject); change != nil && found.Kind == finding.Timeout {
 		// The outcome is the heading only if the change took effect, or the script went on without knowing.

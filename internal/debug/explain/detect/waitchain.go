@@ -111,7 +111,7 @@ func (c *waitChain) followWait(waited *graph.Wait) {
 	blockers, activity := c.listBlockers(waited)
 	slices.SortStableFunc(blockers, func(first, second *blocker) int { return cmp.Compare(second.strength, first.strength) })
 	if len(blockers) == 0 {
-		c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits"}[isFirst])
+		c.addWaitStep(waited, map[bool]string{true: noteTimeout, false: "waits"}[isFirst])
 		if isFirst || c.waits[0].HasBlock(inspect.BlockOnChild) && len(c.waits) == 2 {
 			c.found.UnblockedWait = waited
 			if activity != nil {
@@ -206,6 +206,9 @@ func (c *waitChain) findHolderWait(held *blocker, waited *graph.Wait) *graph.Wai
 		return c.NewRequestWait(held.request, cmp.Or(held.end, waited.End))
 	}
 	inner := c.FindActiveWait(held.process, held.thread, waited)
+	if inner != nil && held.kind == finding.LockWait && inner.End.Before(held.start) {
+		return nil // it took the lock only after that
+	}
 	// One short sleep says nothing of what an actor did during a long wait.
 	if inner != nil && (held.isCapacity && slices.ContainsFunc(c.waits, inner.IsSame) ||
 		inner.HasBlock(inspect.BlockInSleep) && inner.GetDuration() < c.waits[0].GetDuration()/2) {

@@ -92,7 +92,7 @@ func (d *FailureDetector) addWaitFaults(ctx context.Context, known []*finding.Fi
 
 // addWaitFault leaves out a wait whose chain ends at a request or a call that has its own fault, unless it finds more.
 func (d *FailureDetector) addWaitFault(ctx context.Context, known []*finding.Finding, waited *graph.Wait) []*finding.Finding {
-	found, hasBlocker := d.explainWait(waited, d.describeEndOfWait(waited))
+	found, hasBlocker := d.explainWait(waited, d.describeEndOfWait(ctx, waited))
 	found.Fault = newWaitFault(waited)
 	known = slices.DeleteFunc(known, func(other *finding.Finding) bool { return d.isAnsweredAfter(other.Fault.Request, waited) })
 	isLock := waited.HasBlock(inspect.BlockOnFileLock)
@@ -118,6 +118,7 @@ func (d *FailureDetector) addWaitFault(ctx context.Context, known []*finding.Fin
 	}
 	found.Fault.IsWait, found.Fault.IsIdleWait = !isVague, isVague
 	d.addWaitEvidence(found, waited)
+	d.addForeignSender(ctx, found, waited)
 	d.reviseUsualPause(ctx, found, waited)
 	return append(known, found)
 }
@@ -128,15 +129,12 @@ func isLockAttempt(waited *graph.Wait) bool {
 
 func isUnfinished(waited *graph.Wait) bool { return waited.Block != nil && waited.Block.IsUnfinished }
 
-func (d *FailureDetector) describeEndOfWait(waited *graph.Wait) finding.Statement {
-	switch name := d.GetProcessName(waited.Process); {
-	case isLockAttempt(waited):
+func (d *FailureDetector) describeEndOfWait(ctx context.Context, waited *graph.Wait) finding.Statement {
+	name := d.GetProcessName(waited.Process)
+	if isLockAttempt(waited) {
 		return finding.NewStatement("%s did not get the lock of %s.", name, d.Formatter.FormatText(waited.Block.Record.Description.Path))
-	case waited.AttemptCount > 1:
-		return finding.NewStatement("%s gave up: it %s.", name, d.DescribeWait(waited))
-	default:
-		return finding.NewStatement("%s timed out: it %s.", name, d.DescribeWait(waited))
 	}
+	return d.describeTimeout(ctx, name, waited)
 }
 
 func newWaitFault(waited *graph.Wait) *finding.Fault {

@@ -21,7 +21,8 @@ func (t *Tester) listChanges(subject *graph.Operation, other finding.Alternative
 	if subject.IsFile {
 		return t.listFileChanges(subject, other)
 	}
-	replies := t.listReplies(subject, other)
+	write := cmp.Or(other.Restored, other.Undone)
+	replies := t.listReplies(subject, other, write == nil || subject.MayBeMovedBy(write))
 	// A peer may return the bytes that it was given, or indent every document.
 	for _, rewritten := range replies {
 		if len(rewritten) > 0 && !other.IsSuccess {
@@ -101,7 +102,8 @@ func (t *Tester) listFileChanges(subject *graph.Operation, other finding.Alterna
 }
 
 // listReplies returns candidates for the bytes of the reply with an alternative. Some may be nil.
-func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative) [][]byte {
+// Unless mayMoveRow, none of them adds or removes the row of the alternative's write.
+func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative, mayMoveRow bool) [][]byte {
 	format := reply.FindFormat(subject.ProtocolName)
 	if other.IsSuccess {
 		if other.Restored != nil { // what the holder of a lock got
@@ -157,6 +159,7 @@ func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative
 		}
 	case value.State == protocol.StateKnown && old.State == protocol.StateKnown && (!subject.IsWide() || !write.IsInsert()):
 		replies = append(replies, replaceValue(format, subject, write, old.Bytes, value.Bytes))
+	case !mayMoveRow:
 	case other.Restored != nil && value.State != protocol.StateAbsent:
 		replies = append(replies, format.AddValue(subject.Received, listFieldValues(write, value)))
 	case other.Restored == nil && write.Kind == protocol.KindDelete:
@@ -169,7 +172,7 @@ func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative
 	default:
 		replies = append(replies, format.RemoveValue(subject.Received))
 	}
-	if subject.KeyColumns != write.KeyColumns || subject.IsWide() { // a row may enter or leave the result of a condition
+	if mayMoveRow && (subject.KeyColumns != write.KeyColumns || subject.IsWide()) { // a row may enter or leave the result of a condition
 		values := listFieldValues(write, write.Value)
 		if other.Restored != nil || !write.IsInsert() && !t.OnlyAddsRows(write) {
 			replies = append(replies, format.AddValue(subject.Received, values))
@@ -342,6 +345,12 @@ func (t *Tester) isKnown(subject *graph.Operation, other finding.Alternative) bo
 		return other.IsWrite() && subject.HasObserved(other)
 	}) {
 		return false // nothing shows where the reply has the value
+	}
+	if subject.IsFile && other.Restored == nil && write.Kind == protocol.KindAppend { // the reply shows what preceded a single append
+		before, _ := t.ListNeighbors(subject)
+		if graph.FindFirst(before, (*graph.Operation).IsWrite) == write && bytes.HasSuffix(subject.Value.Bytes, write.Value.Bytes) {
+			return graph.IsFaithful(subject)
+		}
 	}
 	return graph.IsFaithful(subject) && subject.KeyColumns == write.KeyColumns &&
 		(t.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.IsInsert())

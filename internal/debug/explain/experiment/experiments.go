@@ -156,13 +156,20 @@ func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative,
 // isDerived reports whether changes follow from the recorded requests of an alternative. A success, a guessed sum or a row that is added
 // to the result of a condition do not, unless an equal request got that reply.
 func (t *Tester) isDerived(subject *graph.Operation, other finding.Alternative, changes counterfactual.Changes) bool {
-	if other.IsSuccess {
+	if other.IsSuccess || t.guessesRowOfUpdate(subject, other, changes) {
 		return false
 	} else if len(changes.Streams) == 0 || !subject.IsAggregate() && (!subject.IsSQL() || !subject.IsWide()) {
 		return true
 	}
 	changed := changes.Streams[0].New
 	return !subject.IsAggregate() && len(changed) <= len(subject.Received) || bytes.Equal(changed, t.findRecordedReply(subject, other))
+}
+
+// guessesRowOfUpdate reports whether changes add or remove the row of an UPDATE, although no decoded condition shows that it moves.
+func (t *Tester) guessesRowOfUpdate(subject *graph.Operation, other finding.Alternative, changes counterfactual.Changes) bool {
+	write := cmp.Or(other.Restored, other.Undone)
+	return subject.IsSQL() && write.IsUpdate() && subject.Received != nil && !subject.SelectsByValueOf(write) &&
+		!slices.ContainsFunc(t.listReplies(subject, other, false), func(kept []byte) bool { return bytes.Equal(kept, changes.Streams[0].New) })
 }
 
 // isFinalError reports whether the finding is an error after which the script did no work.

@@ -151,6 +151,11 @@ func mayExplainMutation(f *finding.Finding, found *dependence) bool {
 		}) {
 		return false
 	}
+	// A mutation without a field or an old value adds or removes rows, which this update cannot do.
+	if f.Kind == finding.ObservedWrite && f.Lost != nil && !f.Subject.MayBeMovedBy(f.Lost) && !f.Subject.IsAggregate() &&
+		found.Field == "" && found.Old == "" {
+		return false
+	}
 	writers := slices.DeleteFunc(f.ListRequests(), func(part *graph.Request) bool { return !part.HasMutation() })
 	return found.Field == "" || len(writers) == 0 || slices.ContainsFunc(writers, func(writer *graph.Request) bool {
 		isPatch := writer.IsHTTP() && writer.Action == protocol.ActionUpdate // its reply has the whole document

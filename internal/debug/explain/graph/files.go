@@ -38,6 +38,8 @@ type fileTransfer struct {
 	followsRewind, followsSeekToEnd bool
 	// waitCount counts the earlier sleeps and polls of the process.
 	waitCount int
+	// writtenRange is Request.writtenRange.
+	writtenRange [2]int64
 	// opening is the access that opened the descriptor.
 	opening causal.AccessID
 }
@@ -60,12 +62,14 @@ func (r *Reader) loadFileContents(ctx context.Context, requests []*Request, limi
 	}
 	_, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(transfers)), func(ctx context.Context, processIndex int) (struct{}, error) {
 		isRewound, hasSoughtEnd, waitCount := map[descriptor.ID]bool{}, map[descriptor.ID]bool{}, 0
+		offsets := map[descriptor.ID]int64{}
 		return struct{}{}, r.VisitRecords(ctx, processIndex, func(record *inspect.Record) (_ bool, err error) {
+			writtenRange := trackWrittenRange(offsets, record)
 			if isPause(record) {
 				waitCount++
 			}
 			if transfer := transfers[processIndex][record.AccessNumber]; transfer != nil && record.Access != nil {
-				transfer.waitCount = waitCount
+				transfer.waitCount, transfer.writtenRange = waitCount, writtenRange
 				if err = transfer.readRecord(ctx, record); record.Description != nil {
 					transfer.followsRewind, transfer.followsSeekToEnd = isRewound[record.Description.ID], hasSoughtEnd[record.Description.ID]
 					delete(hasSoughtEnd, record.Description.ID)
@@ -90,7 +94,7 @@ func (r *Reader) loadFileContents(ctx context.Context, requests []*Request, limi
 		return &fileTransfer{}
 	}
 	for _, current := range requests {
-		current.Opening = getTransfer(current).opening
+		current.Opening, current.writtenRange = getTransfer(current).opening, getTransfer(current).writtenRange
 		if transfer := transfers[current.ID.Process][current.Access]; transfer != nil {
 			current.waitCount = transfer.waitCount
 		}
@@ -103,6 +107,37 @@ func (r *Reader) loadFileContents(ctx context.Context, requests []*Request, limi
 	requests = joinFileReads(requests, getTransfer)
 	addLinkReads(requests)
 	return requests, err
+}
+
+// trackWrittenRange returns the offsets of a pwrite or of a write that directly follows a seek, and otherwise zero.
+// offsets holds the result of the seek of each description that has had no access since.
+func trackWrittenRange(offsets map[descriptor.ID]int64, record *inspect.Record) (written [2]int64) {
+	made, description := record.Access, record.Description
+	if description == nil || record.GetErrno() != 0 {
+		return written
+	} else if made == nil {
+		if record.GetCall() == unix.SYS_LSEEK {
+			offsets[description.ID] = record.Event.Result
+		}
+		return written
+	}
+	start, isKnown := offsets[description.ID]
+	delete(offsets, description.ID)
+	if made.Entry.Call == unix.SYS_PWRITE64 {
+		start = int64(made.Entry.Arguments[3])
+	} else if !isKnown || made.Entry.Call != unix.SYS_WRITE {
+		return written
+	}
+	if made.Exit == nil || description.OpenFlags&(unix.O_APPEND|unix.O_TRUNC) != 0 {
+		return written
+	}
+	return [2]int64{start, start + made.Exit.Result}
+}
+
+// WritesOtherBytes reports whether two requests certainly wrote disjoint parts of a file.
+func (r *Request) WritesOtherBytes(other *Request) bool {
+	first, second := r.writtenRange, other.writtenRange
+	return first[1] > 0 && second[1] > 0 && (first[1] <= second[0] || second[1] <= first[0])
 }
 
 // markFollowedFiles sets FollowsFile.
@@ -286,8 +321,10 @@ func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer
 			current.FirstAccess, current.Received, current.linkPath, read.Value = open.FirstAccess, open.Received, open.linkPath, open.Value
 			current.leadingCalls = slices.Concat(open.leadingCalls, []*Request{open.Request}, droppedCalls)
 			joined[openIndex], open, droppedCalls = current, read, nil
-		} else if isContinued && !isRead {
-			droppedCalls = append(droppedCalls, current)
+		} else if isContinued {
+			if open.trailingIDs = append(open.trailingIDs, current.ID); !isRead {
+				droppedCalls = append(droppedCalls, current)
+			}
 		}
 	}
 	return joined

@@ -49,6 +49,10 @@ type Graph struct {
 	// localEdges holds the results of listLocalEdges, of which hasLocalPath has visited localVisitCount.
 	localEdges      map[int][]causal.Edge
 	localVisitCount int
+	// fatalSenders holds the results of FindFatalSender.
+	fatalSenders map[int]*causal.AccessID
+	// wideCount is the part of maxWideCount that is used.
+	wideCount int
 	// distantCount is the part of maxDistantCount that is used, and SearchLimits has the bounds that a search reached.
 	distantCount int
 	SearchLimits
@@ -91,7 +95,7 @@ func (r *Reader) NewGraph(ctx context.Context, requests []*Request) (*Graph, err
 	graph := &Graph{Reader: r, EdgesTo: map[traffic.RequestID][]causal.Edge{}, predecessors: map[*Request][]*Request{},
 		ByScript: map[int][]*Request{}, namespaces: map[NamespaceID]*namespaceIndex{}, overlapping: map[FootprintID][]*Operation{},
 		WritesByTarget: map[string]map[uint64][]*Operation{}, IsWritten: map[uint64]bool{}, recorded: plan.NewRecordedOrder(r.Index),
-		localEdges: map[int][]causal.Edge{}}
+		localEdges: map[int][]causal.Edge{}, fatalSenders: map[int]*causal.AccessID{}}
 	if err := graph.orderRequests(ctx, requests); err != nil {
 		return nil, err
 	}
@@ -164,7 +168,7 @@ func (g *Graph) findSnapshotPosition(position int) int {
 // rest.
 func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 	byID, byProcess := map[traffic.RequestID]*Request{}, map[int][]*Request{}
-	leadingCalls, accesses := map[traffic.RequestID]*Request{}, map[int][]uint64{}
+	leadingCalls, trailingCalls, accesses := map[traffic.RequestID]*Request{}, map[traffic.RequestID]*Request{}, map[int][]uint64{}
 	for _, current := range requests {
 		earlier := byProcess[current.ID.Process]
 		// A request may take effect after the next one, unless its reply came first.
@@ -175,6 +179,9 @@ func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 		byID[current.ID], byProcess[current.ID.Process] = current, append(earlier, current)
 		for _, call := range current.leadingCalls {
 			leadingCalls[call.ID], accesses[call.ID.Process] = current, append(accesses[call.ID.Process], call.Access)
+		}
+		for _, id := range current.trailingIDs {
+			trailingCalls[id] = current
 		}
 		accesses[current.ID.Process] = append(accesses[current.ID.Process], current.Access)
 	}
@@ -188,6 +195,9 @@ func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 				}
 				if read := leadingCalls[edge.ToRequest]; read != nil {
 					edge.ToRequest = read.ID
+				}
+				if read := trailingCalls[edge.FromRequest]; read != nil && !edge.IsRejected {
+					edge.FromRequest, edge.From = read.ID, read.GetAccessID()
 				}
 				if (!edge.IsRejected || edge.Rule == infer.RuleStaleRead) && edge.Rule != infer.RuleUnseenConflict &&
 					byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
@@ -271,7 +281,7 @@ func (g *Graph) ListOverlapping(subject *Operation) []*Operation {
 	for _, id := range []NamespaceID{{ChannelID: subject.ChannelID, Name: string(subject.Namespace)},
 		{ChannelID: subject.ChannelID, IsComponent: true}} {
 		if index := g.namespaces[id]; index != nil {
-			candidates = index.appendCandidates(candidates, subject)
+			candidates = index.appendCandidates(append(candidates, g.listWideCandidates(index, subject)...), subject)
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(other *Operation) bool { return !MayOverlap(subject, other) })

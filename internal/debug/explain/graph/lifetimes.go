@@ -1,7 +1,6 @@
 package graph
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -148,27 +147,4 @@ func (g *Graph) ListRecentSignals(processIndex int) []causal.Edge {
 	signals, err := g.ListRecentEdges(end, maxRecentEdgeCount, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleKillSignal })
 	g.KeepReadError(err)
 	return signals
-}
-
-// FindFatalSender returns the last access that sent a process the signal by which it ended, or nil.
-func (g *Graph) FindFatalSender(ctx context.Context, processIndex int) *causal.AccessID {
-	for _, edge := range g.ListRecentSignals(processIndex) {
-		sent, err := g.ReadAccess(ctx, edge.From)
-		if g.KeepReadError(err); sent == nil {
-			continue
-		}
-		fatal, signalIndex := unix.SIGKILL, 1 // only that signal leaves no status
-		if IsSignaled(&g.Processes[processIndex]) {
-			fatal = unix.WaitStatus(g.Processes[processIndex].WaitStatus).Signal()
-		}
-		if call := sent.GetCall(); call == unix.SYS_TGKILL || call == unix.SYS_RT_TGSIGQUEUEINFO {
-			signalIndex = 2
-		}
-		isFromTerminal := sent.Description != nil && sent.Description.IsTerminalMaster
-		if isFromTerminal && slices.Contains([]unix.Signal{unix.SIGINT, unix.SIGQUIT, unix.SIGHUP}, fatal) ||
-			!isFromTerminal && sent.Access.Entry.Arguments[signalIndex] == uint64(fatal) {
-			return &edge.From
-		}
-	}
-	return nil
 }

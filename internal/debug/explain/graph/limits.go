@@ -14,6 +14,8 @@ const (
 	LimitTimelines
 	LimitExperiments
 	LimitHolders
+	limitSenders
+	LimitOperations
 )
 
 // limitCaveats is indexed by the bit number of a limit.
@@ -31,6 +33,8 @@ var limitCaveats = [...]string{
 	"Not every suspect was tested by replay.",
 	"So many requests were refused that not all were examined, so an anomaly that ends in a refusal may be missed; " +
 		"history --key lists fewer requests.",
+	"The longest processes were not searched for the sender of the signal.",
+	"The requests have so many keys or conditions that not all were examined, so an anomaly on the others may be missed.",
 }
 
 // AddSearchLimit records that a search reached the bounds in added.

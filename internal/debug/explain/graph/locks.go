@@ -59,6 +59,14 @@ func (g *Graph) findLockIntervals() {
 	}
 }
 
+// ListLockHolds returns the part of LockHolds that was acquired from startPosition on and before endPosition.
+func (g *Graph) ListLockHolds(startPosition, endPosition int) []*LockInterval {
+	comparePosition := func(held *LockInterval, position int) int { return held.Acquisition.Position - position }
+	start, _ := slices.BinarySearchFunc(g.LockHolds, startPosition, comparePosition)
+	end, _ := slices.BinarySearchFunc(g.LockHolds, endPosition, comparePosition)
+	return g.LockHolds[start:max(start, end)]
+}
+
 // FindCommonLock returns the intervals of one lock that the actors of two requests each believed to hold.
 func (g *Graph) FindCommonLock(first, second *Request) (firstHold, secondHold *LockInterval) {
 	for _, firstHold := range first.Locks {

@@ -235,8 +235,11 @@ func ListMessageWords(text string) map[string]bool {
 var getQuotationPattern = CompileLazily(`'([^'\n]{2,80})'|"([^"\n]{2,80})"`)
 
 // ListQuotations returns the texts in quotation marks of the summary.
-func (m *message) ListQuotations() (texts []string) {
-	for _, match := range getQuotationPattern().FindAllStringSubmatch(m.Summary, -1) {
+func (m *message) ListQuotations() []string { return ListQuotations(m.Summary) }
+
+// ListQuotations returns the parts of text that are in quotation marks.
+func ListQuotations(text string) (texts []string) {
+	for _, match := range getQuotationPattern().FindAllStringSubmatch(text, -1) {
 		texts = append(texts, match[1]+match[2])
 	}
 	return texts

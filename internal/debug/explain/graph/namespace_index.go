@@ -51,7 +51,22 @@ func (k *keyIndex) addOperation(added *Operation) {
 	k.operations[string(added.Key)], k.sortedKeys, k.byField = append(k.operations[string(added.Key)], added), nil, nil
 }
 
-// appendCandidates appends a superset of the operations that overlap subject.
+// maxWideCount bounds the elements of namespaceIndex.wide that all calls of listWideCandidates return in full.
+const maxWideCount = 20_000_000
+
+// listWideCandidates returns index.wide or, for a subject with Constraints once the graph has used up maxWideCount, the nearest of them.
+func (g *Graph) listWideCandidates(index *namespaceIndex, subject *Operation) []*Operation {
+	if len(subject.Constraints) == 0 || len(index.wide) <= 2*MaxObservationCount {
+		return index.wide
+	} else if g.wideCount += len(index.wide); g.wideCount <= maxWideCount {
+		return index.wide
+	}
+	g.AddSearchLimit(LimitOperations)
+	middle, _ := slices.BinarySearchFunc(index.wide, subject.Position, func(own *Operation, position int) int { return own.Position - position })
+	return index.wide[max(middle-MaxObservationCount, 0):min(middle+MaxObservationCount, len(index.wide))]
+}
+
+// appendCandidates appends a superset of the operations outside wide that overlap subject.
 func (n *namespaceIndex) appendCandidates(candidates []*Operation, subject *Operation) []*Operation {
 	getPrefix := func(keyColumns string) string {
 		if keyColumns == subject.KeyColumns && subject.isBelowKey() {
@@ -60,7 +75,6 @@ func (n *namespaceIndex) appendCandidates(candidates []*Operation, subject *Oper
 		return ""
 	}
 	prefix := getPrefix("")
-	candidates = append(candidates, n.wide...)
 	for size := 1; size < len(prefix) && n.prefixes.operations != nil; size++ {
 		candidates = append(candidates, n.prefixes.operations[prefix[:size]]...)
 	}

@@ -96,7 +96,7 @@ func DescribeChange(write, subject *Operation, verb string) string {
 
 // IsBlindWrite reports whether the operation replaces the value whatever it is.
 func (o *Operation) IsBlindWrite() bool {
-	return (o.Kind == protocol.KindWrite || o.Kind == protocol.KindDelete) && !o.IsUncertain && o.IsWrite()
+	return (o.Kind == protocol.KindWrite || o.Kind == protocol.KindDelete) && !o.IsUncertain && !o.IsRelative && o.IsWrite()
 }
 
 // IsContinuationOf reports whether the operation writes more of the file that an earlier one began.
@@ -107,7 +107,7 @@ func (o *Operation) IsContinuationOf(earlier *Operation) bool {
 
 // IsCumulative reports whether applying the operation twice may differ from applying it once.
 func (o *Operation) IsCumulative() bool {
-	return o.IsUncertain || slices.Contains([]protocol.Kind{protocol.KindCounter, protocol.KindAppend, protocol.KindPush, protocol.KindPop,
+	return o.IsUncertain || o.IsRelative || slices.Contains([]protocol.Kind{protocol.KindCounter, protocol.KindAppend, protocol.KindPush, protocol.KindPop,
 		protocol.KindPublish}, o.Kind)
 }
 
@@ -148,6 +148,47 @@ func (o *Operation) IgnoresUpdate(write *Operation) bool {
 	query := strings.ToLower(string(o.Sent))
 	return len(write.Field) > 0 && !write.IsInsert() && o.IsSQL() && o.IsQuery() && strings.Contains(query, "select") &&
 		!strings.Contains(query, "*") && !ContainsWord(query, strings.ToLower(string(write.Field)))
+}
+
+// IsUpdate reports whether the operation changes a row or a resource that exists, and so neither adds nor removes one.
+func (o *Operation) IsUpdate() bool {
+	if o.IsHTTP() {
+		return o.Action == protocol.ActionUpdate
+	}
+	return o.IsSQL() && o.IsWrite() && len(o.Field) > 0 && !o.IsInsert()
+}
+
+// MayBeMovedBy reports whether write can add an element to the result of the operation, a read, or remove one from it.
+// An update can do that only through a condition on what it changes.
+func (o *Operation) MayBeMovedBy(write *Operation) bool {
+	if !write.IsUpdate() {
+		return true
+	} else if o.IsHTTP() {
+		line, _, _ := bytes.Cut(o.Sent, []byte("\r\n"))
+		return !o.IsWide() || o.Sent == nil || bytes.Contains(line, []byte("?"))
+	}
+	_, clauses, hasText := strings.Cut(strings.ToLower(string(o.Sent)), "from")
+	if index := strings.LastIndex(clauses, "order by"); index >= 0 && !ContainsWord(clauses, "limit") && !ContainsWord(clauses, "fetch") {
+		clauses = clauses[:index]
+	}
+	return !hasText || slices.ContainsFunc(write.Operations, func(own *Operation) bool {
+		return own.IsWrite() && ContainsWord(clauses, strings.ToLower(string(own.Field)))
+	})
+}
+
+// SelectsByValueOf reports whether the request of the operation selects rows by listed values of a column that write's request sets.
+func (o *Operation) SelectsByValueOf(write *Operation) bool {
+	isSet := map[string]bool{}
+	for _, own := range write.Operations {
+		if own.IsWrite() {
+			isSet[string(own.Field)] = true
+		}
+	}
+	return slices.ContainsFunc(o.Operations, func(read *Operation) bool {
+		return (read == o || read.IsWide()) && slices.ContainsFunc(read.Constraints, func(condition protocol.Constraint) bool {
+			return isSet[condition.Column] && len(condition.Values) > 0
+		})
+	})
 }
 
 // HasObserved reports whether the operation returned what write installed.

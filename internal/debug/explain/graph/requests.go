@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,14 @@ type Request struct {
 	Opening causal.AccessID
 	// leadingCalls are the status checks and the open that were joined with this read of a file.
 	leadingCalls []*Request
+	// trailingIDs are the later calls that were joined with it.
+	trailingIDs []traffic.RequestID
+	// writtenRange holds the start and end offsets of a write to a file. It is zero if they are not known.
+	writtenRange [2]int64
+	// isSSHChannel marks a request in a channel of SSH, and isExitStatus is protocol.Request.IsExitStatus.
+	isSSHChannel, isExitStatus bool
+	// HasExitStatus marks an SSH command that ended with a non-zero status. It may have had an effect before that.
+	HasExitStatus bool
 	// MayBeImport marks a listing that the interpreter may have made, and that is therefore no check by the script.
 	MayBeImport bool
 	// FollowsFile means that the process met the end of the file or returned to its start several times through opening, as a poll does.
@@ -94,6 +103,8 @@ type Request struct {
 	// wholesByKey has those without a Field.
 	wholesByKey map[string][]*Operation
 	hasRejected bool
+	// writtenText is filled by GetWrittenText.
+	writtenText string
 	// targets is filled by HasTarget.
 	targets map[string]bool
 }
@@ -145,6 +156,20 @@ func (r *Request) HasTarget(target string) bool {
 		}
 	}
 	return r.targets[target]
+}
+
+// GetWrittenText returns the body that the request sent, and the target and value of each of its writes.
+func (r *Request) GetWrittenText() string {
+	if r.writtenText == "" {
+		text := bytes.Clone(GetBody(r.Sent))
+		for _, own := range r.Operations {
+			if own.IsWrite() {
+				text = fmt.Appendf(text, " %s %s", own.Target, own.Value.Bytes)
+			}
+		}
+		r.writtenText = string(text)
+	}
+	return r.writtenText
 }
 
 // HasSnapshotRead reports whether the request read an earlier state.
@@ -220,6 +245,8 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		ReplyEnd: decoded.ReplyEnd, Action: decoded.Action, errorClass: decoded.ErrorClass,
 		IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
 	kept.Summary = kept.Text.String()
+	kept.isSSHChannel = connection.IsSSH
+	kept.isExitStatus = decoded.IsExitStatus
 	kept.MayBeImport = decoded.File.IsListing && string(decoded.Operations[0].Key) == getImportDirectory(&r.Processes[decoded.ID.Process])
 	if decoded.IsEventStream {
 		kept.ReplyEnd = protocol.EndUnread
@@ -270,7 +297,7 @@ func (r *Reader) LoadRequests(ctx context.Context, processIndexes []int, limit i
 				}
 			})
 			slices.SortStableFunc(requests, func(first, second *Request) int { return cmp.Compare(first.Access, second.Access) })
-			return requests, err
+			return joinExitStatuses(requests), err
 		})
 	return slices.Concat(requestsByProcess...), err
 }
@@ -324,7 +351,7 @@ func (r *Reader) LoadLatestRequests(ctx context.Context, processIndexes []int, l
 		return cmp.Or(cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.Access, second.Access),
 			cmp.Compare(first.ID.Number, second.ID.Number))
 	})
-	return latest, err
+	return joinExitStatuses(latest), err
 }
 
 // GetStart returns the access from which a trial changes what a request saw.

@@ -86,7 +86,7 @@ func classifyTable(table *Table) protocol.Action {
 		action |= protocol.ActionSkipLocked
 	}
 	for _, assignment := range table.Assignments {
-		if assignment.DeltaSign != 0 {
+		if assignment.DeltaSign != 0 || assignment.IsRelative {
 			action |= protocol.ActionRelative
 		}
 	}

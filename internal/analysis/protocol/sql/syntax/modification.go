@@ -103,7 +103,7 @@ func (p *parser) parseAssignments(t tokens, current *scope, insertedAlias string
 		case column.name != "" && (p.isMySQL || column.qualifier == ""):
 			added = append(added, p.parseAssignment(column.name, element, current, insertedAlias))
 		case first.isName(): // an element of an array or a field of a composite value
-			added = append(added, Assignment{Column: first.text})
+			added = append(added, Assignment{Column: first.text, IsRelative: true})
 		}
 		p.isInvalid = p.isInvalid || len(added) == 0 || len(element) == 0 || isAssigned[column.name] && p.isMySQL
 		assignments, isAssigned[column.name] = append(assignments, added...), true
@@ -112,7 +112,7 @@ func (p *parser) parseAssignments(t tokens, current *scope, insertedAlias string
 }
 
 func (p *parser) parseAssignment(name string, value tokens, current *scope, insertedAlias string) Assignment {
-	assignment := Assignment{Column: name}
+	assignment := Assignment{Column: name, IsRelative: readsColumn(value, name, current)}
 	if len(value) == 2 && value[0].isWord("last_insert_id") && len(value[1].children) > 0 {
 		assignment.SetsInsertID, value = true, value[1].children
 	}
@@ -135,6 +135,28 @@ func (p *parser) parseAssignment(name string, value tokens, current *scope, inse
 	}
 	assignment.Operand = parseValue(value)
 	return assignment
+}
+
+// readsColumn reports whether expression uses the stored value of the column name of a table in current that the statement changes.
+func readsColumn(expression tokens, name string, current *scope) bool {
+	for len(expression) > 0 {
+		first, rest := expression[0], expression
+		switch column := rest.takeColumn(); {
+		case first.isWord("values", "value") && expression.getAt(1).isParenthesized(): // the value that an INSERT proposed
+			expression = expression[2:]
+		case column.name != "":
+			if table := current.findTable(column.qualifier); column.name == name && !rest.getAt(0).isParenthesized() &&
+				(column.qualifier == "" || table != nil && table.Action != ActionRead) {
+				return true
+			}
+			expression = rest
+		case !startsQuery(first.children) && readsColumn(first.children, name, current):
+			return true
+		default:
+			expression = expression[1:]
+		}
+	}
+	return false
 }
 
 func endsInsertedRows(t tokens, index int) bool {

@@ -179,6 +179,8 @@ type Assignment struct {
 	Column    string
 	Operand   Operand
 	DeltaSign int64
+	// IsRelative means that the new value is computed from the previous value of Column.
+	IsRelative bool
 	// SetsInsertID means that the value passes through LAST_INSERT_ID(), so the reply has it.
 	SetsInsertID bool
 }

@@ -1,0 +1,149 @@
+package causal_test
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/event"
+	"reprise/testbed/knownissue"
+)
+
+// describeEdgeKeys returns each edge as "FROM -> TO RULE KEY". It adds no digest, since the index of an open bug is wrong.
+func (s *scenario) describeEdgeKeys(t *testing.T) (lines []string) {
+	processes := s.ListProcesses()
+	for _, edge := range listEdges(t, openIndex(t, s.Log, s.config)) {
+		lines = append(lines, fmt.Sprintf("%s -> %s %s %s", s.names[edge.From.Format(processes)], s.names[edge.To.Format(processes)], edge.Rule, edge.Key))
+	}
+	return lines
+}
+
+// The read starts and ends before the commit does, but overlaps it and returns its value.
+func TestReadFollowsTheWriteOfItsCitextKey(t *testing.T) {
+	checkOrder := func(readKey string) error {
+		s := newScenario()
+		p, q := s.addSQLClient("p"), s.addSQLClient("q")
+		p.addStatement("begin", 0, "BEGIN", "")
+		p.addStatement("update", 10, "UPDATE hosts SET v = 4711 WHERE id = 'Core'", "")
+		q.addStatement("read", 20, "SELECT v FROM hosts WHERE id = '"+readKey+"'", "4711")
+		p.addStatement("commit", 22, "COMMIT", "")
+		edges := s.describeEdgeKeys(t)
+		if !slices.ContainsFunc(edges, func(edge string) bool { return strings.HasPrefix(edge, "commit -> read ") }) {
+			return fmt.Errorf("the edges are %q, expected one from the commit to the read", edges)
+		}
+		return nil
+	}
+	if err := checkOrder("Core"); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, "citext-spellings-are-two-keys", "expected one from the commit", checkOrder("core"))
+}
+
+// With innodb_rollback_on_timeout, error 1205 ends the transaction, as the status flags of the next reply show.
+func TestTransactionThatALockTimeoutRollsBackWritesNoRow(t *testing.T) {
+	const (
+		capabilities                = "\x01\x82"
+		idleOK, transactionOK       = "\x00\x01\x00\x02\x00\x00\x00", "\x00\x01\x00\x03\x00\x00\x00"
+		deadlockError, timeoutError = "\xff\xbd\x04#40001Deadlock found", "\xff\xb5\x04#HY000Lock wait timeout exceeded"
+	)
+	encodePacket := func(sequenceNumber byte, payload string) string {
+		return string([]byte{byte(len(payload)), 0, 0, sequenceNumber}) + payload
+	}
+	checkRollback := func(errorReply string) error {
+		s, start := newScenario(), 0
+		p, q, _ := s.addClients()
+		for _, current := range []client{p, q} {
+			current.ReceivePayload(storeSocket, encodePacket(0, "\x0a8.0\x00"+strings.Repeat("\x00", 13)+capabilities+strings.Repeat("\x00", 16)))
+			current.addExchange("", -20, -10, encodePacket(1, capabilities+strings.Repeat("\x00", 30)+"fleet\x00\x00"), encodePacket(2, idleOK))
+		}
+		addQuery := func(sender client, name, text, reply string) {
+			sender.addExchange(name, start, start+5, encodePacket(0, "\x03"+text), encodePacket(1, reply))
+			start += 10
+		}
+		addQuery(p, "begin", "BEGIN", transactionOK)
+		addQuery(p, "update", "UPDATE t SET v = 5 WHERE id = 1", transactionOK)
+		addQuery(p, "failure", "UPDATE t SET v = 6 WHERE id = 2", errorReply)
+		addQuery(p, "later", "UPDATE u SET v = 7 WHERE id = 3", idleOK)
+		addQuery(q, "delete", "DELETE FROM t WHERE id = 1", idleOK)
+		edges := s.describeEdgeKeys(t)
+		if slices.ContainsFunc(edges, func(edge string) bool { return strings.HasPrefix(edge, "later -> delete write_write .t:id=1") }) {
+			return fmt.Errorf("the edges are %q: the later statement commits the update", edges)
+		}
+		return nil
+	}
+	if err := checkRollback(deadlockError); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, "rollback-on-timeout-counts-as-commit", "commits the update", checkRollback(timeoutError))
+}
+
+func TestIdleConnectionOrStaleReadKeepsARunDivided(t *testing.T) {
+	const consoleSocket, writeCount, writeInterval = 9, 100, 100 * time.Millisecond
+	checkPeriods := func(t *testing.T, hasIdleConnection bool, readValue string) (reason error) {
+		s := newScenario()
+		p, q := s.addClient("p", "10.0.0.1", storeAddress), s.addClient("q", "10.0.0.1", storeAddress)
+		for index, current := range []client{q, p} {
+			current.ConnectSocket(consoleSocket, fmt.Sprint("10.0.0.1:", 5000+index), "10.0.0.7:7000")
+			current.SendPayload(consoleSocket, "set mtu 9000\n").ReceivePayload(consoleSocket, "ok\n")
+		}
+		q.CloseDescriptor(consoleSocket).ExitProcess(0)
+		if !hasIdleConnection {
+			p.CloseDescriptor(consoleSocket)
+		}
+		getLastTime := func() int64 { return p.Events[len(p.Events)-1].Time }
+		for index := range writeCount {
+			sendTime := time.Duration(getLastTime()) + writeInterval
+			p.SetTime(sendTime).SendPayload(storeSocket, encodeCommands(fmt.Sprint("SET k v", index))).ReceivePayload(storeSocket, okReply)
+		}
+		p.SendPayload(storeSocket, encodeCommands("GET k")).ReceivePayload(storeSocket, encodeBulk(readValue)).ExitProcess(0)
+		s.AddClockSample("10.0.0.1", event.ClockSample{Monotonic: getLastTime()})
+		index := openIndexWithOptions(t, s.Log, causal.Options{
+			Periods:    causal.PeriodOptions{Step: time.Second, Margin: 160 * time.Millisecond, MinEventCount: 1, MinRunEventCount: 1},
+			OnWholeRun: func(err error) { reason = err },
+		})
+		if count := len(index.ListPeriods()); reason == nil && count < 2 {
+			t.Fatalf("the index has %d periods, expected at least 2", count)
+		}
+		return reason
+	}
+	lastValue := fmt.Sprint("v", writeCount-1)
+	if err := checkPeriods(t, false, lastValue); err != nil {
+		t.Fatal(err)
+	}
+	t.Run("idle connection", func(t *testing.T) {
+		knownissue.ExpectFailure(t, "long-run-is-not-divided", "an edge ends in an earlier period", checkPeriods(t, true, lastValue))
+	})
+	t.Run("stale read", func(t *testing.T) {
+		knownissue.ExpectFailure(t, "long-run-is-not-divided", "show more of it", checkPeriods(t, false, fmt.Sprint("v", writeCount-3)))
+	})
+}
+
+func TestClosedConnectionsToARecordedServerNeedNoMemory(t *testing.T) {
+	const connectionCount, maxSizePerConnection = 2000, 300
+	measureScan := func(count int) int64 {
+		s, client, server := newScriptPair()
+		server.ListenSocket(3, listenAddress)
+		for index := range count {
+			address := fmt.Sprint("10.0.0.1:", 10000+index)
+			client.ConnectSocket(3, address, listenAddress).SendPayload(3, "ping")
+			server.AcceptConnection(3, 4, listenAddress, address).ReceivePayload(4, "ping").SendPayload(4, "pong").CloseDescriptor(4)
+			client.ReceivePayload(3, "pong").CloseDescriptor(3)
+		}
+		heapSizes := map[string]int64{}
+		openIndexWithOptions(t, s.Log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1, OnStage: func(stage string) {
+			runtime.GC() // a sync.Pool needs two cycles
+			heapSizes[stage] = measureHeap()
+		}})
+		runtime.KeepAlive(s)
+		return heapSizes["match"] - heapSizes["scan"]
+	}
+	var err error
+	if size := (measureScan(3*connectionCount) - measureScan(connectionCount)) / (2 * connectionCount); size > maxSizePerConnection {
+		err = fmt.Errorf("each closed connection takes %d bytes, expected at most %d", size, maxSizePerConnection)
+	}
+	knownissue.ExpectFailure(t, "index-keeps-served-connections", "each closed connection takes", err)
+}

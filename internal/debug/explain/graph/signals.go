@@ -1,0 +1,122 @@
+package graph
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/event"
+)
+
+// FindFatalSender returns the access that sent a process the signal by which it ended, or nil.
+func (g *Graph) FindFatalSender(ctx context.Context, processIndex int) *causal.AccessID {
+	sender, isKnown := g.fatalSenders[processIndex]
+	if isKnown {
+		return sender
+	}
+	fatal := unix.SIGKILL // only that signal leaves no status
+	if IsSignaled(&g.Processes[processIndex]) {
+		fatal = unix.WaitStatus(g.Processes[processIndex].WaitStatus).Signal()
+	}
+	if sender = g.findHandledSender(ctx, processIndex, fatal); sender == nil {
+		sender = g.findUnhandledSender(ctx, processIndex, fatal)
+	}
+	g.fatalSenders[processIndex] = sender
+	return sender
+}
+
+// findHandledSender returns the last access that sent signal to a handler of a process, or nil.
+func (g *Graph) findHandledSender(ctx context.Context, processIndex int, signal unix.Signal) *causal.AccessID {
+	for _, edge := range g.ListRecentSignals(processIndex) {
+		sent, err := g.ReadAccess(ctx, edge.From)
+		if g.KeepReadError(err); sent == nil {
+			continue
+		}
+		isFromTerminal := sent.Description != nil && sent.Description.IsTerminalMaster
+		if isFromTerminal && slices.Contains([]unix.Signal{unix.SIGINT, unix.SIGQUIT, unix.SIGHUP}, signal) || getSentSignal(sent) == signal {
+			return &edge.From
+		}
+	}
+	return nil
+}
+
+// getSentSignal returns the signal that an access sent, or 0.
+func getSentSignal(record *inspect.Record) unix.Signal {
+	if record.Access == nil || record.GetErrno() != 0 {
+		return 0
+	}
+	switch arguments := record.Access.Entry.Arguments; record.GetCall() {
+	case unix.SYS_KILL, unix.SYS_TKILL, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_PIDFD_SEND_SIGNAL:
+		return unix.Signal(int32(arguments[1]))
+	case unix.SYS_TGKILL, unix.SYS_RT_TGSIGQUEUEINFO:
+		return unix.Signal(int32(arguments[2]))
+	default:
+		return 0
+	}
+}
+
+// listPossibleSenders returns the processes of other scripts that shared the PID namespace of victim while it ran, shortest first.
+func (g *Graph) listPossibleSenders(victim int) []int {
+	script := g.Processes[victim].Script
+	victimStart, victimEnd := g.GetLifetime(victim)
+	senders := slices.DeleteFunc(g.ListProcessIndexes(), func(index int) bool {
+		start, end := g.GetLifetime(index)
+		other := g.Processes[index].Script
+		return g.GetScriptIndex(index) == g.GetScriptIndex(victim) || other.GetKernelID() != script.GetKernelID() ||
+			other.InitPID != script.InitPID || end.Before(victimStart) || start.After(victimEnd)
+	})
+	slices.SortStableFunc(senders, func(first, second int) int {
+		return cmp.Compare(g.Processes[first].EventCount, g.Processes[second].EventCount)
+	})
+	var eventCount uint64
+	for count, index := range senders {
+		if eventCount += g.Processes[index].EventCount; eventCount > MaxScanEventCount {
+			g.AddSearchLimit(limitSenders)
+			return senders[:count]
+		}
+	}
+	return senders
+}
+
+// findUnhandledSender returns the first access by which another script sent signal to victim or its process group, or nil.
+// A signal without a handler is no access of victim, so no edge leads there.
+func (g *Graph) findUnhandledSender(ctx context.Context, victim int, signal unix.Signal) (sender *causal.AccessID) {
+	targets := []int32{int32(g.Processes[victim].PID)}
+	for leader := victim; leader != event.NoParent; leader = g.Processes[leader].Parent {
+		targets = append(targets, -int32(g.Processes[leader].PID))
+	}
+	// A process that goes on after a signal has ignored or blocked it.
+	earliest, end := g.GetLifetime(victim)
+	g.KeepReadError(g.VisitRecords(ctx, victim, func(record *inspect.Record) (bool, error) {
+		if record.Access != nil && record.GetTime().Add(-TimeTolerance).After(earliest) {
+			earliest = record.GetTime().Add(-TimeTolerance)
+		}
+		return true, nil
+	}))
+	var sendTime time.Time
+	for _, index := range g.listPossibleSenders(victim) {
+		descriptorPIDs := map[uint64]uint64{} // by the access of pidfd_open
+		g.KeepReadError(g.VisitRecords(ctx, index, func(record *inspect.Record) (bool, error) {
+			if record.Access != nil && record.GetCall() == unix.SYS_PIDFD_OPEN {
+				descriptorPIDs[record.AccessNumber] = record.Access.Entry.Arguments[0]
+			}
+			if getSentSignal(record) != signal || record.GetTime().Before(earliest) || record.GetTime().After(end) {
+				return true, nil
+			}
+			target := record.Access.Entry.Arguments[0]
+			if record.GetCall() == unix.SYS_PIDFD_SEND_SIGNAL && record.Description != nil {
+				target = descriptorPIDs[record.Description.ID.Access]
+			}
+			if slices.Contains(targets, int32(target)) && (sender == nil || record.GetTime().Before(sendTime)) {
+				sender, sendTime = &causal.AccessID{Process: index, Number: record.AccessNumber}, record.GetTime()
+			}
+			return true, nil
+		}))
+	}
+	return sender
+}

@@ -1,0 +1,145 @@
+package retention
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"reprise/internal/recording"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
+)
+
+func (f *fixture) listObjectKeys() map[object.Key]bool {
+	f.t.Helper()
+	keys := map[object.Key]bool{}
+	requireNoError(f.t, f.client.ScanRuns(f.ctx, nil, func(runs []*quorum.Run, _ bool) {
+		for _, run := range runs {
+			for _, listed := range run.ListObjects() {
+				keys[listed.Key] = true
+			}
+		}
+	}))
+	return keys
+}
+
+func TestRestoredGroupKeepsItsObjectsUntilTheNextGroupIsRestored(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 0, 0, index%2 == 0)
+	}
+	f.runMaintenance()
+	backups := f.backUpSecondGroup()
+	f.replaceSecondGroup(backups)
+	f.expireRuns()
+	f.requireRuns()
+	f.replaceSecondGroup(backups)
+	deleted := f.listObjectKeys()
+	f.advanceClocks(lossDelay)
+	f.runMaintenance()
+	actual := f.listObjectKeys()
+	maps.DeleteFunc(deleted, func(key object.Key, _ bool) bool { return actual[key] })
+	requireEqual(t, "deleted objects", slices.Collect(maps.Keys(deleted)), nil)
+	f.expireRuns()
+	f.expireRevivedStarts()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
+func TestCombinationOutlastsTheRestoreOfOneGroup(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		f.saveScript(fmt.Sprintf("job%d-passed", index), "job", 0, 0)
+		f.saveScript(fmt.Sprintf("job%d-failed", index), "job", 1, 0)
+	}
+	f.saveScript("uncombined", "job", 0, 0)
+	f.runMaintenance()
+	backups := f.backUpSecondGroup()
+	f.replaceSecondGroup(backups)
+	for index := range lossRunCount {
+		f.combineRuns(fmt.Sprint("incident", index), fmt.Sprintf("job%d-*", index))
+	}
+	f.replaceSecondGroup(backups)
+	f.expireRuns()
+	names := f.listRunNames(f.newCatalog(), recording.Filter{})
+	requireEqual(t, "whether the uncombined run is kept", slices.Contains(names, "uncombined"), false)
+	var releasedNames []string
+	for index := range lossRunCount {
+		passedName, alias := fmt.Sprintf("job%d-passed", index), fmt.Sprint("incident", index)
+		if !slices.Contains(names, passedName) {
+			t.Fatalf("run %s has expired", passedName)
+		}
+		if slices.Contains(names, alias) {
+			f.openRecording(f.newCatalog(), alias)
+			requireNoError(t, f.newCatalog().RemoveRun(f.ctx, alias, false))
+			releasedNames = append(releasedNames, passedName)
+		}
+	}
+	f.expireRuns()
+	names = f.listRunNames(f.newCatalog(), recording.Filter{})
+	if len(releasedNames) == 0 || slices.ContainsFunc(releasedNames, func(name string) bool { return slices.Contains(names, name) }) {
+		t.Errorf("the runs are %q after the release of %q", names, releasedNames)
+	}
+}
+
+func TestRestoredRunIsNotTakenForARepeatedEnd(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range 2 * lossRunCount {
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 1, 0, index%2 == 0)
+	}
+	f.runMaintenance()
+	backups := f.backUpSecondGroup()
+	f.replaceSecondGroup(backups)
+	for index := range 2 * lossRunCount {
+		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, fmt.Sprint("run", index), false))
+	}
+	f.replaceSecondGroup(backups)
+	restored := f.listRunNames(f.newCatalog(), recording.Filter{})
+	f.advanceClocks(lossDelay)
+	f.runMaintenance()
+	if f.requireRuns(restored...); len(restored) == 0 {
+		t.Fatal("no run is restored")
+	}
+}
+
+func TestListingShowsThatARevivedRunExpires(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 0, 0, true)
+	}
+	f.runMaintenance()
+	backups := f.backUpSecondGroup()
+	f.replaceSecondGroup(backups)
+	f.expireRuns()
+	f.replaceSecondGroup(backups)
+	f.advanceClocks(lossDelay)
+	f.runMaintenance()
+	statuses, err := ListRuns(f.ctx, f.newCatalog(), recording.Filter{})
+	requireNoError(t, err)
+	requireEqual(t, "whether a run is lost", slices.ContainsFunc(statuses, func(status Status) bool { return status.HasLostHost || status.HasLostData }), true)
+	for _, status := range statuses {
+		requireEqual(t, "whether "+status.Name+" is shown as kept", status.ExpiryTime.IsZero(), false)
+	}
+}
+
+func TestLossAffectsNoLaterStartOfARunThatIsNeverSealed(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	requireNoError(t, f.client.PutRecord(f.ctx, "cron", storerpc.WitnessPrefix+"lost", nil))
+	getRun := func() *quorum.Run {
+		run, err := f.client.GetRun(f.ctx, "cron")
+		requireNoError(t, err)
+		return run
+	}
+	for _, streamName := range []string{"first", "second", "third"} {
+		f.saveStartAsAgent(f.client, "cron", streamName, 0, 0, false)
+		requireNoError(t, f.newCatalog().AdvanceRun(f.ctx, getRun(), false))
+	}
+	starts, err := f.newCatalog().ScanStarts(f.ctx, getRun())
+	requireNoError(t, err)
+	isClean := map[string]bool{}
+	for _, start := range starts {
+		isClean[start.StreamNames[0]] = start.IsClean()
+	}
+	requireEqual(t, "whether each start may expire", isClean, map[string]bool{"first": false, "second": true, "third": true})
+}

@@ -1,0 +1,60 @@
+"""A stale value that an UPDATE writes through jsonb_set, COALESCE or CASE is a lost update."""
+import glob
+import os
+import shutil
+import signal
+import subprocess
+
+from harness import IS_CONTROL, PYTHON, Workspace, check_setup, find_free_port, run_scenario, wait_until
+
+CLIENT_PREFIX = """import sys, psycopg2
+connection = psycopg2.connect()
+connection.autocommit = True
+cursor = connection.cursor()
+def run_query(text, *parameters):
+    cursor.execute(text, parameters or None)
+    return cursor.fetchall() if cursor.description else None
+"""
+
+
+def start_postgres(workspace: Workspace) -> None:
+    binary_directory, data_directory = max(glob.glob("/usr/lib/postgresql/*/bin")), workspace.get_path("postgres")
+    os.mkdir(data_directory)
+    shutil.chown(data_directory, "postgres")
+    os.environ.update(PGHOST="127.0.0.1", PGPORT=str(find_free_port()), PGUSER="postgres", PGSSLMODE="disable")
+    workspace.run_checked([binary_directory + "/initdb", "-D", data_directory, "-A", "trust", "-N"], user="postgres")
+    workspace.start_process([binary_directory + "/postgres", "-D", data_directory, "-k", data_directory, "-h", "127.0.0.1", "-F"], signal.SIGQUIT, user="postgres")
+    wait_until(lambda: workspace.run_command(["psql", "-c", "select 1"]).returncode == 0, "start of PostgreSQL")
+
+
+def explain_race(workspace: Workspace, run_name: str, schema: str, job_source: str, other_source: str) -> dict:
+    """Runs other_source while job_source is in input(), and returns the cause that why reports."""
+    workspace.run_checked(["psql", "-c", schema])
+    command = [workspace.binary, "record", "--required", "--run", run_name, "--name", "job", "--", PYTHON, workspace.write_file(run_name + "_job.py", CLIENT_PREFIX + job_source)]
+    job = workspace.start_process(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    job.stdout.read(1)
+    workspace.record_command(run_name, "other", [PYTHON, workspace.write_file(run_name + "_other.py", CLIENT_PREFIX + other_source)])
+    job.communicate(b"\n")
+    check_setup(job.returncode == 1, f"job exited with {job.returncode}")
+    cause = workspace.read_json("why", run_name, "--stacks=false", "--experiment-timeout=60s")[0]["cause"] or {}
+    print(run_name, cause.get("kind"), cause.get("confidence"), cause.get("description"))
+    return cause
+
+
+def check_lost_updates(workspace: Workspace) -> tuple:
+    start_postgres(workspace)
+    missed = []
+    for name, column, index, value, control_value in (
+            ("document", """jsonb default '{"n": 0}'""", "['n']", "jsonb_set(v, '{n}', to_jsonb(%s))", "jsonb_build_object('n', %s)"),
+            ("optional", "int default 0", "", "coalesce(%s, v)", "%s"),
+            ("bulk", "int default 0", "", "case id when 1 then %s else v end", "%s")):
+        read = f"total = run_query('select v from {name} where id = 1')[0][0]{index}\n"
+        write = f'run_query("update {name} set v = {control_value if IS_CONTROL else value} where id = 1", total + 1)\n'
+        cause = explain_race(workspace, name, f"create table {name}(id int primary key, v {column}); insert into {name}(id) values (1)",
+                             read + "input('>')\n" + write + read + "if total != 2: sys.exit('wrong total')\n", read + write)
+        if cause.get("kind") != "lost_update":
+            missed.append(name)
+    return not missed, "lost_update in each run", f"another kind in {missed}" if missed else "the same"
+
+
+run_scenario(check_lost_updates)

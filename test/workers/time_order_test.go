@@ -1,0 +1,185 @@
+package workers
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/driver"
+	"reprise/testbed/knownissue"
+)
+
+const channelScriptCount, channelStepCount = 4, 24
+
+// tracedAccess is a line of a trace or of `dump --json`.
+type tracedAccess struct {
+	Process string
+	Access  int
+	Payload []byte
+}
+
+func (a tracedAccess) formatName() string { return fmt.Sprint(a.Process, ":", a.Access) }
+
+func parseAccesses(t *testing.T, lines string) (accesses []tracedAccess) {
+	for line := range strings.Lines(lines) {
+		accesses = append(accesses, tracedAccess{})
+		requireNoError(t, json.Unmarshal([]byte(line), &accesses[len(accesses)-1]))
+	}
+	return accesses
+}
+
+// recordChannelRun returns the write of each step.
+func (f *fleet) recordChannelRun(run string, seed int) []tracedAccess {
+	var scripts sync.WaitGroup
+	path, directory := testcluster.GetRepositoryRoot(f.t)+"/test/workers/testdata/generated_channels.py", f.t.TempDir()
+	requireNoError(f.t, os.WriteFile(filepath.Join(directory, "lock"), nil, 0o600))
+	for index := range channelScriptCount {
+		scripts.Go(func() {
+			arguments := append([]string{"/usr/bin/python3", "-I", path}, strings.Fields(fmt.Sprint(seed, index, channelScriptCount, channelStepCount))...)
+			if _, err := f.client.NewRecordCommand(run, fmt.Sprint("p", index), driver.Command{Arguments: arguments, Directory: directory}).RunSuccessfully(f.t.Context()); err != nil {
+				f.t.Error(err)
+			}
+		})
+	}
+	scripts.Wait()
+	writes := make([]tracedAccess, channelStepCount)
+	for index := range channelScriptCount {
+		for _, access := range parseAccesses(f.t, f.RequireSuccess("dump", run, "--json", "-p", fmt.Sprint("p", index))) {
+			var step int
+			if _, err := fmt.Sscanf(string(access.Payload), "step %d\n", &step); err == nil {
+				writes[step] = access
+			}
+		}
+	}
+	return writes
+}
+
+// requireWrites checks that the output of a replay is that of writes.
+func (f *fleet) requireWrites(writes []tracedAccess, exitStatus int, arguments ...string) {
+	f.t.Helper()
+	var expected strings.Builder
+	for _, write := range writes {
+		fmt.Fprintf(&expected, "[%s] %s", write.Process, write.Payload)
+	}
+	if result := f.RunCommand(arguments...); result.ExitStatus != exitStatus || result.Stdout != expected.String() {
+		f.t.Errorf("%q printed %q with status %d, expected %q with status %d:\n%s", arguments, result.Stdout, result.ExitStatus, expected.String(), exitStatus, result.Stderr)
+	}
+}
+
+// requireTracedWrites is requireWrites, and also checks the order of their entries and exits in the trace.
+func (f *fleet) requireTracedWrites(writes []tracedAccess, exitStatus int, arguments ...string) {
+	f.t.Helper()
+	isDistributedTrace := slices.Contains(arguments, "--all-workers") && !slices.Contains(arguments, "--run-ahead") && !slices.Contains(arguments, "--until")
+	if err := f.checkTracedWrites(writes, exitStatus, arguments...); err != nil && !isDistributedTrace { // see TestTraceOnAllWorkersKeepsOrderWithoutEdges
+		f.t.Error(err)
+	}
+}
+
+func (f *fleet) checkTracedWrites(writes []tracedAccess, exitStatus int, arguments ...string) error {
+	f.t.Helper()
+	path := filepath.Join(f.t.TempDir(), "trace")
+	f.requireWrites(writes, exitStatus, append(arguments, "--trace", path)...)
+	trace, err := os.ReadFile(path)
+	requireNoError(f.t, err)
+	var expected, actual []string
+	for _, write := range writes {
+		expected = append(expected, write.formatName(), write.formatName())
+	}
+	for _, access := range parseAccesses(f.t, string(trace)) {
+		if slices.Contains(expected, access.formatName()) {
+			actual = append(actual, access.formatName())
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		return fmt.Errorf("the trace of %q has the writes %q, expected %q", arguments, actual, expected)
+	}
+	return nil
+}
+
+func TestTraceOnAllWorkersKeepsOrderWithoutEdges(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	err := f.checkTracedWrites(f.recordChannelRun("job", 0), 0, f.addWorkerFlags("replay", "job")...)
+	knownissue.ExpectIntermittentFailure(t, "all-workers-trace-follows-only-edges", "has the writes", err)
+}
+
+func (f *fleet) listReplayModes(run string) [][]string {
+	return [][]string{{"replay", run}, {"replay", run, "--run-ahead"}, f.addWorkerFlags("replay", run), f.addWorkerFlags("replay", run, "--run-ahead")}
+}
+
+func TestReplayKeepsOrderThroughChannelsWithoutEdges(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	for seed := *firstFleetSeed; seed < *firstFleetSeed+*fleetSeedCount; seed++ {
+		run := fmt.Sprint("channels", seed)
+		writes := f.recordChannelRun(run, seed)
+		subset := slices.DeleteFunc(slices.Clone(writes), func(write tracedAccess) bool { return write.Process != "p0" && write.Process != "p3" })
+		for _, mode := range f.listReplayModes(run) {
+			for _, requireOrder := range []func([]tracedAccess, int, ...string){f.requireWrites, f.requireTracedWrites} {
+				requireOrder(writes, 0, mode...)
+				requireOrder(subset, 0, append(mode, "-p", "p0", "-p", "p3")...)
+				requireOrder(writes[:channelStepCount/2+1], 0, append(mode, "--until", writes[channelStepCount/2].formatName())...)
+			}
+		}
+		path := testcluster.GetRepositoryRoot(t) + "/test/workers/testdata/generated_channels.py"
+		f.requireWrites(writes, 0, "replay", run, "--source", path+"="+path)
+		f.requireTracedWrites(writes, 0, "replay", run, "--source", path+"="+path)
+	}
+}
+
+// A script that is still running halts at a gap before the others start, and its shell at a closed gate.
+func TestGapDoesNotStopScriptsThatOnlyFollowItInTime(t *testing.T) {
+	const gapStatus = 3
+	f := startFixture(t).startFleet(t)
+	daemon := f.NewCommand("record", "--required", "--run", "job", "--name", "daemon", "sh", "-c", "cat; true")
+	input, err := daemon.StdinPipe()
+	requireNoError(t, err)
+	requireNoError(t, daemon.Start())
+	defer func() { _, _ = input.Close(), daemon.Wait() }()
+	testcluster.WaitUntil(t, "the child of the daemon is saved", func() bool { return strings.Contains(f.RunCommand("ps", "job", "--json").Stdout, "daemon/1") })
+	writes := f.recordChannelRun("job", 0)
+	for _, mode := range f.listReplayModes("job") {
+		f.requireWrites(writes, gapStatus, mode...)
+		f.requireTracedWrites(writes, gapStatus, mode...)
+	}
+}
+
+func TestReplayFromCheckpointsKeepsOrderWithoutEdges(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	writes := f.recordChannelRun("job", 0)
+	f.RequireSuccess("checkpoint", "job", "--interval", "100")
+	output := f.RunCommand("replay", "job", "--from", "0s").Stdout
+	writes = slices.DeleteFunc(writes, func(write tracedAccess) bool { return !strings.Contains(output, string(write.Payload)) })
+	if summary := f.RequireSuccess("replay", "job", "--from", "0s", "--json"); !strings.Contains(summary, "skipped_count") || len(writes) == 0 {
+		t.Fatalf("the replay printed %q with the summary %s, expected steps after a checkpoint", output, summary)
+	}
+	for _, mode := range []string{"--run-ahead=false", "--run-ahead"} {
+		f.requireWrites(writes, 0, "replay", "job", "--from", "0s", mode)
+		f.requireTracedWrites(writes, 0, "replay", "job", "--from", "0s", mode)
+	}
+}
+
+func TestUntilIncludesWhatPrecedesTheEndOfABlockingAccess(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	reader := f.NewCommand("record", "--required", "--run", "job", "--name", "reader", "perl", "-e", "sysread STDIN, $line, 5")
+	input, err := reader.StdinPipe()
+	requireNoError(t, err)
+	requireNoError(t, reader.Start())
+	testcluster.WaitUntil(t, "the read has been entered", func() bool {
+		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", reader.Process.Pid))
+		return strings.HasPrefix(string(call), "0 0x0 ")
+	})
+	f.RequireSuccess("record", "--required", "--run", "job", "--name", "printer", "perl", "-e", `$count++ while $count < 1e7; print "earlier\n"`)
+	_, err = fmt.Fprint(input, "token")
+	requireNoError(t, err)
+	requireNoError(t, reader.Wait())
+	accesses := parseAccesses(t, f.RequireSuccess("dump", "job", "--json", "-p", "reader"))
+	read := accesses[slices.IndexFunc(accesses, func(access tracedAccess) bool { return string(access.Payload) == "token" })]
+	for _, mode := range f.listReplayModes("job") {
+		f.requireWrites([]tracedAccess{{Process: "printer", Payload: []byte("earlier\n")}}, 0, append(mode, "--until", read.formatName())...)
+	}
+}

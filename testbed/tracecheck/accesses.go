@@ -1,0 +1,75 @@
+package tracecheck
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+)
+
+// AccessLister returns the output of `dump RUN --json accessRange`.
+type AccessLister func(accessRange string) ([]byte, error)
+
+const (
+	// pageSize is the number of accesses that one call of an AccessLister requests.
+	pageSize           = 1 << 14
+	maxCachedPageCount = 1024
+)
+
+// listedAccess is a row of an AccessLister. It is zero for an access that has none.
+type listedAccess struct {
+	thread, peer              string
+	hasReceived, neverReturns bool
+}
+
+type accessID struct{ process, access uint32 }
+
+var receiveCalls = []string{"read", "readv", "recvfrom", "recvmsg", "recvmmsg"}
+
+// findAccess sets listError if the AccessLister fails.
+func (c *checker) findAccess(id accessID) listedAccess {
+	first := accessID{id.process, id.access - id.access%pageSize}
+	if c.pages[first] == nil && c.listAccesses != nil && c.listError == nil {
+		if c.pages == nil || len(c.pages) == maxCachedPageCount {
+			c.pages = map[accessID][]listedAccess{}
+		}
+		c.pages[first], c.listError = c.readPage(first)
+	}
+	if page := c.pages[first]; page != nil {
+		return page[id.access%pageSize]
+	}
+	return listedAccess{}
+}
+
+func (c *checker) readPage(first accessID) ([]listedAccess, error) {
+	rows, err := c.listAccesses(fmt.Sprintf("%s:%d-%d", c.processes[first.process].name, max(first.access, 1), first.access+pageSize-1))
+	if err != nil {
+		return nil, fmt.Errorf("list of accesses: %w", err)
+	}
+	page := make([]listedAccess, pageSize)
+	for row := range bytes.Lines(rows) {
+		number, _ := strconv.ParseUint(string(findField(row, `"access":`)), 10, 32) // 0 for a gap
+		resultText := string(findField(row, `"result":`))
+		result, _ := strconv.Atoi(resultText)
+		hasReceived := result > 0 && slices.Contains(receiveCalls, string(findField(row, `"call":"`)))
+		if number != 0 {
+			page[number%pageSize] = listedAccess{string(findField(row, `"thread":`)), string(findField(row, `"peer":"`)), hasReceived, resultText == "null"}
+		}
+	}
+	return page, nil
+}
+
+// findReply returns the first access up to lastAccess in which the thread of send received from the same peer, or 0.
+func (c *checker) findReply(send accessID, lastAccess uint32) uint32 {
+	expected := c.findAccess(send)
+	if expected.peer == "" || expected.hasReceived {
+		return 0
+	}
+	expected.hasReceived = true
+	for access := send.access + 1; access <= lastAccess; access++ {
+		if c.findAccess(accessID{send.process, access}) == expected {
+			return access
+		}
+	}
+	return 0
+}
