@@ -2,7 +2,7 @@ package recording
 
 // An agent cannot tell a removed stream from a lost one, so it goes on saving a script whose run has been removed.
 // A removal therefore also saves a tombstone for each script without an end, and the stores remove the
-// remainder once it has stopped growing.
+// remainder once it has stopped growing. An agent that is killed before a confirmation saves an end again, so the latest other scripts get one too.
 
 import (
 	"cmp"
@@ -23,11 +23,16 @@ import (
 // scriptPrefix and a script's ID name a record that exists only as such a tombstone. The prefix alone says that the run has one.
 const scriptPrefix = "script/"
 
+// endedPrefix is scriptPrefix for the latest scripts, with or without an end. It does not apply to restored streams.
+const endedPrefix = "ended/"
+
 func getScriptRecordName(id event.ScriptID) string { return scriptPrefix + hex.EncodeToString(id[:]) }
+
+func getEndedRecordName(id event.ScriptID) string { return endedPrefix + hex.EncodeToString(id[:]) }
 
 // removeStoredRun removes a run, except for the combination that may have its name.
 func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run) error {
-	names, err := c.listUnfinishedScripts(ctx, run)
+	names, endedNames, err := c.listUnfinishedScripts(ctx, run)
 	if _, isUndecodable := errors.AsType[undecodableError](err); err != nil && !isUndecodable {
 		return err
 	}
@@ -37,7 +42,7 @@ func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run) error {
 	if err := c.client.RemoveRecords(ctx, run.Name, names); err != nil {
 		return err
 	}
-	err = c.client.Remove(ctx, run.Name, aliasPrefix)
+	err = c.client.RemoveWithRecords(ctx, run.Name, endedNames, aliasPrefix)
 	if err == nil && len(names) > 0 && !DescribeRun(run).IsSealed {
 		c.notify("a script of run %q has not ended: the run may be listed again until it has, and the stores then remove the rest", run.Name)
 	}
@@ -45,16 +50,20 @@ func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run) error {
 }
 
 // listUnfinishedScripts returns the record names of the scripts that have a process without an end, or without events that a spool may still hold.
-func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (names []string, err error) {
+// endedNames is the result of listLatestScripts.
+func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (names, endedNames []string, err error) {
 	if !run.IsVerified {
-		return nil, fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", run.Name, quorum.ErrNoQuorum)
+		return nil, nil, fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", run.Name, quorum.ErrNoQuorum)
 	}
 	if status := DescribeRun(run); status.IsSealed && status.GapCount == 0 {
-		return nil, nil
+		if manifest, err := c.loadCurrentManifest(ctx, run, &status); err == nil { // a lost one must not prevent the removal
+			endedNames = listLatestScripts(manifest)
+		}
+		return nil, endedNames, nil
 	}
 	manifest, err := c.scanLiveRun(ctx, run)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, process := range manifest.Processes {
 		if slices.ContainsFunc(process.Gaps, func(gap GapEntry) bool {
@@ -63,7 +72,18 @@ func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (n
 			names = append(names, getScriptRecordName(manifest.Scripts[process.Script].ID))
 		}
 	}
-	return slices.Compact(names), nil
+	return slices.Compact(names), listLatestScripts(manifest), nil
+}
+
+// listLatestScripts returns endedPrefix, and its record names for the scripts of manifest that have started last.
+func listLatestScripts(manifest *Manifest) []string {
+	const maxScriptCount = 4096
+	names := []string{endedPrefix}
+	scripts := slices.SortedFunc(slices.Values(manifest.Scripts), func(a, b event.Script) int { return b.StartTime.Compare(a.StartTime) })
+	for _, script := range scripts[:min(len(scripts), maxScriptCount)] {
+		names = append(names, getEndedRecordName(script.ID))
+	}
+	return names
 }
 
 // SelectRemainders returns the objects of the starts all of whose scripts have been removed, except those of combinations for which
@@ -75,12 +95,17 @@ func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run, keepsRu
 	}
 	coverage, coverageErr := c.GetCoverage(ctx, run, keepsRuns)
 	ages, err := c.client.GetStreamAges(ctx, run)
-	if err = cmp.Or(coverageErr, err); err != nil {
+	isRestored, restoredErr := c.findRestoredStreams(ctx, run)
+	if err = cmp.Or(coverageErr, err, restoredErr); err != nil {
 		return nil, false, err
 	}
 	isSealed := DescribeRun(run).IsSealed
 	isKept := func(start Start) bool {
-		if slices.ContainsFunc(start.ScriptIDs, func(id event.ScriptID) bool { return !isRemoved[getScriptRecordName(id)] }) ||
+		mayRepeatEnd := !slices.ContainsFunc(start.StreamNames, func(name string) bool { return isRestored[name] })
+		isScriptKept := func(id event.ScriptID) bool {
+			return !isRemoved[getScriptRecordName(id)] && (!mayRepeatEnd || !isRemoved[getEndedRecordName(id)])
+		}
+		if slices.ContainsFunc(start.ScriptIDs, isScriptKept) ||
 			slices.ContainsFunc(start.StreamNames, coverage.Includes) || !isSealed && len(start.ScriptIDs) == 0 {
 			return true
 		}
@@ -98,6 +123,19 @@ func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run, keepsRu
 	}
 	objects, err := c.SelectStarts(ctx, run, starts, slices.DeleteFunc(slices.Clone(starts), isKept), coverage)
 	return objects, isPending, err
+}
+
+// findRestoredStreams returns the names of the run's streams that exist although a tombstone names them.
+func (c *Catalog) findRestoredStreams(ctx context.Context, run *quorum.Run) (map[string]bool, error) {
+	names, isRestored := make([]string, len(run.Streams)), map[string]bool{}
+	for index, stream := range run.Streams {
+		names[index], isRestored[stream.Name] = stream.Name, true
+	}
+	unnamed, err := c.listLostStreams(ctx, run.Name, names)
+	for _, name := range unnamed {
+		delete(isRestored, name)
+	}
+	return isRestored, err
 }
 
 // findRemovedScripts returns the record names of the run's scripts that have a tombstone. It returns none of a pinned or marked run.
@@ -120,7 +158,7 @@ func (c *Catalog) findRemovedScripts(ctx context.Context, run *quorum.Run) (map[
 	}
 	// Earlier releases saved no tombstone for the prefix, so a run that would never expire is always examined.
 	if !status.IsSealed || status.IsClean() {
-		if isRemoved, err := selectRemoved([]string{scriptPrefix}); err != nil || len(isRemoved) == 0 {
+		if isRemoved, err := selectRemoved([]string{scriptPrefix, endedPrefix}); err != nil || len(isRemoved) == 0 {
 			return nil, err
 		}
 	}
@@ -130,7 +168,7 @@ func (c *Catalog) findRemovedScripts(ctx context.Context, run *quorum.Run) (map[
 	}
 	var names []string
 	for _, script := range manifest.Scripts {
-		names = append(names, getScriptRecordName(script.ID))
+		names = append(names, getScriptRecordName(script.ID), getEndedRecordName(script.ID))
 	}
 	return selectRemoved(names)
 }

@@ -18,7 +18,6 @@ import (
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
-	"reprise/testbed/knownissue"
 )
 
 func (f *fixture) combineRuns(name, pattern string) recording.Summary {
@@ -175,11 +174,7 @@ func TestRepeatedEndOfARemovedScriptIsRemoved(t *testing.T) {
 		f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, 10, len(script.Events), 10))
 	}
 	f.runMaintenance()
-	var err error
-	if counts := f.countObjects(); len(counts) > 0 {
-		err = fmt.Errorf("the runs still have objects: %v", counts)
-	}
-	knownissue.ExpectFailure(t, "repeated-end-revives-removed-run", "still have objects", err)
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
 }
 
 // saveRemainder removes a run while its script is running, and saves the events from firstIndex on.

@@ -145,7 +145,13 @@ func (c *Client) findRemoved(ctx context.Context, member *member, candidates []b
 // RemoveObjects saves tombstones for listed objects, with the client's own signature. Each store frees their space
 // when it receives the tombstone. A store's signature is enough only for intents and derived objects.
 func (c *Client) RemoveObjects(ctx context.Context, objects []Object) error {
+	return c.removeInBatches(ctx, objects, nil)
+}
+
+// removeInBatches names repeated in each tombstone.
+func (c *Client) removeInBatches(ctx context.Context, objects, repeated []Object) error {
 	for batch := range slices.Chunk(objects, maxRemovalCount) {
+		batch = slices.Concat(batch, repeated)
 		if err := c.saveTombstone(ctx, listGroupsOf(batch), c.newTombstone(batch).Encode(), object.Key{}); err != nil {
 			return err
 		}
@@ -177,10 +183,14 @@ func (c *Client) saveTombstone(ctx context.Context, groups []*group, data []byte
 
 // RemoveRecords saves a tombstone for records of run that need not exist. SelectRemoved then finds them.
 func (c *Client) RemoveRecords(ctx context.Context, run string, names []string) error {
+	return c.RemoveObjects(ctx, c.newRecordObjects(run, names))
+}
+
+func (c *Client) newRecordObjects(run string, names []string) []Object {
 	objects := make([]Object, len(names))
 	for index, name := range names {
 		key := object.Key{Run: run, Kind: object.KindRecord, Name: name}
 		objects[index] = Object{Info: object.Info{Key: key}, group: c.selectGroup(key)}
 	}
-	return c.RemoveObjects(ctx, objects)
+	return objects
 }

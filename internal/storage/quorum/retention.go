@@ -193,6 +193,12 @@ func splitDerived(objects []Object) (others, derived []Object) {
 // Remove removes a run, even if it is pinned, except for the records whose names start with one of keptPrefixes.
 // Blobs that no other run uses go with it. Only an administrator may call it.
 func (c *Client) Remove(ctx context.Context, name string, keptPrefixes ...string) error {
+	return c.RemoveWithRecords(ctx, name, nil, keptPrefixes...)
+}
+
+// RemoveWithRecords is Remove whose tombstones also name the records recordNames, as those of RemoveRecords do.
+// A group that has the removal of those therefore has that of the run's objects, also after the restore of another group.
+func (c *Client) RemoveWithRecords(ctx context.Context, name string, recordNames []string, keptPrefixes ...string) error {
 	run, err := c.getVerifiedRun(ctx, name)
 	if err != nil {
 		return err
@@ -204,7 +210,7 @@ func (c *Client) Remove(ctx context.Context, name string, keptPrefixes ...string
 	for index := range removed {
 		removed[index].Length = math.MaxUint64 // also what a stream has gained since the listing
 	}
-	return c.RemoveObjects(ctx, removed)
+	return c.removeInBatches(ctx, removed, c.newRecordObjects(name, recordNames))
 }
 
 func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, namePrefix string, data []byte) (Object, error) {
