@@ -19,6 +19,8 @@ type httpSecretScanner struct {
 	multiplexed *decode.Connection
 	// database decodes a connection to Redis or an SQL server, and is nil for any other.
 	database *decode.Connection
+	// gateway decodes the keys and values of etcd's JSON gateway, which are in base64. It is nil before the first such request.
+	gateway *decode.Connection
 	// sentValues, receivedValues and storedValues are the secrets that the collector has not taken yet.
 	sentValues, receivedValues, storedValues []string
 	target                                   string
@@ -46,6 +48,18 @@ func (s *httpSecretScanner) addPayload(payload []byte, isSent bool) {
 		s.sentValues = s.appendBodySecrets(s.sentValues, s.sent.ScanBytes(payload, s.hasSecretPath))
 	default:
 		s.receivedValues = s.appendBodySecrets(s.receivedValues, s.received.ScanBytes(payload, s.hasSecretPath))
+	}
+	s.addGatewayPayload(payload, isSent)
+}
+
+func (s *httpSecretScanner) addGatewayPayload(payload []byte, isSent bool) {
+	if s.gateway == nil && s.multiplexed == nil && strings.HasPrefix(s.path, "/v3") && (strings.Contains(s.path, "/kv/") || strings.HasSuffix(s.path, "/watch")) {
+		s.gateway = decode.NewConnection(decode.Options{}, s.addKeyValues)
+	}
+	if s.gateway != nil && isSent {
+		s.gateway.AddSent(payload, protocol.Tag{Access: 1})
+	} else if s.gateway != nil {
+		s.gateway.AddReceived(payload, protocol.Tag{Access: 1})
 	}
 }
 
@@ -109,14 +123,12 @@ func startsDatabaseSession(record *Record, payload []byte) bool {
 
 // closeConnection searches the incomplete messages.
 func (s *httpSecretScanner) closeConnection() {
-	if s.database != nil {
-		s.database.Close()
-		s.database = nil
+	for _, connection := range []*decode.Connection{s.database, s.multiplexed, s.gateway} {
+		if connection != nil {
+			connection.Close()
+		}
 	}
-	if s.multiplexed != nil {
-		s.multiplexed.Close()
-		s.multiplexed = nil
-	}
+	s.database, s.multiplexed, s.gateway = nil, nil, nil
 	s.sentValues = s.appendBodySecrets(s.sentValues, s.sent.FlushBody())
 	s.receivedValues = s.appendBodySecrets(s.receivedValues, s.received.FlushBody())
 }

@@ -44,9 +44,16 @@ type secretPattern struct {
 	expression string
 }
 
+// getItemPatterns maps the name of a capture group with any number of secrets to the pattern of one of them.
+var getItemPatterns = sync.OnceValue(func() map[string]*regexp.Regexp {
+	return map[string]*regexp.Regexp{
+		"rules":   regexp.MustCompile(`\r\n[<>]([^\r]*)|[ '"][<>]([^\s'"&/>][^\s'"]*)`),
+		"strings": regexp.MustCompile(`"((?:[^"\\]|\\.)*)"|'([^']*)'`),
+	}
+})
+
 func listSecretPatterns() []secretPattern {
 	const bulk = `\$\d+\r\n`
-	const aclRules, aclPassword = `(?:\r\n` + bulk + `[^\r<>][^\r]*)*`, `\r\n` + bulk + `[<>]([^\r]*)`
 	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
 	const literal = `[bru]{0,2}(?:(?:"""|")((?:[^"\\\r\n]|\\.)*)"|(?:'''|')([^'\r\n]*)')`
 	const partHeader, nextPart = `"\r?\n(?:[^\r\n]+\r?\n)*\r?\n`, `\r?\n--[^\r\n]*\r?\n[^\r\n]*name="\w*`
@@ -56,9 +63,11 @@ func listSecretPatterns() []secretPattern {
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
 		{"auth\r", `\*2\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)`},
 		{"auth\r|auth2\r", `\$4\r\nAUTH2?\r\n` + bulk + `[^\r]*\r\n` + bulk + `([^\r]*)`},
-		// The passwords that ACL SETUSER adds or removes, also as a line, and that of a new etcd user.
-		{"setuser|user add ", `SETUSER` + aclRules + aclPassword + `(?:` + aclRules + aclPassword + `)?|` +
-			`SETUSER [^\r\n<>]*[ '"][<>]([^\s'"&/][^\s'"]*)(?:[^\r\n<>]*[ '"][<>]([^\s'"&/][^\s'"]*))?|etcdctl\b[^\r\n]* user add ["']?[\w.-]+:([^\s"'$][^\s"']*)`},
+		// The passwords that ACL SETUSER adds or removes, also as a line, and a list of passwords.
+		{"setuser", `SETUSER(?P<rules>(?:\r\n` + bulk + `[^\r]*)+(?:\r\n(?:` + bulk + `)?\z)?| [^\r\n]*)`},
+		{"password", `passwords?["']?[ \t]*(?:=>|[:=])[ \t]*(?P<strings>\[(?:\s*(?:"(?:[^"\\\r\n]|\\.)*"|'[^'\r\n]*')\s*,?)+\s*)`},
+		// The password of a new etcd user.
+		{"user add ", `etcdctl\b[^\r\n]* user add ["']?[\w.-]+:([^\s"'$][^\s"']*)`},
 		{secretNameHints + "|requirepass|masterauth", `(?:` + secretName + `|requirepass|masterauth)\r\n` + bulk + `([^\r]*)`},
 		{secretNameHints, `SETEX\r\n` + bulk + `[^\r]*` + secretName + `\r\n` + bulk + `\d+\r\n` + bulk + `([^\r]*)`},
 		// Line protocols, and decoded commands.
@@ -243,7 +252,14 @@ func matchSecretPatterns(content []byte) (spans [][2]int) {
 			if len(matches) > 0 && start+matches[len(matches)-1][1] == end && end < len(content) { // a secret of many lines
 				matches, finished = getExpression().FindAllSubmatchIndex(content[start:], -1), finished|1<<index
 			}
-			spans = appendSecretSpans(spans, content, start, matches)
+			groupName := getExpression().SubexpNames()[1]
+			if groupName == "" {
+				spans = appendSecretSpans(spans, content, start, matches)
+				continue
+			}
+			for _, match := range matches {
+				spans = appendSecretSpans(spans, content, start+match[2], getItemPatterns()[groupName].FindAllSubmatchIndex(content[start+match[2]:start+match[3]], -1))
+			}
 		}
 		spans = appendSiblingSecrets(spans, content[:end], start)
 		// A backslash is an escape in MySQL's strings, but not in PostgreSQL's.

@@ -92,7 +92,8 @@ func (b *BodyScanner) FlushBody() []Body {
 	}
 	var body Body
 	if ended.isResponse {
-		body.Header, body.IsValue = ended.exchange.Response.Header, ended.exchange.Response.StatusCode == http.StatusOK
+		response := ended.exchange.Response
+		body.Header, body.IsValue = response.Header, response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated
 	} else {
 		body.Header, body.Query = ended.exchange.Request.Header, ended.exchange.Request.URL.RawQuery
 		body.IsValue = ended.exchange.Request.Method == http.MethodPut

@@ -6,16 +6,19 @@ import (
 	"encoding/csv"
 	"iter"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 )
 
 var (
-	// getCopyPattern has groups for the columns of a table, those of a query, and the options.
+	// getCopyPattern has groups for the columns of a table, a query, the direction, and the options.
 	getCopyPattern = sync.OnceValue(func() *regexp.Regexp {
-		return regexp.MustCompile(`(?is)\bCOPY\s*(?:[^\s(][^(]*?(?:\(([^()]*)\))?|\(\s*SELECT\s(.*?)\sFROM\s.*\))\s*(?:TO|FROM)\s+STD(?:IN|OUT)([^;]*(?:;'[^;]*)?)`)
+		return regexp.MustCompile(`(?is)\bCOPY\s*(?:[^\s(][^(]*?(?:\(([^()]*)\))?|\((.*)\))\s*(?:TO|FROM)\s+STD(IN|OUT)(.*)`)
 	})
 	getDelimiterPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)DELIMITER\s+(?:AS\s+)?'([ -~])'`) })
+	getHeaderPattern    = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)\bHEADER\b(\s+'?(?:false|off|0))?`) })
+	getTokenPattern     = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`'[^']*'|"[^"]*"|--.*|/\*(?s:.*?)\*/|\w+|\S`) })
 )
 
 // visitCopiedValues gives Session.OnColumnValue the values that a COPY of the request sent or received.
@@ -23,40 +26,97 @@ func (x *exchange) visitCopiedValues() {
 	if x.session.OnColumnValue == nil {
 		return
 	}
-	content := appendCopyData(appendCopyData(nil, x.request.Send.Bytes), x.request.Reply.Bytes)
-	if len(content) == 0 {
+	sent, received := listCopyStreams(x.request.Send.Bytes), listCopyStreams(x.request.Reply.Bytes)
+	if len(sent)+len(received) == 0 {
 		return
 	}
 	for _, statement := range x.statements {
-		match := getCopyPattern().FindStringSubmatch(statement.text)
-		if match == nil {
-			continue
-		}
-		columns, hasHeader := strings.Split(match[1]+match[2], ","), strings.Contains(strings.ToUpper(match[3]), "HEADER")
-		for row := range splitCopiedRows(content, match[3]) {
-			if hasHeader && len(row) != len(columns) { // the statement does not list the columns
-				columns = row
+		for _, text := range splitStatements(statement.text) {
+			match, streams := getCopyPattern().FindStringSubmatch(text), &received
+			if match != nil && strings.EqualFold(match[3], "IN") {
+				streams = &sent
 			}
-			hasHeader = false
-			for index, value := range row[:min(len(row), len(columns))] {
-				if column := strings.Trim(columns[index], " \t\r\n\""); value != column {
-					x.session.OnColumnValue(column, value)
-				}
+			if match != nil && len(*streams) > 0 {
+				x.visitCopiedRows((*streams)[0], listColumnNames(match[1]+match[2]), match[4])
+				*streams = (*streams)[1:]
 			}
 		}
-		return
 	}
 }
 
-// appendCopyData adds the bodies of the CopyData in messages.
-func appendCopyData(content, messages []byte) []byte {
-	for len(messages) > 0 {
-		messageType, body, rest := cutMessage(messages)
-		if messages = rest; messageType == 'd' {
-			content = append(content, body...)
+func splitStatements(query string) (statements []string) {
+	start := 0
+	for _, span := range getTokenPattern().FindAllStringIndex(query, -1) {
+		if query[span[0]] == ';' {
+			statements, start = append(statements, query[start:span[0]]), span[1]
 		}
 	}
-	return content
+	return append(statements, query[start:])
+}
+
+func (x *exchange) visitCopiedRows(content []byte, columns [][]string, options string) {
+	var header []string
+	headerOption := getHeaderPattern().FindStringSubmatch(options)
+	wildcardIndex := slices.IndexFunc(columns, func(names []string) bool { return len(names) > 0 && names[len(names)-1] == "*" })
+	for row := range splitCopiedRows(content, options) {
+		if header == nil && headerOption != nil && headerOption[1] == "" {
+			header = row
+			continue
+		}
+		if wildcardIndex >= 0 && len(columns) < len(row) {
+			columns = slices.Insert(columns, wildcardIndex, make([][]string, len(row)-len(columns))...)
+		}
+		for index, value := range row {
+			if index < len(header) && x.session.OnColumnValue(header[index], value) || index >= len(columns) {
+				continue
+			}
+			for _, name := range columns[index] {
+				x.session.OnColumnValue(name, value)
+			}
+		}
+	}
+}
+
+// listColumnNames takes a list of columns or a query. For each column it returns the tokens that may name its value, which excludes the conditions of a CASE.
+func listColumnNames(text string) [][]string {
+	columns, depth, isCondition := [][]string{nil}, 0, false
+	for _, token := range getTokenPattern().FindAllString(text, -1) {
+		switch keyword := strings.ToUpper(token); {
+		case token == "(" || token == "[":
+			depth++
+		case token == ")" || token == "]":
+			depth--
+		case depth == 0 && token == ",":
+			columns = append(columns, nil)
+		case depth == 0 && (keyword == "SELECT" || keyword == "RETURNING"):
+			columns = [][]string{nil}
+		case depth == 0 && keyword == "FROM":
+			return columns
+		case keyword == "WHEN" || keyword == "THEN":
+			isCondition = keyword == "WHEN"
+		case !isCondition && !strings.HasPrefix(token, "--"):
+			columns[len(columns)-1] = append(columns[len(columns)-1], strings.Trim(token, `"`))
+		}
+	}
+	return columns
+}
+
+// listCopyStreams returns the concatenated bodies of the CopyData in messages, for each COPY.
+func listCopyStreams(messages []byte) (streams [][]byte) {
+	var content []byte
+	for len(messages) > 0 {
+		messageType, body, rest := cutMessage(messages)
+		switch messages = rest; messageType {
+		case 'd':
+			content = append(content, body...)
+		case 'c':
+			streams, content = append(streams, content), nil
+		}
+	}
+	if len(content) > 0 {
+		return append(streams, content)
+	}
+	return streams
 }
 
 // splitCopiedRows takes the data of a COPY in the text, CSV or binary format.
