@@ -231,6 +231,22 @@ func TestStoreWarnsOfACopyThatMayBeIncomplete(t *testing.T) {
 	}
 }
 
+func TestMarkerThatAPowerLossHasDamagedIsNoCopy(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	path := filepath.Join(f.GetDirectory(0), "running")
+	marker, err := os.ReadFile(path)
+	requireSuccess(t, errors.Join(err, os.Link(path, path+".link")))
+	for _, content := range [][]byte{marker, make([]byte, len(marker)), marker[:len(marker)/2]} {
+		f.StopStore(0)
+		requireSuccess(t, errors.Join(os.Link(path+".link", path), os.WriteFile(path, content, 0o600)))
+		f.StartStore(0)
+		if warning := f.GetStatus(0).CopyWarning; warning != "" {
+			t.Fatalf("the marker %q causes the warning %q", content, warning)
+		}
+	}
+}
+
 func TestStoreRefusesTheBackupOfAnotherGroup(t *testing.T) {
 	t.Parallel()
 	f := newRestoreFixture(t, 2)

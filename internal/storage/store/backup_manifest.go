@@ -145,7 +145,8 @@ func checkCopy(directory string) error {
 		return fmt.Errorf("its subdirectory %q is a backup, whose content a store reads only in the data directory itself", nested)
 	}
 	path := filepath.Join(directory, runningMarkerName)
-	if identity, _ := os.ReadFile(path); len(identity) > 0 && string(identity) != getFileIdentity(path) {
+	// Earlier releases did not sync the marker, so a power loss may have left any content.
+	if identity, _ := os.ReadFile(path); isFileIdentity(string(identity)) && string(identity) != getFileIdentity(path) {
 		return errors.New("it has no manifest, and was copied file by file from a store that had not been stopped")
 	}
 	return nil
@@ -200,6 +201,9 @@ func checkManifest(directory string, content []byte) error {
 	return nil
 }
 
+// isFileIdentity reports whether text is a complete result of getFileIdentity.
+func isFileIdentity(text string) bool { return strings.TrimLeft(text, "0123456789 .") == "\n" }
+
 // getFileIdentity returns "" after an error.
 func getFileIdentity(path string) string {
 	var status unix.Statx_t
@@ -235,8 +239,10 @@ func markRunning(directory, storeName string) {
 		_ = os.Remove(filepath.Join(directory, name))
 	}
 	path := filepath.Join(directory, runningMarkerName)
-	_ = os.WriteFile(path, nil, 0o600)
-	_ = os.WriteFile(path, []byte(getFileIdentity(path)), 0o600)
+	_ = atomicfile.WriteWith(path, 0o600, func(file *os.File) error {
+		_, err := file.WriteString(getFileIdentity(file.Name())) // the rename preserves it
+		return err
+	})
 }
 
 func markStopped(directory string) {
