@@ -48,6 +48,9 @@ stores have lost a part of the run.`,
 		if summary.HasLostData {
 			return fmt.Errorf("recording %s is incomplete: the stores have lost a part of its run, which only a backup can restore", id)
 		}
+		if summary.HasLostEvents {
+			return fmt.Errorf("recording %s is incomplete: no store has some of its events; see 'reprise ps'", id)
+		}
 		if summary.IsIncomplete {
 			fmt.Fprintf(command.ErrOrStderr(), "Recording %s has %s; see 'reprise ps'.\n", id, display.FormatCount(summary.GapCount, "gap", "gaps"))
 		}

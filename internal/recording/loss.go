@@ -29,6 +29,8 @@ const (
 	lossPrefix = "loss1/"
 	// storeLossDetail is the Detail of the gap that stands for whatever scripts are lost. It is part of the manifest format.
 	storeLossDetail = "the stores have lost a part of this run, which may have had more scripts"
+	// lostEventsDetail is the Detail of the gap for absent events that precede stored ones. It is part of the manifest format.
+	lostEventsDetail = "no store has these events"
 )
 
 // lossRecord preserves what a manifest has proved, since that is superseded as the run grows.

@@ -57,7 +57,7 @@ type eventMerger struct {
 // mergeEvents sets the spans, gaps and counts of process. A process without an end gets
 // tailGap, unless an agent has recorded why the tail is missing.
 func mergeEvents(process *ProcessEntry, scan *processScan, tailGap event.Gap) {
-	merger := eventMerger{process: process, gapEvents: scan.GapEvents, lossDetail: "no store has these events"}
+	merger := eventMerger{process: process, gapEvents: scan.GapEvents, lossDetail: lostEventsDetail}
 	if tailGap.Kind == event.GapUnverified {
 		merger.lossDetail = "no store that answered has these events"
 	}

@@ -103,6 +103,8 @@ type Summary struct {
 	HasLostHost bool `json:"lost_host,omitempty"`
 	// HasLostData says that the stores have lost a part of a run, so that whole scripts may be missing.
 	HasLostData bool `json:"lost_data,omitempty"`
+	// HasLostEvents says that no store has some events of a process, although one has later events. It is not saved.
+	HasLostEvents bool `json:"-"`
 	// IsIncomplete says that a gap may hide a failure, or shows that saved events are lost.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// UnrecordedCount is the number of processes that ran a program whose calls are not recorded.
@@ -233,6 +235,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		for _, gap := range process.Gaps {
 			summary.IsIncomplete = summary.IsIncomplete || !isHarmless(gap.Kind)
 			summary.HasLostData = summary.HasLostData || isStoreLoss(gap)
+			summary.HasLostEvents = summary.HasLostEvents || gap.Kind == event.GapDataLoss && gap.Detail == lostEventsDetail
 			summary.HasLostHost = summary.HasLostHost || gap.Kind == event.GapLostTail && process.Parent == event.NoParent
 		}
 	}
