@@ -16,6 +16,8 @@ type checkpointCase struct {
 	setup, script, cleanup []string
 	// checkpointSetup is executed in the session of the checkpoint.
 	checkpointSetup string
+	// pendingStatement is sent by another session before the checkpoint, without waiting for its reply.
+	pendingStatement string
 	// interfere is another client's activity. idle has been connected since before the checkpoint.
 	interfere func(t *testing.T, server *sqltest.Server, idle *sqltest.Client)
 	// query must return what it did at the checkpoint, or after a refusal what it did before the restore.
@@ -97,6 +99,8 @@ var checkpointCases = []checkpointCase{
 		script: []string{"DELETE FROM `other``s`.parent; INSERT INTO `other``s`.parent (value) VALUES (1); UPDATE `other``s`.Parent SET name = 'A'"},
 		query: "SELECT MD5(GROUP_CONCAT(CONCAT_WS(' ', p.id, doubled, value * 1e0, HEX(hidden), time, HEX(q.name), extra.name, auto_increment) ORDER BY p.id, q.id)) " +
 			"FROM `other``s`.parent p, `other``s`.Parent q, extra, information_schema.tables WHERE BINARY table_name = 'parent'", cleanup: []string{"DROP DATABASE `other``s`"}},
+	{name: "a session that is about to be idle", protocolName: sqltest.MySQL, pendingStatement: "DO GET_LOCK('started', 0), SLEEP(0.3)",
+		checkpointSetup: "BEGIN NOT ATOMIC WHILE IS_FREE_LOCK('started') DO DO SLEEP(0.001); END WHILE; END"},
 	{name: "an error in the restore", protocolName: sqltest.MySQL, setup: formatHook(createMariaDBHook, "SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'injected'"), refusal: "injected"},
 	{name: "a crash in the restore", protocolName: sqltest.MySQL, setup: formatHook(createMariaDBHook, "KILL CONNECTION_ID()"), refusal: closedByServer},
 	{name: "a trigger that changes only the letter case", protocolName: sqltest.MySQL, refusal: "the rows would differ", query: "SELECT name FROM extra", setup: []string{
@@ -146,6 +150,9 @@ func runCheckpointCase(t *testing.T, server *sqltest.Server, current checkpointC
 	}
 	requireStatements(idle, current.setup...)
 	expected, monitor := getState(idle), server.Connect(t)
+	if current.pendingStatement != "" {
+		idle.SendStatement(current.pendingStatement)
+	}
 	requireStatements(monitor, cmp.Or(current.checkpointSetup, "SELECT 1"))
 	reply := monitor.RunStatement(statements.CreateCheckpoint)
 	if !statements.IsError(reply.Reply) {

@@ -23,12 +23,17 @@ const otherSessions = `SELECT id, IF(command = 'Sleep', query_id, UUID_SHORT()) 
 const totalSessionCount = `(SELECT variable_value + 0 FROM information_schema.global_status WHERE variable_name = 'CONNECTIONS')`
 
 // createCheckpoint notes the other sessions, then copies each table to a temporary one, and lists the copies in another.
+// It first waits about 5 s at most until they are idle, since a session is still listed as active just after its reply.
 // Without the global privileges, information_schema hides columns, triggers and sessions. With --skip-grant-tables it lists no privileges.
 // The text of a float is exact only in double precision.
 const createCheckpoint = `BEGIN NOT ATOMIC
 	DECLARE quote CHAR(1) DEFAULT CHAR(96);
 	SET group_concat_max_len = 1048576, sql_mode = 'NO_AUTO_VALUE_ON_ZERO', time_zone = '+00:00', autocommit = 1, lock_wait_timeout = 10, innodb_lock_wait_timeout = 10;
 	SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED;
+	SET @attempt = 0;
+	WHILE @attempt < 1000 AND EXISTS (SELECT 1 FROM information_schema.processlist WHERE id <> CONNECTION_ID() AND command NOT IN ('Daemon', 'Sleep') AND time < 60) DO
+		SET @attempt = @attempt + 1 + SLEEP(0.005);
+	END WHILE;
 	SET @digest = ` + schemaDigest + `, @session_count = ` + totalSessionCount + `;
 	CREATE TEMPORARY TABLE reprise_sessions AS ` + otherSessions + `;
 	IF (SELECT SUM(REPLACE(grantee, CHAR(39), '') = CURRENT_USER() AND privilege_type IN ('SELECT', 'PROCESS', 'TRIGGER')) FROM information_schema.user_privileges) < 3 THEN
