@@ -1,11 +1,11 @@
-# Open: `live-dropped-expire-is-not-undecided`
+# `live-dropped-expire-is-not-undecided`
 
 **Found by** an independent test of the fixes.
 
-**Symptom.** A live replay says `reproduced` after an unanswered `EXPIRE` of a key that already had a time to live.
+**Symptom.** A live replay said `reproduced` after an unanswered `EXPIRE` of a key that already had a time to live.
 
-**Cause.** The digest of a key ignores the length of its time to live.
+**Cause.** The digest of a key ignored its expiry time.
 
-**Fix.** Not attempted.
+**Fix.** The digest covers the expiry times. Those within 500 ms count as equal, since each execution measures them anew.
 
-**Test.** `TestKnownIssues/live-dropped-expire-is-not-undecided` in `test/reproducers` is expected to fail.
+**Test.** `TestLaterRepliesDecideAnUnansweredRedisWrite`.

@@ -1,11 +1,13 @@
-# Open: `live-invented-stream-id-is-not-undecided`
+# `live-invented-stream-id-is-not-undecided`
 
 **Found by** an independent test of the fixes.
 
-**Symptom.** A live replay says `reproduced` after an unanswered `XADD *`, whose entry gets an invented ID.
+**Symptom.** A live replay said `reproduced` after an unanswered `XADD *`, whose entry got an invented ID, or after an unanswered transaction with `SPOP`.
 
-**Cause.** The search selects the ID `0-1`, and takes that for a decided outcome.
+**Cause.** The search tried one choice of the server, and so found one final state.
 
-**Fix.** Not attempted.
+**Fix.** A forwarded write is undecided if it stores a choice of the server that was not taken from a reply.
 
-**Test.** `TestKnownIssues/live-invented-stream-id-is-not-undecided` in `test/reproducers` is expected to fail.
+**Cost.** That also holds if the key is deleted later.
+
+**Test.** `TestLaterRepliesDecideAnUnansweredRedisWrite`.

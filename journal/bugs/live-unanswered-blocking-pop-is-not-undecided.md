@@ -1,11 +1,13 @@
-# Open: `live-unanswered-blocking-pop-is-not-undecided`
+# `live-unanswered-blocking-pop-is-not-undecided`
 
 **Found by** an independent test of the fixes.
 
-**Symptom.** A live replay says `reproduced` after an unanswered `BLPOP`, although the scratch list may keep a job that the real one lost.
+**Symptom.** A live replay said `reproduced` after an unanswered `BLPOP`, although the scratch list kept a job that the real one lost. It diverged at an `LLEN` after a dropped one.
 
-**Cause.** The search for outcomes does not take a blocking pop for an unanswered write.
+**Cause.** A blocking pop did not count as a write with an unknown outcome.
 
-**Fix.** Not attempted.
+**Fix.** The outcome search executes it in a transaction, where it cannot block. One that finds no element counts as dropped and is not listed, so a worker that is killed while it waits still reproduces. If its connection failed, it may also have taken a later push.
 
-**Test.** `TestKnownIssues/live-unanswered-blocking-pop-is-not-undecided` in `test/reproducers` is expected to fail.
+**Cost.** The requests that share keys with such a pop are executed at least once more before the replay. An unread push after the failure can give a needless `undecided`.
+
+**Test.** `TestLaterRepliesDecideAnUnansweredRedisWrite` and `TestPushDuringAFailedBlockingPopIsUndecided`.

@@ -1,11 +1,11 @@
-# Open: `live-unanswered-write-follows-move`
+# `live-unanswered-write-follows-move`
 
 **Found by** an independent test of the fixes.
 
-**Symptom.** A live replay diverges if a script sends `MOVE` for a key after an unanswered write of it.
+**Symptom.** A live replay diverged if a script sent `MOVE` for a key after an unanswered write of it.
 
-**Cause.** The write is forwarded after the `MOVE`. The reason was traced only in part.
+**Cause.** The keys of `MOVE` counted as unknown, which prevented the outcome search. The general rules forwarded the write after the `MOVE`.
 
-**Fix.** Not attempted.
+**Fix.** The scope of `MOVE` is its key in both databases, so the search decides. The general rules are unchanged.
 
-**Test.** `TestKnownIssues/live-unanswered-write-follows-move` in `test/reproducers` is expected to fail.
+**Test.** `TestLaterRepliesDecideAnUnansweredRedisWrite`.

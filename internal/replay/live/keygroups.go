@@ -5,7 +5,9 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/redis"
 )
 
@@ -26,7 +28,7 @@ type keyGroup struct {
 func listKeyGroups(effects []*effect) (groups []*keyGroup) {
 	if !slices.ContainsFunc(effects, func(current *effect) bool { return current.unknown != nil }) ||
 		slices.ContainsFunc(effects, func(current *effect) bool {
-			return current.hasUnknownEffects || current.connection.protocol.Name != redis.Protocol.Name
+			return !current.isRedis() || current.hasUnknownEffects && !hasKnownScope(current)
 		}) {
 		return nil
 	}
@@ -73,14 +75,19 @@ func listKeyGroups(effects []*effect) (groups []*keyGroup) {
 		}
 	}
 	return slices.DeleteFunc(groups, func(group *keyGroup) bool {
-		return !slices.ContainsFunc(group.requests, func(request *keyRequest) bool { return request.unknown != nil }) || group.dependsOnFlushedKeys() ||
+		return !slices.ContainsFunc(group.requests, func(request *keyRequest) bool { return request.unknown != nil }) ||
 			slices.ContainsFunc(group.requests, func(request *keyRequest) bool {
 				return request.IsIrreversible || request.mayBeStale || request.hasReply == (request.unknown != nil)
 			})
 	})
 }
 
-// dependsOnFlushedKeys reports whether a reply or the final state may depend on the flush of keys outside g.keys, which an outcomeSearch does not delete.
+func hasKnownScope(request *effect) bool {
+	scope := redis.GetScope(&request.Recorded, 0)
+	return !scope.IsIrreversible && len(scope.Keys) > 0
+}
+
+// dependsOnFlushedKeys reports whether a reply or the final state may depend on the flush of keys outside g.keys.
 func (g *keyGroup) dependsOnFlushedKeys() bool {
 	readsAllKeys := slices.ContainsFunc(g.requests, func(request *keyRequest) bool { return request.UsesAllKeys && !request.FlushesDatabase })
 	return slices.ContainsFunc(g.requests, func(request *keyRequest) bool {
@@ -111,7 +118,9 @@ func listKeyRequests(effects []*effect) (requests []*keyRequest) {
 // It takes the effects by connection, may drop some of dependencies, and returns the order that the search has verified.
 func (s *StandIn) planUnknownWrites(ctx context.Context, effects []*effect, dependencies []*dependency) (added []*dependency, err error) {
 	byScratch := map[netip.AddrPort][]*effect{}
+	defer decideUnplannedPops(effects)
 	for _, current := range effects {
+		current.unknown = cmp.Or(current.unknown, current.unknownPop)
 		byScratch[current.connection.route.scratch[0]] = append(byScratch[current.connection.route.scratch[0]], current)
 	}
 	var groups []*keyGroup
@@ -153,4 +162,18 @@ func (s *StandIn) planUnknownWrites(ctx context.Context, effects []*effect, depe
 		}
 	}
 	return added, nil
+}
+
+// decideUnplannedPops leaves the blocking pops that no outcomeSearch has decided to forwardRequest.
+// One is undecided if its connection failed, and no later reply can depend on it.
+func decideUnplannedPops(effects []*effect) {
+	getIndex := sync.OnceValue(func() witnessIndex { return indexWitnesses(effects) })
+	for _, current := range effects {
+		if pop := current.unknownPop; pop != nil && !pop.isPlanned {
+			if pop.ending != decode.EndingNone {
+				getIndex().examineWrite(current)
+			}
+			current.unknown = nil
+		}
+	}
 }

@@ -45,6 +45,8 @@ type effect struct {
 	hasUnknownEffects bool
 	// unknown is set for a write that the recorded service may not have executed.
 	unknown *unknownWrite
+	// unknownPop replaces unknown for a blocking pop, unless an outcomeSearch decides it.
+	unknownPop *unknownWrite
 	// deferredWrites are the unknown writes that may wait for this read to need them.
 	deferredWrites []*effect
 	// isSequenced marks an effect that a sequencer forwards, whatever its prerequisites.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/redis"
 )
 
@@ -22,6 +23,8 @@ const (
 	maxLateStepCount = 256
 	// maxOnTimeDelay is how long a write may take without being late, unless its process sends the next request sooner.
 	maxOnTimeDelay = 100 * time.Millisecond
+	// deadlineTolerance is the difference up to which two expiry times count as equal, since each execution measures them anew.
+	deadlineTolerance = 500 * time.Millisecond
 	// A search ends after baseExchangeLimit exchanges and exchangesPerStep for each request, or maxSnapshotTraffic bytes of snapshots.
 	baseExchangeLimit, exchangesPerStep = 10_000, 8
 	maxSnapshotTraffic                  = 128 << 20
@@ -42,6 +45,8 @@ type placement struct {
 	stepIndex int
 	command   []byte
 	previous  *placement
+	// hasUnknownChoice is that of the unknownWrite with this command.
+	hasUnknownChoice bool
 }
 
 // searchNode is a state from which the search continues, by executing next unless that is nil.
@@ -66,6 +71,8 @@ type outcomeSearch struct {
 	connections  map[redis.SessionSetup]*scratchConnection
 
 	exchangeCount, snapshotTraffic int
+	// deadlines has the distinct expiry times that the snapshots have shown for each index of keys.
+	deadlines map[int][]int64
 	// lateNodes have one late write more than nodes.
 	nodes, lateNodes []searchNode
 	isVisited        map[string]bool
@@ -79,6 +86,9 @@ func searchOutcomes(ctx context.Context, group *keyGroup, successors map[*effect
 	search := newOutcomeSearch(group, successors)
 	search.lifetime, search.replyTimeout = ctx, replyTimeout
 	defer search.closeConnections()
+	if group.dependsOnFlushedKeys() && search.addServerKeys() != nil {
+		return nil, ctx.Err()
+	}
 	initial, err := search.takeSnapshot()
 	if err != nil || search.runScript(initial.RestoreCommand) != nil { // the recorded user may lack the permission
 		return nil, ctx.Err()
@@ -98,7 +108,7 @@ func searchOutcomes(ctx context.Context, group *keyGroup, successors map[*effect
 }
 
 func newOutcomeSearch(group *keyGroup, successors map[*effect][]*effect) *outcomeSearch {
-	search := &outcomeSearch{keyGroup: group, byFirstIndex: map[int][]*searchWrite{}, connections: map[redis.SessionSetup]*scratchConnection{}}
+	search := &outcomeSearch{keyGroup: group, deadlines: map[int][]int64{}, byFirstIndex: map[int][]*searchWrite{}, connections: map[redis.SessionSetup]*scratchConnection{}}
 	lastWrites, stepIndexes := map[*scratchConnection]*searchWrite{}, map[*effect]int{}
 	for _, request := range group.requests {
 		if request.unknown == nil {
@@ -110,10 +120,11 @@ func newOutcomeSearch(group *keyGroup, successors map[*effect][]*effect) *outcom
 		search.byFirstIndex[write.firstIndex] = append(search.byFirstIndex[write.firstIndex], write)
 	}
 	for _, write := range search.writes {
+		mayWait := write.unknownPop != nil && write.unknown.ending != decode.EndingNone // until its connection failed
 		// An edge may already have put the write after a step that makes it late.
 		for write.lastOnTimeIndex = max(write.firstIndex-1, 0); write.lastOnTimeIndex < len(search.steps); write.lastOnTimeIndex++ {
 			step := search.steps[write.lastOnTimeIndex]
-			if delay := step.SendTime.Sub(write.SendTime); delay > maxOnTimeDelay || delay > 0 && step.id.Process == write.id.Process {
+			if delay := step.SendTime.Sub(write.SendTime); delay > maxOnTimeDelay && !mayWait || delay > 0 && step.id.Process == write.id.Process {
 				break
 			}
 		}
@@ -153,6 +164,11 @@ func (s *outcomeSearch) visitNode(node searchNode, allowsLateWrites bool) error 
 		recorded.Sent = next.command
 		if _, err := s.executeRequest(next.write.keyRequest, recorded); err != nil {
 			return err
+		}
+		if next.write.unknownPop != nil && next.write.closesConnection { // a pop that finds no element equals a dropped one
+			if snapshot, err := s.takeSnapshot(); err != nil || snapshot.Digest == node.snapshot.Digest {
+				return err
+			}
 		}
 		node.last, node.pending = next, slices.DeleteFunc(slices.Clone(node.pending), func(write *searchWrite) bool { return write == next.write })
 	}
@@ -201,8 +217,9 @@ func (s *outcomeSearch) expandNode(node *searchNode, allowsLateWrites bool) (can
 		if err != nil {
 			return false, err
 		}
-		for _, command := range commands {
-			child := searchNode{stepIndex: node.stepIndex, snapshot: node.snapshot, pending: node.pending, next: &placement{write, node.stepIndex, command, node.last}}
+		for index, command := range commands {
+			hasUnknownChoice := redis.HasServerChoice(write.Queued) || index == len(commands)-1 && redis.HasInventedVariant(write.Sent)
+			child := searchNode{stepIndex: node.stepIndex, snapshot: node.snapshot, pending: node.pending, next: &placement{write, node.stepIndex, command, node.last, hasUnknownChoice}}
 			if node.stepIndex <= write.lastOnTimeIndex || node.next != nil && node.next.write == write.previous {
 				onTime = append(onTime, child)
 			} else if allowsLateWrites {
@@ -251,7 +268,8 @@ func (s *outcomeSearch) applySolution(isComplete bool) (order []*effect) {
 			return other != chosen && (other == nil || chosen == nil || other.stepIndex != chosen.stepIndex || !slices.Equal(other.command, chosen.command))
 		})
 		if chosen != nil {
-			write.Sent = chosen.command
+			write.Sent, unknown.hasUnknownChoice = chosen.command, chosen.hasUnknownChoice
+			write.Recorded, write.isBlocking = write.formatNonblocking(write.Recorded), false
 		}
 	}
 	isOrderUndecided := len(s.solutions) > 1 && !slices.ContainsFunc(s.writes, func(write *searchWrite) bool { return write.unknown.isUndecided })
@@ -276,9 +294,7 @@ func (s *outcomeSearch) executeRequest(request *keyRequest, recorded protocol.Re
 		})))
 		return err == nil, err
 	}
-	if request.isBlocking && len(recorded.Queued) == 0 { // in a transaction it does not block
-		recorded.Sent, recorded.Queued, recorded.Reply = []byte("*1\r\n$4\r\nEXEC\r\n"), recorded.Sent, slices.Concat([]byte("*1\r\n"), recorded.Reply)
-	}
+	recorded = request.formatNonblocking(recorded)
 	commands, comparedIndex := request.connection.adapter.AdaptRequest(&recorded)
 	if len(commands) == 0 {
 		return true, nil
@@ -287,12 +303,50 @@ func (s *outcomeSearch) executeRequest(request *keyRequest, recorded protocol.Re
 	return err == nil && request.hasReply && redis.Protocol.CompareReplies(slices.Concat(recorded.Queued, recorded.Sent), recorded.Reply, reply), err
 }
 
+// formatNonblocking puts recorded into a transaction if the request could block outside of one.
+func (r *keyRequest) formatNonblocking(recorded protocol.Recorded) protocol.Recorded {
+	if r.isBlocking && len(recorded.Queued) == 0 {
+		if recorded.Sent, recorded.Queued = []byte("*1\r\n$4\r\nEXEC\r\n"), recorded.Sent; r.hasReply {
+			recorded.Reply = slices.Concat([]byte("*1\r\n"), recorded.Reply)
+		}
+	}
+	return recorded
+}
+
+// addServerKeys adds the keys of the scratch server that no request names.
+func (s *outcomeSearch) addServerKeys() error {
+	reply, err := s.exchangeCommands(s.writes[0].setup, [][]byte{redis.FormatKeyListCommand()}, 0)
+	if err != nil {
+		return err
+	}
+	keys, err := redis.ParseKeyList(reply)
+	s.keys = append(s.keys, slices.DeleteFunc(keys, func(key redis.Key) bool { return slices.Contains(s.keys, key) })...)
+	return err
+}
+
+// takeSnapshot returns a snapshot whose Digest also covers its Deadlines.
 func (s *outcomeSearch) takeSnapshot() (*redis.Snapshot, error) {
 	reply, err := s.exchangeCommands(s.writes[0].setup, [][]byte{redis.FormatSnapshotCommand(s.keys)}, 0)
 	if s.snapshotTraffic += len(reply); err != nil {
 		return nil, err
 	}
-	return redis.ParseSnapshot(reply)
+	snapshot, err := redis.ParseSnapshot(reply)
+	if err != nil {
+		return nil, err
+	}
+	digest := []byte(snapshot.Digest)
+	for keyIndex, deadline := range snapshot.Deadlines {
+		known := s.deadlines[keyIndex]
+		index := slices.IndexFunc(known, func(other int64) bool { return max(other-deadline, deadline-other) <= deadlineTolerance.Milliseconds() })
+		if index < 0 {
+			index, s.deadlines[keyIndex] = len(known), append(known, deadline)
+		}
+		if index > 0 {
+			digest = fmt.Appendf(digest, ",%d:%d", keyIndex, index)
+		}
+	}
+	snapshot.Digest = string(digest)
+	return snapshot, nil
 }
 
 // runScript executes a command that restores or deletes keys.

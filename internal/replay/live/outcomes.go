@@ -8,6 +8,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/redis"
 )
 
 // The recorded service has either executed a write with an unknown outcome or dropped it. The replay decides as follows:
@@ -42,6 +43,8 @@ type unknownWrite struct {
 	mayBeModified bool
 	// isUndecided means that the later replies fit two outcomes that leave different states.
 	isUndecided bool
+	// hasUnknownChoice means that the write stores a choice of the server that no reply shows, such as the ID of an XADD.
+	hasUnknownChoice bool
 	// isPlanned means that an outcomeSearch has made the decision.
 	isPlanned bool
 	// isWithheld is the decision, which a sequencer makes again in each pass.
@@ -92,6 +95,9 @@ func completeUnknownWrites(effects []*effect, ending decode.Ending) {
 		case current.unknown == nil:
 			hasLaterReply = hasLaterReply || current.hasReply
 		case current.isBlocking && current.connection.protocol.Trials == nil: // see forwardRequest
+			if current.isRedis() && redis.IsBlockingPop(current.Sent) {
+				current.unknownPop = &unknownWrite{ending: cmp.Or(current.unknown.ending, ending)}
+			}
 			current.unknown = nil
 		case hasLaterReply && current.isOpaque && !isIndependent: // the peer has read it, and its output is part of a later reply
 			current.unknown = nil
@@ -99,6 +105,7 @@ func completeUnknownWrites(effects []*effect, ending decode.Ending) {
 			current.unknown.ending = cmp.Or(current.unknown.ending, ending, decode.EndingTimeout)
 		default:
 			current.unknown.ending = cmp.Or(current.unknown.ending, ending)
+			current.unknown.hasUnknownChoice = current.isRedis() && redis.HasServerChoice(slices.Concat(current.Queued, current.Sent))
 		}
 	}
 }
@@ -106,6 +113,10 @@ func completeUnknownWrites(effects []*effect, ending decode.Ending) {
 // isAnsweredByGateway reports whether a later reply confirms the write although its own is an error, which its server thus did not send.
 func (e *effect) isAnsweredByGateway() bool {
 	return e.unknown != nil && e.unknown.isConfirmed && e.hasReply && !e.isOpaque
+}
+
+func (e *effect) isRedis() bool {
+	return e.connection.protocol.Name == redis.Protocol.Name
 }
 
 func (e *effect) isWithheld() bool { return e.unknown != nil && e.unknown.isWithheld }
@@ -209,14 +220,17 @@ func (s *StandIn) ListUndecidedWrites() []causal.AccessID {
 
 // leavesStateUndecided is false for a write that was withheld together with an earlier one of its pipeline.
 func (w *unknownWrite) leavesStateUndecided() bool {
-	return w.isUndecided && (w.isPlanned || !w.isWithheld)
+	return w.isUndecided && (w.isPlanned || !w.isWithheld) || w.hasUnknownChoice && !w.isWithheld
 }
 
 // listWrites requires s.mutex.
 func (s *StandIn) listWrites(isListed func(*unknownWrite) bool) (sends []causal.AccessID) {
 	for _, client := range s.clients {
 		for _, write := range client.effects {
-			if write.unknown != nil && write.isComplete && isListed(write.unknown) {
+			if write.unknownPop != nil && !write.unknownPop.isUndecided { // the usual end of a worker
+				continue
+			}
+			if unknown := cmp.Or(write.unknown, write.unknownPop); unknown != nil && write.isComplete && isListed(unknown) {
 				sends = append(sends, causal.AccessID{Process: client.index, Number: write.sendAccess})
 			}
 		}

@@ -117,14 +117,14 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 		c.awaitClose(replyTimeout)
 		return errNotCompared
 	}
-	if current.isWithheld() {
+	if current.isWithheld() && current.unknownPop == nil {
 		if current.closesConnection && c.protocol.Trials != nil { // the locks of its transaction must be free for the next request
 			c.awaitClose(replyTimeout)
 		}
 		return errNotCompared
 	}
 	// A pop that the client abandoned would wait in the scratch service and take another client's element.
-	if !current.hasReply && current.isBlocking && len(current.successors) == 0 {
+	if !current.hasReply && current.isBlocking && (len(current.successors) == 0 || current.isWithheld()) {
 		return nil
 	}
 	requests, comparedIndex := [][]byte{current.Sent}, 0

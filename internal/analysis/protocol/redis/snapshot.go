@@ -40,6 +40,18 @@ const (
 		else redis.call('RESTORE', ARGV[i + 1], ARGV[i + 2], ARGV[i + 3], 'REPLACE', 'ABSTTL') end
 	end
 	return 1`
+	// keyListScript returns pairs of a database and a key.
+	keyListScript = `local result, database = {}, 0
+	repeat
+		redis.call('SELECT', database)
+		if #result / 2 + redis.call('DBSIZE') > 1000 then return redis.error_reply('the server has over 1,000 keys') end
+		for _, key in ipairs(redis.call('KEYS', '*')) do
+			result[#result + 1] = database
+			result[#result + 1] = key
+		end
+		database = database + 1
+	until redis.pcall('SELECT', database).err
+	return result`
 	// RestoredReply is the reply to a successful Snapshot.RestoreCommand.
 	RestoredReply = ":1\r\n"
 	// maxVariantCount bounds the result of ListVariants.
@@ -52,10 +64,28 @@ type Key struct {
 	Name     string
 }
 
-// Snapshot is the content of some keys. Equal digests mean equal contents, apart from the lengths of the times to live.
+// Snapshot is the content of some keys. Equal digests mean equal contents, apart from Deadlines.
 type Snapshot struct {
 	Digest         string
 	RestoreCommand []byte
+	// Deadlines has the expiry of each key in Unix milliseconds, or 0.
+	Deadlines []int64
+}
+
+// FormatKeyListCommand returns the command whose reply ParseKeyList takes.
+func FormatKeyListCommand() []byte { return formatKeyScript(keyListScript, nil) }
+
+// ParseKeyList returns all keys of a server, or an error if it has refused to list them.
+func ParseKeyList(reply []byte) (keys []Key, err error) {
+	parsed, _ := parseValue(reply)
+	if parsed.isError() {
+		return nil, fmt.Errorf("the reply %.80q is not a list of keys", reply)
+	}
+	for parsed.childCount > 0 {
+		database := parsed.takeChild()
+		keys = append(keys, Key{int(database.getInteger()), string(parsed.takeChild().content)})
+	}
+	return keys, nil
 }
 
 // FormatSnapshotCommand returns the command whose reply ParseSnapshot takes.
@@ -79,10 +109,13 @@ func ParseSnapshot(reply []byte) (*Snapshot, error) {
 		return nil, fmt.Errorf("the reply %.80q is not a snapshot", reply)
 	}
 	digest, arguments := string(parsed.takeChild().content), [][]byte{[]byte(restoreScript), []byte("0")}
+	var deadlines []int64
 	for parsed.childCount > 0 {
-		arguments = append(arguments, parsed.takeChild().content)
+		database, key, deadline, dump := parsed.takeChild().content, parsed.takeChild().content, parsed.takeChild().content, parsed.takeChild().content
+		milliseconds, _ := parseInteger(deadline)
+		arguments, deadlines = append(arguments, database, key, deadline, dump), append(deadlines, milliseconds)
 	}
-	return &Snapshot{digest, formatCommand("EVAL", arguments...)}, nil
+	return &Snapshot{digest, formatCommand("EVAL", arguments...), deadlines}, nil
 }
 
 // SessionSetup is the state of a connection on which its commands depend.
@@ -126,6 +159,9 @@ func GetScope(recorded *protocol.Recorded, database int) (scope Scope) {
 		found, interpreter, keyCount := findCommand([]byte(name)), session{}, len(scope.Keys)
 		switch commands = rest; {
 		case found.class == classTransaction, found.class == classSubscription:
+		case name == "MOVE" && len(arguments) == 2:
+			target, _ := parseInteger(arguments[1])
+			scope.Keys = append(scope.Keys, Key{database, string(arguments[0])}, Key{int(target), string(arguments[0])})
 		case found.interpret == nil, strings.HasPrefix(name, "EVAL"), strings.HasPrefix(name, "FCALL"), name == "COPY" && len(arguments) > 3: // COPY with DB
 			scope.IsIrreversible = true
 		case strings.HasPrefix(name, "FLUSH") && bytes.HasPrefix(recorded.Reply, []byte("-")):
@@ -152,6 +188,26 @@ func FormatChoiceQuery(command []byte) []byte {
 		return formatCommand("XINFO", []byte("STREAM"), arguments[0])
 	}
 	return nil
+}
+
+// HasServerChoice reports whether FormatChoiceQuery has a result for one of commands.
+func HasServerChoice(commands []byte) bool {
+	for len(commands) > 0 && FormatChoiceQuery(commands) == nil {
+		_, _, commands = parseCommand(commands)
+	}
+	return len(commands) > 0
+}
+
+// HasInventedVariant reports whether the last result of ListVariants for command has a value that no reply shows.
+func HasInventedVariant(command []byte) bool {
+	name, _, _ := parseCommand(command)
+	return name == "XADD" && HasServerChoice(command)
+}
+
+// IsBlockingPop reports whether command is one such as BLPOP, BLMOVE or BZPOPMIN.
+func IsBlockingPop(command []byte) bool {
+	name, _, _ := parseCommand(command)
+	return name == "BLMOVE" || strings.HasPrefix(name, "B") && strings.Contains(name, "POP")
 }
 
 // findGeneratedID returns the index of the "*" among the arguments of XADD, or 0.
