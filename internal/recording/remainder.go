@@ -166,6 +166,9 @@ func (c *Catalog) findRemovedScripts(ctx context.Context, run *quorum.Run) (map[
 	if err != nil {
 		return nil, err
 	}
+	if len(manifest.Scripts) == 0 { // an agent has saved only a segment without events after the removal
+		return selectRemoved([]string{scriptPrefix, endedPrefix})
+	}
 	var names []string
 	for _, script := range manifest.Scripts {
 		names = append(names, getScriptRecordName(script.ID), getEndedRecordName(script.ID))

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/capture/segment"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
@@ -175,6 +176,20 @@ func TestRepeatedEndOfARemovedScriptIsRemoved(t *testing.T) {
 	}
 	f.runMaintenance()
 	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
+func TestStreamWithoutScriptsRevivesNoRemovedRun(t *testing.T) {
+	f := startFixture(t)
+	for _, run := range []string{"removed", "reused"} {
+		f.SaveRun(run, 1)
+		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, run, false))
+		f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "heartbeat"}).AddSegment(segment.Metadata{}))
+	}
+	f.saveScript("reused", "later", 0, 0)
+	f.advanceClocks(time.Minute)
+	f.runMaintenance()
+	f.requireRuns("reused")
+	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), []string{"later"})
 }
 
 // saveRemainder removes a run while its script is running, and saves the events from firstIndex on.
