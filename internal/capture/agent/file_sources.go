@@ -83,6 +83,7 @@ type sourceTable struct {
 	// watchCount is the number of calls of watchPath. Once isStopping is set, each checks one more time.
 	watchCount atomic.Int64
 	isStopping atomic.Bool
+	areNeeded  atomic.Bool // the latest argument of ring.Reader.SetNeedsSources
 }
 
 func (t *sourceTable) findSource(key sourceKey) (source *fileSource, isActive bool) {

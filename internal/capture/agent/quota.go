@@ -62,12 +62,13 @@ func (a *Agent) distributeRingQuota() {
 func (a *Agent) updatePressure() {
 	isHostPressed := a.isPaused || !a.clocks.hasQuorum.Load() || a.uploader.memorySize.Load() > maxAgentMemory/4
 	// Once the spool has no room for blocks, only their files can prevent an overflow. They have to be known by then.
-	hasAnyTransfer, needsSources := false, !a.uploader.spool.hasRoomForBlocks(2*maxRunMemory)
+	hasAnyTransfer, needsSources := false, !a.uploader.spool.hasRoomForBlocks(2*maxRunMemory) && a.uploader.spool.usedSize.Load() != 0
+	a.sources.areNeeded.Store(needsSources)
 	for _, r := range a.runs {
 		isPressed := isHostPressed || r.events.memorySize.Load() > maxRunMemory/4
 		hasTransfer, isNearOverflow := false, false
 		for s := range r.scripts {
-			s.reader.SetNeedsSources(needsSources && a.uploader.spool.usedSize.Load() != 0)
+			s.reader.SetNeedsSources(needsSources)
 			// A script that only reads cannot overflow, since the shim omits those payloads.
 			usedCount := s.reader.GetUsedChunkCount()
 			isNearOverflow = isNearOverflow || usedCount > s.chunkLimit*9/10 || s.transfer.hasRepeatedBlock && usedCount > s.chunkLimit/2

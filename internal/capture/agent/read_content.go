@@ -115,9 +115,22 @@ func (a *Agent) loadPayload(s *script, read fileRead) savedRead {
 	return savedRead{payload: payload}
 }
 
+// waitForResentSource waits for the descriptor of an inactive source, which the shim sends again before a read if sources are needed.
+// A block that overtook it would have no location, and would be spooled beyond blockCopyPercent.
+func (a *Agent) waitForResentSource(s *script, key sourceKey) {
+	isAwaited := false
+	waitForSentFile(func() bool {
+		source, isActive := a.sources.findSource(key)
+		isAwaited = source != nil && !isActive && a.sources.areNeeded.Load()
+		return !isAwaited || s.transfer.hasUnsentSource.Load()
+	})
+	s.transfer.hasUnsentSource.CompareAndSwap(false, isAwaited)
+}
+
 // fillBlocks completes the blocks that planBlocks has returned for series.
 func (a *Agent) fillBlocks(s *script, series []fileRead, blocks []*fileBlock) error {
 	const hasherCount = 4
+	a.waitForResentSource(s, series[0].source)
 	reader := &seriesReader{agent: a, script: s, series: series}
 	defer reader.closeFile()
 	var hashers errgroup.Group

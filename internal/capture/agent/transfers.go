@@ -36,6 +36,8 @@ type transferState struct {
 	hasRepeatedBlock bool // in another payload
 	// hasLostSource is set once a descriptor has failed to arrive, so that further reads do not wait for it.
 	hasLostSource atomic.Bool
+	// hasUnsentSource is the same for waitForResentSource, whose timeout must not turn an omitted read into a gap.
+	hasUnsentSource atomic.Bool
 }
 
 // addRead reports whether read is sequential.
