@@ -181,6 +181,9 @@
 #define QUERY_INTERPRETER 0x69
 #define QUERY_EXTENSION 0x65
 #define QUERY_LIBRARY 0x6c
+#define QUERY_SHELL 0x73
+#define QUERY_INPUT 0x30
+#define QUERY_DESCRIPTOR 0x64
 #define QUERY_END 0x100
 #define EXCLUSION_SLOT_SIZE 0x1e000
 #define EXCLUSION_SLOT_OFFSET 0x8041000
@@ -457,8 +460,9 @@ struct ring_header {
   uint32_t exclusion_generation;
   uint32_t has_write_lease;
   uint32_t excluded_pipes[4];
+  uint16_t excluded_prefixes[4];
 };
-_Static_assert(sizeof(struct ring_header) == 3832, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 3840, "layout differs from Go");
 
 struct automaton_state {
   uint16_t first;

@@ -59,7 +59,7 @@ static bool record_call(struct record_thread *thread) {
     check_opened_script(thread, &call);
   if (call.number == SYS_read && ring->exclusion_state_count | ring->exclusion_generation &&
       call.result > 0)
-    check_piped_script(thread, call.arguments[0]);
+    check_piped_script(thread, &call);
 
   if (is_access) {
     begin_record(thread, KIND_EXIT, call.number, 0, NULL, call.result, true);

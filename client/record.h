@@ -53,6 +53,7 @@ struct process {
   bool catches_termination; // whether the shim handles the TERMINATION_SIGNALS that kill the script
   bool has_changed_directory;
   bool is_excluded;             // see check_opened_script
+  uint32_t opened_pipe;         // the inode of what a shell last opened, if that is a pipe
   int changed_descriptor_limit; // exceeds each descriptor with DESCRIPTOR_CHANGED
   uint16_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
 };
@@ -236,7 +237,7 @@ bool create_view(const struct call *call, const struct stat *status, const char 
 // record_exclusion.c
 long map_exclusion(int ring_descriptor);
 bool is_exec_excluded(const char *path, uint64_t argv);
-void check_piped_script(struct record_thread *thread, int descriptor);
+void check_piped_script(struct record_thread *thread, const struct call *call);
 void check_opened_script(struct record_thread *thread, const struct call *call);
 
 // record_seccomp.c

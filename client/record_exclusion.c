@@ -112,12 +112,15 @@ static OUT_OF_LINE void resolve_path(const char *path, char *resolved) {
   }
 }
 
+static bool match_command(int query) {
+  bool needs_arguments = query == QUERY_INPUT || query == QUERY_DESCRIPTOR;
+  return match_query(query, executable_path, needs_arguments ? (uint64_t)(initial_stack + 2) : 0) ||
+         match_query(query, (char *)initial_stack[1], (uint64_t)(initial_stack + 2));
+}
+
 // A multi-call program such as BusyBox is an interpreter only by its arguments. Without /proc the
 // program is unknown, and may be one.
-static bool is_interpreter(void) {
-  return !*executable_path || match_query(QUERY_INTERPRETER, executable_path, 0) ||
-         match_query(QUERY_INTERPRETER, (char *)initial_stack[1], (uint64_t)(initial_stack + 2));
-}
+static bool is_interpreter(void) { return !*executable_path || match_command(QUERY_INTERPRETER); }
 
 // Returns whether path is the first argument of an interpreter that is no option.
 static bool is_interpreted_argument(const char *path) {
@@ -167,9 +170,21 @@ static void exclude_process(struct record_thread *thread, int gap_reason) {
 }
 
 #define EXCLUDED_PIPE(inode) ring->excluded_pipes[(inode) % 4]
+#define EXCLUDED_PREFIX(inode) ring->excluded_prefixes[(inode) % 4]
 static uint32_t get_pipe_inode(int descriptor) {
   struct stat status;
   return identify_descriptor(descriptor, &status) && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
+}
+
+static uint16_t hash_prefix(uint64_t prefix) { return prefix * 0x9e3779b97f4a7c15 >> 48; }
+
+static bool mark_output_pipe(uint16_t prefix_hash) {
+  uint32_t inode = get_pipe_inode(1);
+  if (inode) {
+    STORE(EXCLUDED_PREFIX(inode), prefix_hash);
+    STORE(EXCLUDED_PIPE(inode), inode);
+  }
+  return inode;
 }
 
 // Follows an open. A program may interpret a script that its arguments name, and an interpreter may
@@ -177,58 +192,59 @@ static uint32_t get_pipe_inode(int descriptor) {
 OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct call *call) {
   const uint64_t *arguments = call->arguments + call->spec->buffers[0].argument;
   const char *path = (const char *)arguments[0];
-  bool is_argument = has_argument_suffix(get_file_name(path));
-  if (arguments[1] & (O_ACCMODE | O_CREAT | O_PATH) ||
-      !(is_argument || (is_interpreter() && !match_query(QUERY_LIBRARY, path, 0))) ||
+  if (arguments[1] & (O_ACCMODE | O_CREAT | O_PATH))
+    return;
+  bool is_argument = has_argument_suffix(get_file_name(path)), may_interpret = is_interpreter();
+  if (may_interpret && match_command(QUERY_SHELL))
+    thread->process->opened_pipe = get_pipe_inode(call->result);
+  if (!(is_argument || (may_interpret && !match_query(QUERY_LIBRARY, path, 0))) ||
       !is_script_excluded(call->result, path))
     return;
-  uint32_t inode = is_argument && !is_interpreter() ? get_pipe_inode(1) : 0;
-  if (inode) // as for cat
-    STORE(EXCLUDED_PIPE(inode), inode);
+  uint64_t prefix = 0;
+  if (IS_PERMITTED(QUERIES))
+    INVOKE(SYS_pread64, call->result, &prefix, sizeof prefix, 0);
+  if (!is_argument || !may_interpret) // as for "cat FILE" and "cat <FILE"
+    mark_output_pipe(hash_prefix(prefix));
   exclude_process(thread, is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT);
-}
-
-// Returns the descriptor that a path such as /dev/fd/63 names, or -1.
-static int parse_descriptor_path(const char *path) {
-  if (!has_prefix(path, "/dev/fd/") && !has_prefix(path, "/proc/self/fd/"))
-    return is_equal(path, "-") || is_equal(path, "/dev/stdin") ? 0 : -1;
-  unsigned descriptor = 0;
-  for (path = get_file_name(path); *path >= '0' && *path <= '9'; path++)
-    descriptor = descriptor * 10 + *path - '0';
-  return *path ? -1 : (int)descriptor;
 }
 
 // Returns the descriptor that has the script, or -1 if the arguments name a file or code.
 static int find_script_descriptor(void) {
-  char **argument = (char **)initial_stack + 2;
-  for (; measure_checked((uint64_t)*argument, SIZE_MAX) > 0; argument++) {
-    const char *option = *argument;
-    if ((*option != '-' && *option != '+') || !option[1])
-      return parse_descriptor_path(option);
-    // A name follows each of --, -m and -M.
-    while (*++option && *option != '-' && *option != 'm' && *option != 'M') {
-      if (*option == 's')
-        return 0;
-      if (*option == 'o' || *option == 'O' || *option == 'W' || *option == 'X') {
-        // The value, as in -o pipefail, is no path. Python's -O has none.
-        argument += !option[1] && measure_checked((uint64_t)argument[1], SIZE_MAX) > 0 &&
-                    *argument[1] != '-' && get_file_name(argument[1]) == argument[1] &&
-                    !match_query(QUERY_EXTENSION, argument[1], (uint64_t)(initial_stack + 1));
-        break;
-      }
+  if (match_command(QUERY_INPUT))
+    return 0;
+  if (!match_command(QUERY_DESCRIPTOR))
+    return -1;
+  for (char **argument = (char **)initial_stack + 2;
+       measure_checked((uint64_t)*argument, SIZE_MAX) >= 0; argument++)
+    if (has_prefix(*argument, "/dev/fd/") || has_prefix(*argument, "/proc/self/fd/")) {
+      unsigned descriptor = 0;
+      for (const char *digit = get_file_name(*argument); *digit; digit++)
+        descriptor = descriptor * 10 + *digit - '0';
+      return descriptor;
     }
-  }
-  return *argument ? -1 : 0;
+  return -1;
 }
 
-// Follows a read of descriptor, and precedes the record of its payload.
-OUT_OF_LINE void check_piped_script(struct record_thread *thread, int descriptor) {
+// Follows a read, and precedes the record of its payload.
+OUT_OF_LINE void check_piped_script(struct record_thread *thread, const struct call *call) {
   const uint32_t *pipes = ring->excluded_pipes;
-  if (!(pipes[0] | pipes[1] | pipes[2] | pipes[3]) || thread->process->is_excluded)
+  if (!(pipes[0] | pipes[1] | pipes[2] | pipes[3]) || thread->process->is_excluded ||
+      thread->descriptor_flags & DESCRIPTOR_SOCKET ||
+      (!IS_PERMITTED(QUERIES) && find_script_descriptor() < 0)) // a filter may kill at fstat
+    return;
+  uint32_t inode = get_pipe_inode(call->arguments[0]);
+  if (!inode || LOAD(EXCLUDED_PIPE(inode)) != inode)
     return;
   int script_descriptor = find_script_descriptor();
-  uint32_t inode = script_descriptor >= 0 ? get_pipe_inode(script_descriptor) : 0;
-  if (inode && LOAD(EXCLUDED_PIPE(inode)) == inode && is_interpreter() &&
-      get_pipe_inode(descriptor) == inode)
+  uint16_t prefix_hash = LOAD(EXCLUDED_PREFIX(inode));
+  if (script_descriptor >= 0 && get_pipe_inode(script_descriptor) == inode) {
     exclude_process(thread, 0);
+  } else if (match_command(QUERY_SHELL)) {
+    // A shell opens what it sources, unlike the pipe of $(...). Its "read" takes single bytes.
+    if (thread->process->opened_pipe == inode && (int)call->arguments[0] && call->arguments[2] > 1)
+      exclude_process(thread, SOURCED_EXCLUDED_SCRIPT);
+  } else if (call->result >= 8 && hash_prefix(read_integer(call->arguments[1], 8)) == prefix_hash &&
+             get_pipe_inode(0) == inode && mark_output_pipe(prefix_hash)) { // a filter of the text
+    exclude_process(thread, is_interpreter() ? SOURCED_EXCLUDED_SCRIPT : 0);
+  }
 }

@@ -10,6 +10,6 @@
 
 **Option that lost.** Excluding every reader would drop the parent of `$(wc -l rotate_keys.sh)`.
 
-**Not covered.** A program in between, such as `sed` or `ssh`, is recorded with what it reads, as every reader of an excluded program's output is. The ring has four entries, so concurrent pipelines can overwrite each other's.
+**Not covered.** [Some programs in between](reader-of-excluded-pipe-misjudged.md) are recorded with what they read. The ring has four entries, so concurrent pipelines can overwrite each other's.
 
 **Test.** `TestExcludedScriptInPipeIsNotRecorded`. `TestKnownIssues/excluded-script-in-pipe-is-recorded` shows what remains.

@@ -8,7 +8,7 @@
 
 **Fix.** `find_script_descriptor` replaces it. It knows `+` options, `-s` among other letters, the values of `-o`, `-O`, `-W` and `-X`, and paths such as `/dev/stdin` and `/dev/fd/63`. A read of that pipe through any descriptor excludes the interpreter.
 
-**Not covered.** Other options with a separate value, such as `perl -I lib`.
+**Regression.** That parser was [replaced](reader-of-excluded-pipe-misjudged.md), since it misjudged other options in both directions.
 
 **Cost.** Once an excluded script was piped, a process without a script argument makes an `fstat` for each read. An interpreter for which `s` means something else, as in `python -Es count.py`, is unrecorded if it reads that pipe.
 

@@ -12,6 +12,9 @@ import (
 const (
 	AnyArgument  = `[^\x00]*\x00`
 	AnyDirectory = `(?:[^\x00]*/)?`
+
+	anyArguments      = "(?:" + AnyArgument + ")*"
+	interpreterPrefix = AnyDirectory + `(?:busybox\x00|-)?`
 )
 
 // JoinAlternatives returns an expression that matches any of expressions, and nothing if there are none.
@@ -29,13 +32,33 @@ func buildNameExpression(isSelected func(program) bool) string {
 
 // BuildInterpreterExpression matches the path of an interpreter or a shell, or of BusyBox with the name of one, and any further arguments.
 func BuildInterpreterExpression() string {
-	return AnyDirectory + `(?:busybox\x00|-)?` + buildNameExpression(program.isInterpreter) + "(?:" + AnyArgument + ")*"
+	return interpreterPrefix + buildNameExpression(program.isInterpreter) + anyArguments
+}
+
+// BuildShellExpression is BuildInterpreterExpression for shells only.
+func BuildShellExpression() string {
+	return interpreterPrefix + buildNameExpression(func(p program) bool { return p.kind == kindShell }) + anyArguments
+}
+
+// BuildInputScriptExpression matches the path and the arguments of an interpreter whose script is its standard input.
+func BuildInputScriptExpression() string {
+	return interpreterPrefix + joinPrograms(program.isInterpreter, func(p program) string {
+		operands := []string{"-", "/dev/stdin"}
+		if p.kind == kindShell {
+			operands = append(operands, `-[^\x00c-]*s[^\x00c]*`)
+		}
+		return p.buildOptionsExpression() + "(?:" + JoinAlternatives(operands...) + `\x00` + anyArguments + ")?"
+	})
+}
+
+// BuildDescriptorScriptExpression matches those of an interpreter whose script is a path such as /dev/fd/63.
+func BuildDescriptorScriptExpression() string {
+	return interpreterPrefix + joinPrograms(program.isInterpreter, program.buildOptionsExpression) + `/(?:dev|proc/self)/fd/[0-9]+\x00` + anyArguments
 }
 
 // BuildScriptFileExpression matches a path with the extension of a script, followed by the arguments of the program that opens it.
 // Only to Ansible is a YAML file a script.
 func BuildScriptFileExpression() string {
-	const anyArguments = "(?:" + AnyArgument + ")*"
 	playbook := `ya?ml\x00` + anyArguments + AnyDirectory + "ansible-playbook"
 	return `[^\x00]*\.` + JoinAlternatives(append(strings.Fields(scriptExtensions), playbook)...) + `\x00` + anyArguments
 }
@@ -49,18 +72,24 @@ const LibraryExpression = `[^\x00]*/(?:(?:lib|lib64|share)/` + AnyDirectory +
 
 // BuildScriptPrefixExpression matches the path of an interpreter and its arguments, up to the first byte of its script.
 func BuildScriptPrefixExpression() string {
+	return AnyDirectory + joinPrograms(func(p program) bool { return p.kind != kindWrapper },
+		func(p program) string { return AnyArgument + p.buildOptionsExpression() })
+}
+
+// joinPrograms matches the name of a selected program, followed by its expression from buildArguments.
+func joinPrograms(isSelected func(program) bool, buildArguments func(program) string) string {
 	var described []program
 	var expressions []string
 	for _, name := range slices.Sorted(maps.Keys(programs)) {
 		current := programs[name]
-		if current.kind == kindWrapper || slices.Contains(described, current) {
+		if !isSelected(current) || slices.Contains(described, current) {
 			continue
 		}
 		described = append(described, current)
 		names := buildNameExpression(func(p program) bool { return p == current })
-		expressions = append(expressions, names+AnyArgument+current.buildOptionsExpression())
+		expressions = append(expressions, names+buildArguments(current))
 	}
-	return AnyDirectory + JoinAlternatives(expressions...)
+	return JoinAlternatives(expressions...)
 }
 
 // buildOptionsExpression matches what skipOptions skips before a script.

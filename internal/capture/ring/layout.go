@@ -116,6 +116,8 @@ type Header struct {
 	HasWriteLease uint32
 	// ExcludedPipes has the inodes of pipes that may carry the text of an excluded script, at the index of their low bits.
 	ExcludedPipes [4]uint32
+	// ExcludedPrefixes has a hash of the first 8 bytes of each of those scripts.
+	ExcludedPrefixes [4]uint16
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

@@ -197,3 +197,40 @@ echo 'echo $((4700 + 11)) >/dev/null' | sh; wc -l rot*.sh | while read line; do 
 		}
 	}
 }
+
+func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
+	cluster := testcluster.Start(t, "[recording]\nexclude = [\"rotate_keys*\"]")
+	directory := t.TempDir()
+	for name, content := range map[string]string{
+		"rotate_keys.sh": "#!/bin/sh\n/bin/true private-text; echo KEY-$((6 * 7))\n", "rotate_keys.pl": `print "KEY-", 6 * 7, "\n" # private-text`,
+		"count.pl": `<STDIN>; print "KEY-", 6 * 7, "\n"`, "count.py": "input(); print(f'KEY-{6 * 7}')",
+	} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	runCount := 0
+	for code, isRecorded := range map[string]bool{
+		"wc -l rot*.sh | perl -I/usr/lib count.pl": true, "wc -l rot*.sh | $0 -Es count.py": true, "cp count.py count; wc -l rot*.sh | $0 -O count": true,
+		"read line < <(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "exec 3< <(wc -l rot*.sh); read -u 3; echo KEY-$((6 * 7))": true,
+		"count=$(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "wc -l rot*.sh | sed 's/.*/echo KEY-$((6 * 7))/' | sh": true,
+
+		"source <(cat rot*.sh)": false, "cat rot*.sh | source /dev/stdin": false, "cat rot*.sh | sh -c '. /dev/stdin'": false,
+		"cat rot*.sh | bash --rcfile /dev/null": false, "setsid -w bash --rcfile <(cat rot*.sh) -ic : 2>/dev/null": false,
+		"cat rot*.pl | perl -I lib": false, "perl <(cat rot*.pl)": false, "cat rot*.sh | busybox sh": false,
+		"cat rot*.sh | cat | sed 1d | bash": false, "cat rot*.sh | perl -pe 1 | sh": false, "sed 1d <rot*.sh | sh": false,
+	} {
+		runCount++
+		run := fmt.Sprint("run", runCount)
+		command := cluster.NewCommand("record", "--required", "--run", run, "--name", "main", "bash", "-c", code+"; true", python)
+		command.Dir = directory
+		recorded, dump := testcluster.RequireOutput(t, command), cluster.RequireSuccess("dump", "--reveal", run)
+		hasOutput, hasText := strings.Contains(dump, secretOutput), strings.Contains(dump, "private-text")
+		if recorded != secretOutput+"\n" || hasOutput != isRecorded || hasText {
+			t.Errorf("%s printed %q; the dump has that = %t, expected %t, and has the script = %t", code, recorded, hasOutput, isRecorded, hasText)
+		}
+		if replayed := cluster.RunCommand("replay", run); replayed.ExitStatus != 0 && (isRecorded || !strings.Contains(replayed.Stderr, "exclude")) {
+			t.Errorf("the replay of %s is %+v, expected success or the gap of an exclusion", code, replayed)
+		}
+	}
+}

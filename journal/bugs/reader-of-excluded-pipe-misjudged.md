@@ -1,0 +1,17 @@
+# The reader of a pipe from an excluded script was misjudged
+
+**Found by** an independent test of the fixes of the client.
+
+**Symptom.** `wc -l rotate_keys.sh | perl -I/usr/lib count.pl` left Perl unrecorded, which was a regression. The excluded script was recorded after `source <(cat FILE)`, `source /dev/stdin`, `bash --rcfile`, `perl -I lib`, or a filter.
+
+**Cause.** The shim parsed the options of all interpreters alike, and followed only the first pipe.
+
+**Fix.** The automaton answers from the table of programs that also names scripts. A shell that opens a marked pipe and reads it in blocks is excluded, with a gap. A filter between two pipes that reads the first 8 bytes of the script is excluded, and marks its output. So does `cat <FILE`.
+
+**Option that lost.** Marking the output of every reader would drop the shell of `md5sum *.sh | awk ... | sh`.
+
+**Cost.** Once a pipe is marked, each `read` except of a socket has a `statx`. With any exclusion, so has each open of a shell. `$(</dev/stdin)` on a marked pipe looks like `source`, and gets its gap.
+
+**Open.** `excluded-script-in-pipe-is-recorded`: a filter is recorded, as are its readers, if an earlier program has changed those 8 bytes. So is a last reader that is no interpreter, such as `ssh`.
+
+**Test.** `TestReaderOfAPipeIsExcludedOnlyForTheScript`.
