@@ -86,6 +86,31 @@ func TestSQLErrorIsBlamedOnlyOnAStatementThatCanCauseIt(t *testing.T) {
 	})
 }
 
+func TestIndirectWriteExplainsARejection(t *testing.T) {
+	addRace := func(check, write, commandTag, rejected, fields string) func(a, b, c script) {
+		return func(a, b, _ script) {
+			a.setSecond(1).connectPostgres().runStatement(check, "SELECT 0", "I")
+			b.setSecond(2).connectPostgres().runStatement(write, commandTag, "I")
+			a.setSecond(4).rejectStatement(rejected, fields).ExitProcess(1)
+		}
+	}
+	addBlock := func(body string) func(a, b, c script) {
+		return addRace("SELECT * FROM hosts", "DO $$ BEGIN "+body+"; END $$", "DO", "UPDATE hosts SET addr = 'b' WHERE id = 1",
+			"C42703\x00Mcolumn \"addr\" does not exist")
+	}
+	addUpdate := func(assignment string) func(a, b, c script) {
+		return addRace("SELECT seen FROM leases WHERE ip = 'x1' AND active", "UPDATE leases SET "+assignment+" WHERE id = 1", "UPDATE 1",
+			"INSERT INTO leases (id, ip, active) VALUES (2, 'x1', true)", "C23505\x00Mduplicate key\x00DKey (ip)=(x1) already exists.")
+	}
+	runTimedTests(t, map[string]timedTest{
+		"block drops the column":      {addBlock("ALTER TABLE hosts DROP COLUMN addr"), "b (may have )?changed", ""},
+		"block drops another column":  {addBlock("ALTER TABLE hosts DROP COLUMN site"), "cause: error", "changed"},
+		"block updates the column":    {addBlock("UPDATE hosts SET addr = 'c'"), "cause: error", "changed"},
+		"update of a checked column":  {addUpdate("active = true"), "b (may have )?changed.* may be why", "inserted"},
+		"update of a selected column": {addUpdate("seen = true"), "cause: error", "changed"},
+	})
+}
+
 func hasLostUpdate(t *testing.T, log event.Log) bool {
 	t.Helper()
 	races := inspecttest.RequireValue(newTestExplainer(t, log).ListRaces(t.Context(), nil, 0)).Races

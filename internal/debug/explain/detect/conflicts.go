@@ -23,8 +23,10 @@ const (
 )
 
 var (
-	getPreconditionPattern = graph.CompileLazily(`(?i)\r\nif-(match|none-match|unmodified-since):`)
-	getRepetitionPattern   = graph.CompileLazily(`(?i)already|exists|duplicate|taken`)
+	getPreconditionPattern  = graph.CompileLazily(`(?i)\r\nif-(match|none-match|unmodified-since):`)
+	getRepetitionPattern    = graph.CompileLazily(`(?i)already|exists|duplicate|taken`)
+	getConditionPattern     = graph.CompileLazily(`(?is)\bwhere\b.*`)
+	getSchemaRemovalPattern = graph.CompileLazily(`\b(drop|rename)(\b|_)`)
 	// getViolatedKeyPattern matches the values in the detail of a PostgreSQL error.
 	getViolatedKeyPattern = graph.CompileLazily(`\)=\(([^\x00]*?)\) `)
 )
@@ -79,7 +81,7 @@ func (d *Detector) rateViolation(rejected, write *graph.Operation, check *graph.
 		}
 		return linkPossible
 	case rejected.HasError(protocol.ErrorDuplicate) && write.IsUpdate():
-		return rateUpdatedValues(rejected, write)
+		return rateUpdatedValues(rejected, write, check)
 	case hasKey, rejected.HasError(protocol.ErrorDuplicate) && !rejected.IsWide() && rejected.KeyColumns == write.KeyColumns:
 		return linkEstablished
 	case rejected.HasError(protocol.ErrorDuplicate) && len(values) > 0:
@@ -96,13 +98,22 @@ func (d *Detector) rateViolation(rejected, write *graph.Operation, check *graph.
 }
 
 // rateUpdatedValues is rateConflict for a duplicate key and an update, which can have made it only by a value that it set.
-func rateUpdatedValues(rejected, update *graph.Operation) conflictLink {
+// The error omits the columns in the predicate of a partial index, so a column in the condition of check, which may be nil, also counts.
+func rateUpdatedValues(rejected, update *graph.Operation, check *graph.Request) conflictLink {
 	link, message := linkExcluded, strings.ToLower(string(rejected.Received))
 	namesColumns := getViolatedKeyPattern().Match(rejected.Received)
+	var condition string
+	if check != nil {
+		condition = strings.ToLower(string(getConditionPattern().Find(check.Sent)))
+	}
 	for _, own := range update.ListKeyCandidates(update.Key) {
 		isNamed := graph.ContainsWord(message, strings.ToLower(string(own.Field)))
 		switch {
-		case !own.IsWrite() || namesColumns && !isNamed:
+		case !own.IsWrite():
+		case namesColumns && !isNamed:
+			if len(own.Field) > 0 && graph.ContainsWord(condition, strings.ToLower(string(own.Field))) {
+				link = max(link, linkPossible)
+			}
 		case own.Value.State != protocol.StateKnown:
 			link = max(link, linkPossible)
 		case !graph.ContainsWord(message, strings.ToLower(string(own.Value.Bytes))):
@@ -124,14 +135,21 @@ func lacksDefinition(rejected *graph.Operation) bool {
 func (d *Detector) rateDefinition(rejected, write *graph.Operation) conflictLink {
 	link, names := linkExcluded, graph.ListQuotations(strings.ToLower(string(rejected.Received)))
 	for _, statement := range d.listStatements(write) {
+		text := strings.ToLower(string(statement.Sent))
+		hasName := len(names) > 0 && graph.ContainsWord(text, names[0][strings.LastIndexByte(names[0], '.')+1:])
 		switch {
-		case !statement.Action.HasAny(protocol.ActionDefine) || statement.IsFailed():
+		case statement.IsFailed():
+		case !statement.Action.HasAny(protocol.ActionDefine):
+			// The recording does not show which statements of a block or a procedure ran.
+			if hasName && statement.Action.HasAny(protocol.ActionScript) && getSchemaRemovalPattern().MatchString(text) {
+				link = max(link, linkProbable)
+			}
 		case len(names) == 0:
 			link = linkProbable
-		case graph.ContainsWord(strings.ToLower(string(statement.Sent)), names[0][strings.LastIndexByte(names[0], '.')+1:]):
+		case hasName:
 			return linkEstablished
 		default:
-			link = linkPossible
+			link = max(link, linkPossible)
 		}
 	}
 	return link
