@@ -166,7 +166,8 @@ func TestQuarantineCountsTowardTheQuota(t *testing.T) {
 	f.quota = 100_000
 	f.StartStore(0)
 	f.waitUntilQuarantined("store1/expired")
-	if status := f.GetStatus(0); status.IsWritable || status.QuarantinedBytes < f.quota || status.StoredBytes >= f.quota {
+	f.WaitUntilCaughtUp() // an empty store is not writable until it has reached a peer, whatever its quota
+	if status := f.GetStatus(0); status.IsWritable || status.IsJoining || status.QuarantinedBytes < f.quota || status.StoredBytes >= f.quota {
 		t.Fatalf("the status is %+v, expected a store that is full only with its quarantine", status)
 	}
 	requireSuccess(t, f.client.DeleteQuarantine(t.Context(), "store1"))
