@@ -4,6 +4,7 @@ package shimtest
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,6 +27,9 @@ import (
 )
 
 const ringVariable, deniedVariable = "SHIMTEST_RING", "SHIMTEST_DENIED"
+
+// commandTimeout turns a hang into a failure of its own test.
+const commandTimeout = 10 * time.Minute
 
 // RunMain is the TestMain of a package that calls Record, which starts the test binary as the launcher.
 func RunMain(m *testing.M) {
@@ -103,7 +107,9 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	executable, err := os.Executable()
 	requireSuccess(t, err)
 	launchedArgv := slices.Concat(options.Launcher, []string{executable}, argv)
-	command := exec.CommandContext(t.Context(), launchedArgv[0], launchedArgv[1:]...)
+	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, launchedArgv[0], launchedArgv[1:]...)
 	command.Env = append(os.Environ(), ringVariable+"="+ringPath, fmt.Sprint(deniedVariable, "=", options.Denied))
 	if command.Stdout, command.Stderr = &stdout, &stderr; options.Stdout != nil {
 		command.Stdout = options.Stdout
@@ -127,6 +133,7 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	requireSuccess(t, err)
 	drainRing(reader, log)
 	<-exited
+	requireSuccess(t, ctx.Err())
 	status, _ := command.ProcessState.Sys().(syscall.WaitStatus)
 	log.finish(int64(status))
 	if processes := log.ListProcesses(); len(processes) > 0 && processes[0].AccessCount == 0 {

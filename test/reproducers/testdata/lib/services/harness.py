@@ -7,7 +7,6 @@ import socket
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import traceback
 from typing import Any, Callable
@@ -90,38 +89,6 @@ class Client:
     def stop_process(self) -> None:
         self.process.stdin.close()
         self.process.wait(120)
-
-
-class DelayProxy:
-    """A TCP proxy that delays the bytes of one direction while its event is clear."""
-
-    def __init__(self, target_port: int) -> None:
-        self.target_port = target_port
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.port = self.listener.getsockname()[1]
-        self.connections = []  # one {"request": Event, "reply": Event} per accepted connection
-        threading.Thread(target=self.accept_connections, daemon=True).start()
-
-    def accept_connections(self) -> None:
-        while True:
-            client, _ = self.listener.accept()
-            server = socket.create_connection(("127.0.0.1", self.target_port))
-            events = {"request": threading.Event(), "reply": threading.Event()}
-            for event in events.values():
-                event.set()
-            self.connections.append(events)
-            for arguments in (client, server, events["request"]), (server, client, events["reply"]):
-                threading.Thread(target=self.copy_bytes, args=arguments, daemon=True).start()
-
-    @staticmethod
-    def copy_bytes(source: socket.socket, destination: socket.socket, is_open: threading.Event) -> None:
-        try:
-            while content := source.recv(65536):
-                is_open.wait()
-                destination.sendall(content)
-            destination.shutdown(socket.SHUT_WR)
-        except OSError:
-            pass
 
 
 class Workspace:
