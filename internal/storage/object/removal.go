@@ -1,7 +1,6 @@
 package object
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -20,8 +19,6 @@ import (
 const (
 	signatureMarker = "RPSIGNATURE1"
 	keyMarker       = "RPREMOVEDKEY"
-	// permanentMarker is the last removal of a tombstone that is neither merged nor forgotten. It names no object.
-	permanentMarker = "RPPERMANENT1\x00\x00\x00\x00"
 	fingerprintSize = 12
 	RemovalSize     = fingerprintSize + 4
 )
@@ -63,14 +60,6 @@ type Tombstone struct {
 	Signatures [][]byte
 	Keys       []Key
 }
-
-// NewPermanentTombstone returns an unsigned tombstone with the encoded removals, for which IsPermanent holds.
-func NewPermanentTombstone(removals []byte) Tombstone {
-	return Tombstone{Removals: slices.Concat(removals, []byte(permanentMarker))}
-}
-
-// IsPermanent reports whether the stores keep the tombstone through all epochs.
-func (t Tombstone) IsPermanent() bool { return bytes.HasSuffix(t.Removals, []byte(permanentMarker)) }
 
 func getPaddedSize(size int) int { return (size + RemovalSize - 1) / RemovalSize * RemovalSize }
 

@@ -159,20 +159,6 @@ func (c *Client) removeInBatches(ctx context.Context, objects, repeated []Object
 	return nil
 }
 
-// savePermanentTombstones repeats the removal of objects, so that no backup revives them beside a current store.
-func (c *Client) savePermanentTombstones(ctx context.Context, objects []Object) error {
-	for batch := range slices.Chunk(objects, maxRemovalCount) {
-		tombstone := object.NewPermanentTombstone(c.newTombstone(batch).Removals)
-		if c.signer != nil {
-			tombstone.Signatures = [][]byte{c.signer.Sign(storerpc.GetApprovalMessage(tombstone.Removals))}
-		}
-		if err := c.saveTombstone(ctx, listGroupsOf(batch), tombstone.Encode(), object.Key{}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // listGroupsOf returns the groups that hold objects, in the order of their first object.
 func listGroupsOf(objects []Object) (groups []*group) {
 	for _, listed := range objects {

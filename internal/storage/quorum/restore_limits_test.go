@@ -12,22 +12,12 @@ import (
 	"reprise/testbed/knownissue"
 )
 
-func TestOldBackupsOnTwoStoresReviveNoRemovedRun(t *testing.T) {
-	t.Parallel()
-	requireSuccess(t, checkTwoOldBackups(t, (*restoreFixture).removePermanently))
-}
-
 func TestOldBackupsOnTwoStoresReviveNothing(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "two-old-backups-revive-removed-run", "has returned", checkTwoOldBackups(t, (*restoreFixture).removeAndForget))
-}
-
-func checkTwoOldBackups(t *testing.T, removeRun func(f *restoreFixture, name string)) error {
-	t.Helper()
 	f := newRestoreFixture(t, 1)
 	f.saveRun("removed")
 	backups := f.createBackups()
-	removeRun(f, "removed")
+	f.removeAndForget("removed")
 	f.stopGroup()
 	f.restoreBackups(backups[:2])
 	f.StartStore(0)
@@ -35,27 +25,11 @@ func checkTwoOldBackups(t *testing.T, removeRun func(f *restoreFixture, name str
 	requireSuccess(t, f.client.PutRecord(t.Context(), "meanwhile", "record", nil))
 	f.StartStore(2)
 	f.WaitUntilReplicated()
+	var err error
 	if !getRun(t, f.client, "removed").IsEmpty() {
-		return errors.New("the run has returned")
+		err = errors.New("the run has returned")
 	}
-	requireRunNames(t, f.Cluster, f.client, "meanwhile")
-	return nil
-}
-
-func TestPermanentlyRemovedRunIsRestoredFromAQuarantine(t *testing.T) {
-	t.Parallel()
-	f := newRestoreFixture(t, 1)
-	f.saveRun("removed")
-	backups := f.createBackups()
-	f.removePermanently("removed")
-	f.restoreBackups(backups[:1])
-	f.StartStore(0)
-	f.WaitUntilCaughtUp()
-	f.WaitUntilReplicated()
-	requireRunNames(t, f.Cluster, f.client)
-	requireSuccess(t, f.client.RestoreQuarantined(t.Context(), f.client.GetStoreNames()[0], "removed"))
-	f.WaitUntilReplicated()
-	requireRunNames(t, f.Cluster, f.client, "removed")
+	knownissue.ExpectFailure(t, "two-old-backups-revive-removed-run", "has returned", err)
 }
 
 func TestEmptyGroupWithAnOldConfigurationKnowsOfALaterGroup(t *testing.T) {

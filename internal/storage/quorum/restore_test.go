@@ -63,16 +63,6 @@ func (f *restoreFixture) saveRun(name string) {
 func (f *restoreFixture) removeAndForget(name string) {
 	records := []object.Info{getRun(f.t, f.client, name).Records[0].Info}
 	requireSuccess(f.t, f.client.Remove(f.t.Context(), name))
-	f.waitUntilForgotten(records)
-}
-
-// removePermanently returns once the stores have only the permanent tombstone of a run.
-func (f *restoreFixture) removePermanently(name string) {
-	requireSuccess(f.t, f.client.RemoveWithRecords(f.t.Context(), name, []string{"absent"}))
-	f.waitUntilForgotten([]object.Info{{Key: object.Key{Run: name, Kind: object.KindRecord, Name: "absent"}}})
-}
-
-func (f *restoreFixture) waitUntilForgotten(records []object.Info) {
 	f.WaitUntilReplicated()
 	f.restartGroup(20 * time.Millisecond)
 	f.WaitUntil("the removal is forgotten", func() bool {

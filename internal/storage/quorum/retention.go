@@ -193,37 +193,24 @@ func splitDerived(objects []Object) (others, derived []Object) {
 // Remove removes a run, even if it is pinned, except for the records whose names start with one of keptPrefixes.
 // Blobs that no other run uses go with it. Only an administrator may call it.
 func (c *Client) Remove(ctx context.Context, name string, keptPrefixes ...string) error {
-	_, err := c.removeRun(ctx, name, nil, keptPrefixes)
-	return err
+	return c.RemoveWithRecords(ctx, name, nil, keptPrefixes...)
 }
 
 // RemoveWithRecords is Remove whose tombstones also name the records recordNames, as those of RemoveRecords do.
 // A group that has the removal of those therefore has that of the run's objects, also after the restore of another group.
-// The removal of the run's objects is never forgotten.
 func (c *Client) RemoveWithRecords(ctx context.Context, name string, recordNames []string, keptPrefixes ...string) error {
-	removed, err := c.removeRun(ctx, name, recordNames, keptPrefixes)
+	run, err := c.getVerifiedRun(ctx, name)
 	if err != nil {
 		return err
 	}
-	if err := c.savePermanentTombstones(ctx, removed); err != nil {
-		return fmt.Errorf("run %q is removed, but the stores may forget that after four weeks: %w", name, err)
-	}
-	return nil
-}
-
-func (c *Client) removeRun(ctx context.Context, name string, recordNames, keptPrefixes []string) ([]Object, error) {
-	run, err := c.getVerifiedRun(ctx, name)
-	if err != nil {
-		return nil, err
-	}
 	if len(run.objects) == 0 { // a lost group may leave only links and pins
-		return nil, fmt.Errorf("run %q: %w", name, ErrNotFound)
+		return fmt.Errorf("run %q: %w", name, ErrNotFound)
 	}
 	removed := slices.DeleteFunc(run.objects, func(listed Object) bool { return storerpc.NeedsData(listed.Key, keptPrefixes) })
 	for index := range removed {
 		removed[index].Length = math.MaxUint64 // also what a stream has gained since the listing
 	}
-	return removed, c.removeInBatches(ctx, removed, c.newRecordObjects(name, recordNames))
+	return c.removeInBatches(ctx, removed, c.newRecordObjects(name, recordNames))
 }
 
 func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, namePrefix string, data []byte) (Object, error) {

@@ -221,13 +221,10 @@ func (e *engine) writeCheckpointAndEpoch() error {
 	return e.forgetTombstones(own + 1)
 }
 
-// listReplicatedTombstones returns the names of the tombstones all of whose removals both peers have made, except the permanent ones.
+// listReplicatedTombstones returns the names of the tombstones all of whose removals both peers have made.
 func (e *engine) listReplicatedTombstones() (names []string) {
 	for _, tombstone := range e.listKind("", object.KindTombstone) {
 		data, err := e.readData(tombstone.file, tombstone.end)
-		if isPermanentTombstone(data) {
-			continue
-		}
 		isReplicated := err == nil
 		for _, peer := range e.peers {
 			removed, err := peer.findRemoved(data, 0)

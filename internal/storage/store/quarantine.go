@@ -200,11 +200,7 @@ func moveObjects(source, destination *repository, files []listedFile, onDamage f
 	// A store deletes the links of a run without streams, and the blobs that no link names. Streams without their pins could expire after an error.
 	for _, phase := range [][]listedFile{pins, streams, others, blobs} {
 		err := parallel.RunWithLimit(source.ctx, len(phase), copyConcurrency, func(_ context.Context, index int) error {
-			target := phase[index].getInfo()
-			if destination.isRemoved(target.Kind, target.GetFingerprint(), target.Length) {
-				target = destination.getCopyTarget(phase[index])
-			}
-			return copyObject(source, destination, phase[index], target, onDamage)
+			return copyObject(source, destination, phase[index], phase[index].getInfo(), onDamage)
 		})
 		if err = cmp.Or(err, context.Cause(source.ctx)); err != nil {
 			return nil, err

@@ -24,22 +24,11 @@ func (e *engine) runQuarantinePruning() {
 	e.repeatStep(identifyInterval, nil, func() bool {
 		if !isDone && e.isCaughtUp() {
 			isDone = true
-			if err := e.pruneQuarantine(); err != nil {
+			if err := e.quarantine.deleteMatching("", e.isRedundant); err != nil {
 				e.logger.Warn("cannot delete redundant objects from the quarantine", "error", err)
 			}
 		}
 		return isDone
-	})
-}
-
-// pruneQuarantine keeps what was removed long ago, since an administrator may have restored the backup to recover it.
-func (e *engine) pruneQuarantine() error {
-	oldRemovals, err := e.listOldRemovals()
-	if err != nil {
-		return err
-	}
-	return e.quarantine.deleteMatching("", func(replica *repository, listed listedFile) bool {
-		return !oldRemovals.Covers(listed.file.fingerprint, listed.end.Length) && e.isRedundant(replica, listed)
 	})
 }
 

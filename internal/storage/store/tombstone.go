@@ -77,45 +77,13 @@ func (r *repository) applyTombstone(tombstone *objectFile, data []byte) error {
 			return r.isRemovedLocked(target.key.Kind, target.fingerprint, target.written.Length)
 		})
 	}
-	decoded, _ := object.DecodeTombstone(data) // DecodeRemovals has accepted it
 	r.mutex.Lock()
-	if tombstone.hasRemovedObjects = true; decoded.IsPermanent() {
-		delete(r.smallTombstones, tombstone) // it is archived instead of merged
-	}
+	tombstone.hasRemovedObjects = true
 	r.mutex.Unlock()
-	if slices.ContainsFunc(decoded.Keys, func(key object.Key) bool { return key.Kind == object.KindTombstone }) {
+	if decoded, _ := object.DecodeTombstone(data); slices.ContainsFunc(decoded.Keys, func(key object.Key) bool { return key.Kind == object.KindTombstone }) {
 		r.hasForgotten.Store(true)
 	}
 	return r.getIndexError()
-}
-
-func isPermanentTombstone(data []byte) bool {
-	tombstone, _ := object.DecodeTombstone(data) // checkEntry has accepted it
-	return tombstone.IsPermanent()
-}
-
-// listOldRemovals returns the removals that only permanent tombstones still have.
-func (r *repository) listOldRemovals() (object.Removals, error) {
-	oldRemovals := object.Removals{}
-	for _, isPermanent := range []bool{true, false} {
-		for _, tombstone := range r.listKind("", object.KindTombstone) {
-			data, err := r.readData(tombstone.file, tombstone.end)
-			if err != nil && !errors.Is(err, storerpc.CodeRemoved) {
-				return nil, err
-			} else if isPermanentTombstone(data) != isPermanent {
-				continue
-			}
-			removals, _ := object.DecodeRemovals(data) // checkEntry has accepted it
-			for _, removal := range removals {
-				if isPermanent {
-					oldRemovals.Add(removal)
-				} else {
-					delete(oldRemovals, removal.Fingerprint)
-				}
-			}
-		}
-	}
-	return oldRemovals, r.getIndexError()
 }
 
 // findRemoved serves MethodFindRemoved.

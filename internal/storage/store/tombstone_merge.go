@@ -44,7 +44,7 @@ func (e *engine) mergeTombstones() error {
 		var keys []object.Key
 		for ; len(due) > 0 && len(queried) < maxMergedSize; due = due[1:] {
 			_, end := e.findFile(due[0].key)
-			if data, err := e.readData(due[0], end); err == nil && !isPermanentTombstone(data) {
+			if data, err := e.readData(due[0], end); err == nil {
 				tombstone, _ := object.DecodeTombstone(data) // checkEntry has accepted it
 				queried, keys = append(queried, tombstone.Removals...), append(keys, due[0].key)
 				candidates = append(candidates, object.AppendRemoval(tombstone.Removals, object.NewRemoval(object.Info{Key: due[0].key})))
