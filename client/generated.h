@@ -384,8 +384,10 @@ struct parameters {
   uint32_t chunk_index;
   uint32_t mapped_chunk_count;
   uint32_t denials;
+  int64_t clock_offset;
+  int64_t clock_origin;
 };
-_Static_assert(sizeof(struct parameters) == 24, "layout differs from Go");
+_Static_assert(sizeof(struct parameters) == 40, "layout differs from Go");
 
 struct output_stream {
   uint64_t device;

@@ -65,7 +65,7 @@ static bool record_call(struct record_thread *thread) {
     begin_record(thread, KIND_EXIT, call.number, 0, NULL, call.result, true);
   } else {
     begin_record(thread, KIND_INPUT, call.number, spec->argument_count, call.arguments, call.result,
-                 spec->flags & FLAG_TIMED);
+                 spec->flags & FLAG_TIMED || (clock_offset && call.number == SYS_clock_gettime));
     visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
   }
   if (!(thread->descriptor_flags & DESCRIPTOR_LARGE && add_file_range(thread, &call)))

@@ -156,6 +156,7 @@ _Noreturn void start_program(int descriptor, const char *path);
 // record_execute.c
 void find_clocks(char *vdso);
 int64_t read_clock(clockid_t clock);
+int64_t read_agent_clock(void);
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments);
 long invoke_call(struct record_thread *thread);
 long execute_call(struct record_thread *thread, struct call *call);
@@ -261,6 +262,10 @@ bool has_argument_suffix(const char *suffix);
 // record_isolation.c
 extern bool has_foreign_root, has_hidden_files;
 void check_root(void);
+extern int64_t clock_offset;
+extern bool has_pending_time_namespace;
+int64_t read_clock_origin(void);
+void update_clock_offset(int64_t previous_origin);
 void keep_descriptors(struct process *process);
 void set_kept_descriptor_flags(const struct process *process, int flags);
 

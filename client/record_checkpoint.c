@@ -65,7 +65,7 @@ OUT_OF_LINE void serve_checkpoint_request(struct record_thread *thread) {
                                           .chunk = (uint64_t)process->chunk,
                                           .event_count = process->chunk->event_count,
                                           .access_count = process->chunk->access_count,
-                                          .time = read_clock(CLOCK_MONOTONIC),
+                                          .time = read_agent_clock(),
                                           .features = features,
                                           .files = (uint64_t)files,
                                           .pseudo_call = (uint64_t)issue_pseudo_call,
@@ -77,7 +77,7 @@ OUT_OF_LINE void serve_checkpoint_request(struct record_thread *thread) {
   for (int descriptor = CHECKPOINT_FILE_COUNT; descriptor < CACHED_DESCRIPTOR_COUNT; descriptor++)
     if (get_descriptor_flags(process, descriptor) & DESCRIPTOR_STREAM)
       mark_descriptor(process, descriptor, 0);
-  int64_t stall = read_clock(CLOCK_MONOTONIC) - description.time;
+  int64_t stall = read_agent_clock() - description.time;
   process->window_stall += stall;
   ADD(ring->stall_time, stall);
 }

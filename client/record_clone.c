@@ -158,6 +158,7 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, struct call *call) 
     parent_id = (uint64_t)&chunk->pid;
   }
 
+  int64_t clock_origin = has_pending_time_namespace ? read_clock_origin() : 0;
   if (child != thread) {
     prepare_child(thread, child, arguments, chunk);
     int64_t start =
@@ -171,6 +172,7 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, struct call *call) 
     if (is_error(result))
       child->is_in_use = false;
   } else if (!(result = INVOKE(SYS_clone, flags, 0, parent_id, 0, arguments[4]))) {
+    update_clock_offset(clock_origin);
     prepare_child(thread, child, arguments, chunk);
     start_child(&child->base);
   }

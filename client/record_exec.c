@@ -217,7 +217,9 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
                                   program,
                                   get_chunk_index(thread->process->chunk),
                                   mapped_chunk_count,
-                                  persistent_denials};
+                                  persistent_denials,
+                                  clock_offset,
+                                  has_pending_time_namespace ? read_clock_origin() : 0};
   char *cursor = append_string(variable, PARAMETER_PREFIX);
   for (size_t offset = 0; offset < sizeof parameters; offset++)
     cursor = append_number(cursor, ((uint8_t *)&parameters)[offset], 16, 2);

@@ -30,6 +30,8 @@ int64_t read_clock(clockid_t clock) {
   return invoke_clock(SYS_clock_gettime, clock, (long)&time) ? 0 : TO_NANOSECONDS(time);
 }
 
+int64_t read_agent_clock(void) { return read_clock(CLOCK_MONOTONIC) - clock_offset; }
+
 // Makes a call that the script's signals interrupt and those that it would not notice do not.
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments) {
   long result;

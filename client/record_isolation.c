@@ -1,4 +1,4 @@
-// Keeps a process recorded in a chroot or another mount namespace.
+// Keeps a process recorded in a chroot or another mount or time namespace.
 //
 // An exec needs the ring, the shim's executable, the table of sites and the agent's socket. Before
 // a call after which their paths may lead nowhere, the shim opens them as adjacent high
@@ -68,11 +68,39 @@ long execute_close(struct record_thread *thread, struct call *call) {
   return invoke_call(thread);
 }
 
-// Makes a call that may change the root directory or the mounts.
+// CLOCK_MONOTONIC exceeds the agent's by clock_offset. A process enters a time namespace at a setns
+// and, after an unshare, at a fork or an exec. At none of these does it share its memory.
+int64_t clock_offset;
+bool has_pending_time_namespace;
+
+// Returns the wall time at which the agent's clock was 0. No namespace shifts the wall clock, and
+// both coarse clocks advance at the same tick, so the result is exact and needs no /proc.
+OUT_OF_LINE int64_t read_clock_origin(void) {
+  for (;;) {
+    int64_t wall_time = read_clock(CLOCK_REALTIME_COARSE);
+    int64_t origin = wall_time - read_clock(CLOCK_MONOTONIC_COARSE) + clock_offset;
+    if (wall_time == read_clock(CLOCK_REALTIME_COARSE))
+      return origin;
+  }
+}
+
+// previous_origin is 0, or was read just before the process may have entered a time namespace.
+OUT_OF_LINE void update_clock_offset(int64_t previous_origin) {
+  int64_t change = previous_origin ? previous_origin - read_clock_origin() : 0;
+  clock_offset += change;
+  has_pending_time_namespace &= !change;
+}
+
+// Makes a call that may change the root directory, the mounts or the clock.
 OUT_OF_LINE long execute_isolation(struct record_thread *thread, uint64_t namespaces) {
   if (!(int)namespaces || namespaces & (CLONE_NEWNS | CLONE_NEWUSER))
     keep_descriptors(thread->process);
+  uint32_t number = thread->base.frame.accumulator;
+  bool may_change_clock = number == SYS_setns && (!(int)namespaces || namespaces & CLONE_NEWTIME);
+  int64_t clock_origin = may_change_clock ? read_clock_origin() : 0;
   long result = invoke_call(thread);
+  update_clock_offset(result ? 0 : clock_origin);
+  has_pending_time_namespace |= !result && number == SYS_unshare && namespaces & CLONE_NEWTIME;
   check_root();
   return result;
 }

@@ -204,6 +204,9 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
        slot + 1 < end; slot++)
     slot[0] = slot[1];
   find_clocks((char *)find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_un.a_val);
+  clock_offset = parameters.clock_offset;
+  has_pending_time_namespace = parameters.clock_origin;
+  update_clock_offset(parameters.clock_origin);
 
   ring = (void *)exit_on_error(INVOKE(SYS_mmap, 0, RING_MAPPING_SIZE, PROT_READ | PROT_WRITE,
                                       MAP_SHARED, ring_descriptor, 0));

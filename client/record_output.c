@@ -23,9 +23,9 @@ long write_output(struct record_thread *thread, struct call *call, call_handler 
       if (result && result != -EAGAIN && result != -EINTR)
         break;
     }
-  thread->output_interval[0] = read_clock(CLOCK_MONOTONIC);
+  thread->output_interval[0] = read_agent_clock();
   long result = execute(thread, call);
-  thread->output_interval[1] = read_clock(CLOCK_MONOTONIC);
+  thread->output_interval[1] = read_agent_clock();
   if (EXCHANGE(stream->lock, OUTPUT_FREE) == OUTPUT_CONTENDED)
     INVOKE(SYS_futex, &stream->lock, FUTEX_WAKE, 1);
   return result;

@@ -58,7 +58,7 @@ static struct chunk_header *claim_chunk(void) {
 struct chunk_header *wait_for_chunk(struct process *process) {
   struct chunk_header *chunk;
   while (!(chunk = claim_chunk())) {
-    int64_t start = read_clock(CLOCK_MONOTONIC);
+    int64_t start = read_agent_clock();
     if (start - process->window_start > NANOSECONDS) {
       process->window_start = start;
       process->window_stall = 0;
@@ -68,7 +68,7 @@ struct chunk_header *wait_for_chunk(struct process *process) {
         process->window_stall + 4 * STALL_SLEEP > ring->max_stall_per_second / 2)
       break;
     INVOKE(SYS_nanosleep, &(struct timespec){.tv_nsec = STALL_SLEEP});
-    int64_t stall = read_clock(CLOCK_MONOTONIC) - start;
+    int64_t stall = read_agent_clock() - start;
     process->event_stall += stall;
     process->window_stall += stall;
     ADD(ring->stall_time, stall);
@@ -132,7 +132,7 @@ static int64_t read_event_time(struct process *process) {
   uint64_t ticks = __builtin_ia32_rdtsc(), age = ticks - process->base_ticks;
   if (age < ring->tick_scale.max_age)
     return process->base_time + (age * ring->tick_scale.duration >> 32);
-  process->base_time = read_clock(CLOCK_MONOTONIC);
+  process->base_time = read_agent_clock();
   process->base_ticks = __builtin_ia32_rdtsc();
   if (process->base_ticks - ticks > ring->tick_scale.max_read_duration)
     process->base_ticks = 0;

@@ -349,7 +349,7 @@ func (p *process) emulateCall(owner *thread) error {
 		p.finishCall(owner, answered.Result, nil)
 		return nil
 	}
-	now := edit.Instant{Monotonic: p.recordedTime, Wall: access.NewClock(p.session.options.Log, p.summary.Script).GetWallTime(p.recordedTime)}
+	now := edit.Instant{Monotonic: p.recordedTime + p.table.GetClockOffset(), Wall: access.NewClock(p.session.options.Log, p.summary.Script).GetWallTime(p.recordedTime)}
 	answer := p.editor.Emulate(&owner.call, p.table, now)
 	if isMonotonicRead(&owner.call) {
 		owner.answeredTime = parseTimespec(answer.Buffers)

@@ -31,6 +31,8 @@ type Parameters struct {
 	Program                      uint32
 	ChunkIndex, MappedChunkCount uint32
 	Denials                      Capabilities
+	// ClockOffset and ClockOrigin follow time namespaces; see client/record_isolation.c.
+	ClockOffset, ClockOrigin int64
 }
 
 // ThreadsVariable is an environment variable whose value "parallel" lets a script's threads run at the same time, so that they have

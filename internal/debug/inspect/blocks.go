@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -96,10 +97,8 @@ func (b *timelineBuilder) updateBlocks(record *Record) {
 		delete(b.threads, current.Thread)
 	case current.Call == unix.SYS_FUTEX && (command == futexWait || command == futexWaitBitset) && thread.futexWait == nil:
 		thread.futexWait = &Block{Kind: BlockOnThread, Thread: current.Thread, CallCount: 1, IsSatisfied: current.GetErrno() != unix.ETIMEDOUT && current.GetErrno() != unix.EINTR}
-	case current.Call == unix.SYS_CLOCK_GETTIME && current.Arguments[0] == unix.CLOCK_MONOTONIC:
-		if value := current.Buffers.Find(event.RoleStruct); len(value) == 16 {
-			b.advanceThread(thread, int64(binary.LittleEndian.Uint64(value))*int64(time.Second)+int64(binary.LittleEndian.Uint64(value[8:])))
-		}
+	case current.ParseMonotonicReading() != 0:
+		b.advanceThread(thread, cmp.Or(current.Time, current.ParseMonotonicReading()))
 	}
 }
 

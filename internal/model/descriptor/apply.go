@@ -54,6 +54,10 @@ func (t *Table) ApplyInput(input *event.Event) {
 		t.mapSemaphore(uint64(input.Result), t.Get(int(input.Arguments[4])))
 	case input.Call == unix.SYS_MUNMAP:
 		delete(t.semaphoreFiles, input.Arguments[0])
+	case input.Call == unix.SYS_CLOCK_GETTIME && input.Arguments[0] == unix.CLOCK_MONOTONIC:
+		if t.clockOffset = 0; input.Time != 0 {
+			t.clockOffset = input.ParseMonotonicReading() - input.Time
+		}
 	case input.Call == unix.SYS_SETNS:
 		t.applyNamespaceChange(input)
 	case input.Call == unix.SYS_SETSID:

@@ -46,7 +46,11 @@ type Table struct {
 	controllingTerminal *Description
 	isSessionLeader     bool
 	network             NetworkNamespace
+	clockOffset         int64
 }
+
+// GetClockOffset returns the nanoseconds by which the process's CLOCK_MONOTONIC exceeded event.Event.Time when it was last read.
+func (t *Table) GetClockOffset() int64 { return t.clockOffset }
 
 // NewTable returns the table with which a script's first process starts.
 func NewTable(processIndex int, script *event.Script) *Table {
@@ -83,7 +87,7 @@ func NewTable(processIndex int, script *event.Script) *Table {
 func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 	child := &Table{processIndex: int32(childIndex), pid: childPID, workingDirectory: t.workingDirectory, slots: make([]slot, len(t.slots)), outputs: t.outputs}
 	child.controllingTerminal, child.semaphoreFiles = t.controllingTerminal, maps.Clone(t.semaphoreFiles)
-	child.network = t.network
+	child.network, child.clockOffset = t.network, t.clockOffset
 	clones := map[*handle]*handle{}
 	for number, parentSlot := range t.slots {
 		if parentSlot.handle == nil {

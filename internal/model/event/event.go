@@ -10,7 +10,13 @@
 // with the same access number. Events of other threads may lie between the two.
 package event
 
-import "syscall"
+import (
+	"encoding/binary"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Kind is the type of an event. The values are stored in recordings.
 type Kind uint8
@@ -65,6 +71,7 @@ type Event struct {
 	// of entries. It is 0 in other events.
 	Access uint64
 	// Time is the host's CLOCK_MONOTONIC in nanoseconds. It is 0 in most inputs.
+	// A time namespace that the process has entered does not shift it. A clock_gettime has a Time only in such a namespace.
 	Time int64
 	// Result is the return value, or the negated errno.
 	Result int64
@@ -85,6 +92,19 @@ func (e *Event) GetErrno() syscall.Errno {
 		return syscall.Errno(-e.Result)
 	}
 	return 0
+}
+
+// ParseMonotonicReading returns the nanoseconds that a clock_gettime of CLOCK_MONOTONIC has read, and 0 for any other event.
+func (e *Event) ParseMonotonicReading() int64 {
+	const timespecSize = 16
+	if e.Call != unix.SYS_CLOCK_GETTIME || e.Arguments[0] != unix.CLOCK_MONOTONIC {
+		return 0
+	}
+	value := e.Buffers.Find(RoleStruct)
+	if len(value) != timespecSize {
+		return 0
+	}
+	return int64(binary.LittleEndian.Uint64(value))*int64(time.Second) + int64(binary.LittleEndian.Uint64(value[8:]))
 }
 
 // GetNextIndex returns the Index of the event that follows e.

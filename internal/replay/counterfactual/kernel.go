@@ -226,7 +226,7 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 	case number == unix.SYS_WAIT4:
 		return k.reapChild(call)
 	case edit.IsQuery(call):
-		answer := k.queries.Emulate(call, k.tail.table, edit.Instant{Monotonic: k.readClock(), Wall: k.clock.GetWallTime(k.now)})
+		answer := k.queries.Emulate(call, k.tail.table, edit.Instant{Monotonic: k.readClock() + k.tail.table.GetClockOffset(), Wall: k.clock.GetWallTime(k.now)})
 		return Answer{Result: answer.Result, Buffers: answer.Buffers}
 	}
 	if index := findDescriptorArgument(call); index >= 0 && !call.Call.IsAccept() {

@@ -143,7 +143,7 @@ func (k *Kernel) getSleepOrigin(call *event.Event) time.Duration {
 	case call.Arguments[0] == unix.CLOCK_REALTIME:
 		return time.Duration(k.clock.GetWallTime(k.now).UnixNano())
 	default:
-		return time.Duration(k.now)
+		return time.Duration(k.now + k.tail.table.GetClockOffset())
 	}
 }
 
@@ -243,7 +243,7 @@ func (k *Kernel) readFutexTimeout(call *event.Event) time.Duration {
 	case call.Arguments[1]&clockRealtime != 0:
 		return max(timeout-time.Duration(k.clock.GetWallTime(k.now).UnixNano()), 0)
 	default:
-		return max(timeout-time.Duration(k.now), 0)
+		return max(timeout-time.Duration(k.now+k.tail.table.GetClockOffset()), 0)
 	}
 }
 
