@@ -43,8 +43,9 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		description.InitPID = initPID
 	}
 	// Its times would be converted with the agent's clock samples, and give wrong timing edges.
-	if offset, own := readMonotonicOffset(fmt.Sprint(client.pid)), readMonotonicOffset("self"); offset != "" && offset != own {
-		return fmt.Errorf("the script's time namespace has the offset %q, but the agent's has %q", offset, own)
+	ownOffset := getClockOffset()
+	if offset, isKnown := readMonotonicOffset(fmt.Sprint(client.pid)); isKnown && offset != ownOffset {
+		return fmt.Errorf("the script's time namespace has the offset %v, but the agent's has %v", offset, ownOffset)
 	}
 	description.UID, description.Host, description.BootID = client.UID, a.options.Host, a.bootID
 	description.Processor = a.encodedProcessor

@@ -147,7 +147,7 @@ func Open(options Options) (*Agent, error) {
 		return nil, err
 	}
 	options.Host, options.HostRingQuota = cmp.Or(options.Host, host), cmp.Or(options.HostRingQuota, memorySize/8)
-	bootID = event.FormatBootID(bootID, options.Host)
+	bootID = event.FormatBootID(bootID, options.Host, getClockOffset())
 	const taskCapacity = 4096
 	a := &Agent{options: options, logger: options.Logger, metrics: newMetrics(options.Registerer, options.SpoolQuota), bootID: bootID,
 		tasks: make(chan func(), taskCapacity), stopped: make(chan struct{}), startTime: time.Now(),

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
+	"time"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
@@ -98,11 +98,18 @@ func unlockDirectory(directory *os.File) error {
 }
 
 // readMonotonicOffset returns the offset of CLOCK_MONOTONIC in the time namespace of a directory
-// of /proc, or "" if the kernel has no time namespaces or hides the process.
-func readMonotonicOffset(process string) string {
+// of /proc, which is unknown if the kernel has no time namespaces or hides the process.
+func readMonotonicOffset(process string) (offset time.Duration, isKnown bool) {
 	content, _ := os.ReadFile("/proc/" + process + "/timens_offsets")
-	line, _, _ := strings.Cut(string(content), "\n")
-	return strings.Join(strings.Fields(line), " ")
+	var seconds, nanoseconds int64
+	_, err := fmt.Sscan(string(content), new(string), &seconds, &nanoseconds)
+	return time.Duration(seconds)*time.Second + time.Duration(nanoseconds), err == nil
+}
+
+// getClockOffset returns the offset of the agent's own time namespace.
+func getClockOffset() time.Duration {
+	offset, _ := readMonotonicOffset("self")
+	return offset
 }
 
 func getMemorySize() (int64, error) {

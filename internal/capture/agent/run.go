@@ -51,6 +51,8 @@ type run struct {
 	blobs              map[event.Hash]int // indexes in batch.blobs
 
 	lastFlushTime, lastSampleTime, creationTime time.Time
+	// clockShift converts this agent's CLOCK_MONOTONIC to that of the scripts, which an agent in another time namespace may have admitted.
+	clockShift int64
 }
 
 // batch is the content of a run's next segment.
@@ -247,6 +249,12 @@ func (a *Agent) flushRun(r *run) {
 	}
 	if flushed.closingSample != nil {
 		next.metadata.ClockSamples = append(next.metadata.ClockSamples, *flushed.closingSample)
+	}
+	for index := range next.metadata.ClockSamples {
+		sample := &next.metadata.ClockSamples[index]
+		if sample.Monotonic += r.clockShift; sample.Reference != "" {
+			sample.Offset -= r.clockShift
+		}
 	}
 	if r.hasUnlistedScripts { // a heartbeat covers only the scripts that its stream has registered
 		for s := range r.scripts {

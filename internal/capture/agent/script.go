@@ -41,6 +41,8 @@ type registration struct {
 	AdmissionTime int64 `json:"admission_time"`
 	// HostPID is the ID of the script in the agent's PID namespace. Earlier releases omit it.
 	HostPID uint32 `json:"host_pid,omitempty"`
+	// ClockOffset is that of the time namespace in which the script was admitted. Earlier releases omit it.
+	ClockOffset *time.Duration `json:"clock_offset,omitempty"`
 }
 
 // script is an admitted script.
@@ -124,7 +126,7 @@ func getBootTime() int64 {
 func createScript(directory string, description *event.Script, owner peer, siteServer *sites.Server, scanTimeout time.Duration) (*script, error) {
 	s := &script{pathPrefix: filepath.Join(directory, description.ID.String()),
 		registration: registration{Version: registrationVersion, Script: *description, Credentials: owner.credentials,
-			AdmissionTime: getBootTime(), HostPID: owner.pid}}
+			AdmissionTime: getBootTime(), HostPID: owner.pid, ClockOffset: new(getClockOffset())}}
 	content, err := json.Marshal(&s.registration)
 	if err != nil {
 		return nil, err
@@ -245,6 +247,9 @@ func (a *Agent) resumeStart(scripts []*script, recovered *stream) {
 	}
 	last := scripts[len(scripts)-1]
 	last.run.events.origin.Store(new(last.getLatestOrigin()))
+	if last.ClockOffset != nil {
+		last.run.clockShift = int64(*last.ClockOffset - getClockOffset())
+	}
 	a.holdBackEvents(last.run, recovered)
 	last.run.wasReset.Store(true) // its stream of admissions is empty, so no rejection of that would show a removal
 }

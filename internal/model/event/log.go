@@ -3,6 +3,7 @@ package event
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
 	"math"
 	"strings"
 	"time"
@@ -69,7 +70,13 @@ type Inherited struct {
 }
 
 // FormatBootID returns a Script.BootID. Containers and cloned machines have the same kernelID, but need not have the same clock.
-func FormatBootID(kernelID, host string) string { return kernelID + "@" + host }
+// Two agents can also have the same host name. clockOffset is that of the agent's time namespace.
+func FormatBootID(kernelID, host string, clockOffset time.Duration) string {
+	if clockOffset != 0 {
+		return fmt.Sprintf("%s@%s%+d", kernelID, host, int64(clockOffset))
+	}
+	return kernelID + "@" + host
+}
 
 // GetKernelID returns the kernel's boot ID. Scripts with equal ones share inodes and PIDs.
 func (s *Script) GetKernelID() string {
