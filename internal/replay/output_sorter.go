@@ -63,7 +63,7 @@ func (c *sortedChunk) getAccessID() causal.AccessID {
 
 // SortsOutput reports whether the output of several scripts goes to one destination, in the order of its recorded times.
 func (o *Options) SortsOutput() bool {
-	return o.KeepsTimeOrder && o.TerminatesLines && o.WriteOutput != nil
+	return (o.KeepsTimeOrder && o.TerminatesLines || o.KeepsOutputOrder) && o.WriteOutput != nil
 }
 
 // newOutputSorter returns nil unless options.SortsOutput.
@@ -260,6 +260,23 @@ func (s *Session) publishOutputTimes() {
 	if m.sorter != nil && m.err == nil {
 		m.err = m.sorter.writeSorted()
 	}
+}
+
+// FlushOutput writes the output that waits for held processes, and sorts later output by itself.
+// It requires Options.KeepsOutputOrder, and must not be called during a run.
+func (s *Session) FlushOutput() error {
+	m := &s.merger
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	err := m.sorter.writeRemaining()
+	m.unfinished = m.unfinished[:0]
+	for index, script := range m.sorter.scripts {
+		script.outputTime = 0
+		script.updateTime()
+		output := s.processes[index].output
+		output.publishedTime, m.unfinished = 0, append(m.unfinished, output)
+	}
+	return err
 }
 
 // getOutputTime returns a lower bound of the times of the chunks that writeNext has yet to pass on. It requires the mutex.

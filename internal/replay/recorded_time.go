@@ -37,6 +37,11 @@ func (i instant) getMargin(other instant) int64 {
 // isAfter reports whether the clocks prove that other precedes i.
 func (i instant) isAfter(other instant) bool { return i.getMargin(other) < 0 }
 
+// IsProvenEarlier reports whether the clocks prove that firstTime, of the host with firstClock, precedes secondTime.
+func IsProvenEarlier(firstClock *infer.HostClock, firstTime int64, secondClock *infer.HostClock, secondTime int64) bool {
+	return newInstant(secondClock, secondTime).isAfter(newInstant(firstClock, firstTime))
+}
+
 // timedItem is in at most one timeHeap.
 type timedItem[T any] struct {
 	instant

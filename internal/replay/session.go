@@ -69,6 +69,8 @@ type Options struct {
 	// KeepsTimeOrder also keeps the order that the recorded times prove, wherever it can be observed: in the output
 	// with TerminatesLines, and in the accesses with Observe or Control. It excludes IsPartial, snapshots, and a Control that returns Wait.
 	KeepsTimeOrder bool
+	// KeepsOutputOrder keeps that order in the output alone, and allows snapshots. FlushOutput must precede RestoreSnapshots.
+	KeepsOutputOrder bool
 	// Origin, if not nil, starts processes from checkpoints. It excludes Sources and snapshots.
 	Origin *Origin
 	// KeepsGates keeps the gates that processes have passed, which a Snapshot needs.

@@ -70,10 +70,11 @@ func testLineBreakpoints(t *testing.T, cluster *testcluster.Cluster) {
 }
 
 func testEdgeHoldsASteppedProcess(t *testing.T, cluster *testcluster.Cluster) {
-	outputs := runPrompt(t, cluster, "drain-tuesday", "process drain", "step 50", "waiting", "next 1000")
+	// The fleet first passes the connect of restore, which could hold drain by its time alone.
+	outputs := runPrompt(t, cluster, "drain-tuesday", "break payload ^set in restore", "continue", "process drain", "step 50", "waiting", "next 1000")[2:]
 	expectedHold := "link-CHG-4713.state"
 	if strings.Contains(outputs[1], `"ok 1\n"`) { // restore sent its command before the device answered drain's
-		expectedHold = "sent earlier"
+		expectedHold = " earlier" // by an edge or by the times
 	}
 	requireContains(t, outputs[1], expectedHold, "cannot step alone")
 	requireContains(t, outputs[2], "waits for restore:", "(inferred")

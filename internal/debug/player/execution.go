@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
@@ -16,8 +17,9 @@ import (
 // processLimit says how far one process may run. Only that process's poller writes it during a run.
 type processLimit struct {
 	processPosition
-	script *script
-	clock  *access.Clock
+	script    *script
+	clock     *access.Clock
+	hostClock *infer.HostClock
 	// eventIndex lets it pass the events before this one.
 	eventIndex uint64
 	// requiredAccess lets it run until it has entered this access, on which another process waits.
@@ -26,6 +28,10 @@ type processLimit struct {
 	pin uint64
 	// nextHit, unless 0, is an access that a process without a pin must not enter, because a breakpoint matches it.
 	nextHit uint64
+	// awaitedCauses holds a process that is stepped alone at the events, by index, that have a cause.
+	awaitedCauses map[uint64]*cause
+	// causeSearch is nil until another process is stepped.
+	causeSearch *causeSearch
 }
 
 // processPosition describes the entries and exits that a process has been permitted to pass.
@@ -44,6 +50,7 @@ func (p *Player) restartSession(ctx context.Context) (err error) {
 		return err
 	}
 	p.limits, p.scripts, p.isReported = make([]processLimit, len(p.Processes)), nil, map[causal.AccessID]bool{}
+	hostClocks := infer.NewHostClocks(p.Log)
 	for _, processIndex := range p.selected {
 		summary, limit := &p.Processes[processIndex], &p.limits[processIndex]
 		if summary.Parent == event.NoParent {
@@ -52,7 +59,8 @@ func (p *Player) restartSession(ctx context.Context) (err error) {
 		} else {
 			limit.script = p.limits[summary.Parent].script
 		}
-		limit.clock, limit.script.processes = access.NewClock(p.Log, summary.Script), append(limit.script.processes, processIndex)
+		limit.clock, limit.hostClock = p.GetClock(summary.Script), hostClocks[summary.Script.BootID]
+		limit.script.processes = append(limit.script.processes, processIndex)
 	}
 	p.rankScripts()
 	streamGates := func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
@@ -65,7 +73,7 @@ func (p *Player) restartSession(ctx context.Context) (err error) {
 		return p.OnOutput(scriptIndex, stream, content)
 	}
 	p.session, err = replay.Start(replay.Options{Log: p.Log, Selected: p.selected, Plan: p.plan, StreamGates: streamGates, KeepsGates: true,
-		Control: p.controlEvent, WriteOutput: writeOutput})
+		Control: p.controlEvent, KeepsOutputOrder: true, WriteOutput: writeOutput})
 	if err != nil {
 		return err
 	}
@@ -78,7 +86,7 @@ func (p *Player) controlEvent(processIndex int, next *event.Event) replay.Decisi
 	if next.Index < limit.nextIndex { // the feeder asks again until it can pass the event
 		return replay.Proceed
 	}
-	isPermitted := next.Kind == event.KindExit || next.Access < limit.pin
+	isPermitted := (next.Kind == event.KindExit || next.Access < limit.pin) && limit.awaitedCauses[next.Index] == nil
 	if limit.pin == 0 {
 		isPermitted = next.Index < limit.eventIndex || limit.enteredAccess < limit.requiredAccess || limit.clock.GetWallTime(next.Time).Before(p.timeLimit)
 		isPermitted = isPermitted && (limit.nextHit == 0 || next.Access < limit.nextHit)
@@ -104,7 +112,7 @@ func (p *Player) runSession(ctx context.Context) error {
 		p.clearLimits()
 		result, err = p.session.Run(context.WithoutCancel(ctx))
 	}
-	if err != nil {
+	if err = errors.Join(err, p.session.FlushOutput()); err != nil {
 		return err
 	}
 	p.statuses = make(map[int]replay.ProcessStatus, len(result.Processes))

@@ -14,7 +14,6 @@ import (
 	"reprise/internal/analysis/plan"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/timeline"
-	"reprise/internal/model/access"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
@@ -35,23 +34,36 @@ func (p *Player) SeekAccess(ctx context.Context, id causal.AccessID) error {
 }
 
 // readEntryTime returns the time of an access, or of the next one if it lies in a gap.
-func (p *Player) readEntryTime(ctx context.Context, id causal.AccessID) (time.Time, error) {
+func (p *Player) readEntryTime(ctx context.Context, id causal.AccessID) (instant time.Time, err error) {
+	err = p.visitEventsNear(ctx, id, func(entry *event.Event) (bool, error) {
+		if entry.Kind == event.KindEntry && entry.Access >= id.Number {
+			instant = p.GetClock(p.Processes[id.Process].Script).GetWallTime(entry.Time)
+		}
+		return instant.IsZero(), nil
+	})
+	if err == nil && instant.IsZero() {
+		err = fmt.Errorf("%s lies in a gap", p.FormatAccess(id.Process, id.Number))
+	}
+	return instant, err
+}
+
+// visitEventsNear visits the events of a process from one at or before the Entry of id.
+func (p *Player) visitEventsNear(ctx context.Context, id causal.AccessID, visit func(*event.Event) (isContinued bool, err error)) error {
 	events, err := p.openEventsNear(ctx, id)
 	if err != nil {
-		return time.Time{}, err
+		return err
 	}
 	defer events.Close()
 	for {
 		batch, err := events.ReadBatch()
 		if errors.Is(err, io.EOF) {
-			err = fmt.Errorf("%s lies in a gap", p.FormatAccess(id.Process, id.Number))
-		}
-		if err != nil {
-			return time.Time{}, err
+			return nil
+		} else if err != nil {
+			return err
 		}
 		for index := range batch {
-			if entry := &batch[index]; entry.Kind == event.KindEntry && entry.Access >= id.Number {
-				return access.NewClock(p.Log, p.Processes[id.Process].Script).GetWallTime(entry.Time), nil
+			if isContinued, err := visit(&batch[index]); !isContinued || err != nil {
+				return err
 			}
 		}
 	}
@@ -79,7 +91,7 @@ func (p *Player) getStepOrigin(processIndex int) uint64 {
 }
 
 // StepProcess runs only the current process, up to its next access that does not load code.
-// It stops early at a gate that another process has yet to open.
+// It stops early at a gate that another process has yet to open, and before it may observe a cause that one has yet to enter.
 func (p *Player) StepProcess(ctx context.Context) error {
 	current := p.stop.current
 	mark, err := p.FindMark(ctx, causal.AccessID{Process: current, Number: p.getStepOrigin(current) + 1}, false)
@@ -90,10 +102,18 @@ func (p *Player) StepProcess(ctx context.Context) error {
 	if mark != nil {
 		pin = mark.Access
 	}
+	id := causal.AccessID{Process: current, Number: pin}
+	awaitedCauses, err := p.findAwaitedCauses(ctx, id)
+	if err != nil {
+		return err
+	}
 	return p.movePlayer(func() error {
-		id := causal.AccessID{Process: current, Number: pin}
-		p.limits[current].pin, p.stop.targets, p.isReported[id] = pin, []causal.AccessID{id}, true
-		return p.runSession(ctx)
+		p.limits[current].pin, p.limits[current].awaitedCauses, p.stop.targets = pin, awaitedCauses, []causal.AccessID{id}
+		err := p.runSession(ctx)
+		if p.isReported[id] = p.isReached(id); !p.isReported[id] && p.statuses[current].State == replay.StateHeld {
+			p.awaitedCauses[current] = awaitedCauses[p.statuses[current].Next.Index]
+		}
+		return err
 	})
 }
 

@@ -65,6 +65,8 @@ type Player struct {
 	// isReported holds the accesses before which this replay has already stopped.
 	isReported     map[causal.AccessID]bool
 	filesByProcess map[int][]*inspect.CodeFile
+	// awaitedCauses has the cause, if any, at which the last move has held a stepped process.
+	awaitedCauses map[int]*cause
 }
 
 // stop is a state to which the player can return.
@@ -108,10 +110,13 @@ type earlierHitError struct{ processIndex int }
 func (e *earlierHitError) Error() string { return "another breakpoint comes first" }
 
 // New returns a player at the start of the scripts to which the processes belong.
-// The caller closes it.
+// Its times are those of inspect.Analyzer.AlignClocks. The caller closes it.
 func New(ctx context.Context, lanes *timeline.Timeline, processIndexes []int) (*Player, error) {
 	if len(processIndexes) == 0 {
 		return nil, errors.New("the recording has no process to replay")
+	}
+	if aligned := lanes.AlignClocks(); len(aligned.ClockSkews) > 0 {
+		lanes = timeline.New(aligned)
 	}
 	created := &Player{Timeline: lanes, selected: replay.ExpandSelection(lanes.Processes, processIndexes)}
 	created.stop.enteredCounts = make([]uint64, len(lanes.Processes))
@@ -173,14 +178,14 @@ func (p *Player) clearLimits() {
 	p.timeLimit = time.Time{}
 	for _, processIndex := range p.selected {
 		limit := &p.limits[processIndex]
-		limit.eventIndex, limit.requiredAccess, limit.pin, limit.nextHit = 0, 0, 0, 0
+		limit.eventIndex, limit.requiredAccess, limit.pin, limit.nextHit, limit.awaitedCauses = 0, 0, 0, 0, nil
 	}
 }
 
 // movePlayer records the present stop for UndoMove and calls move, which sets limits and runs.
 func (p *Player) movePlayer(move func() error) error {
 	previous := p.stop
-	p.isOutputSuppressed = false
+	p.isOutputSuppressed, p.awaitedCauses = false, map[int]*cause{}
 	err := move()
 	p.clearLimits()
 	p.stop.cut, p.stop.enteredCounts = make([]uint64, len(p.selected)), p.listEnteredCounts()

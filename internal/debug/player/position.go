@@ -23,7 +23,7 @@ type Position struct {
 	GapAccess uint64
 	// Description completes a sentence that starts with the name of the process.
 	Description string
-	// Awaited is the access that holds the process at a gate, or nil.
+	// Awaited is the access that holds the process at a gate or by the recorded times, or nil.
 	Awaited                     *causal.AccessID
 	IsInside, IsAtGap, HasEnded bool
 }
@@ -56,6 +56,8 @@ func (p *Player) GetPosition(processIndex int) Position {
 	}
 	if status.State == replay.StateWaiting {
 		position.Awaited = &causal.AccessID{Process: int(status.Gate.Process), Number: uint64(status.Gate.EnteredAccess)}
+	} else if awaited := p.awaitedCauses[processIndex]; awaited != nil {
+		position.Awaited = new(awaited.AccessID)
 	}
 	return position
 }
@@ -63,6 +65,10 @@ func (p *Player) GetPosition(processIndex int) Position {
 // ExplainWait returns the edge that holds a process whose Position has Awaited.
 func (p *Player) ExplainWait(processIndex int) (inspect.Link, error) {
 	const maxEdgeDistance = 256 // from the gate back to the send of its request
+	if awaited := p.awaitedCauses[processIndex]; awaited != nil {
+		return inspect.Link{From: p.FormatAccess(awaited.Process, awaited.Number), Origin: inspect.OriginInferred, Confidence: inspect.ConfidenceIndirect,
+			Evidence: "no edge, but it began earlier by the recorded times"}, nil
+	}
 	gate := p.statuses[processIndex].Gate
 	awaited := causal.AccessID{Process: int(gate.Process), Number: uint64(gate.EnteredAccess)}
 	for edge, err := range p.Index.ReadEdgesTo(processIndex, uint64(gate.Access-min(gate.Access, maxEdgeDistance)), uint64(gate.Access)) {

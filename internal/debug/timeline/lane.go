@@ -127,7 +127,7 @@ func (t *Timeline) GetLane(ctx context.Context, processIndex int) (*Lane, error)
 			return inspect.LoadCachedForProcess(ctx, t.Engine, cache.kind, processIndex, t.buildLane)
 		})
 		if cache.loaders == nil {
-			cache.loaders, cache.kind = map[int]func() (*Lane, error){}, fmt.Sprintf("lane-%t-%x", t.Formatter.Reveal, t.hashComponents())
+			cache.loaders, cache.kind = map[int]func() (*Lane, error){}, fmt.Sprintf("lane-%t-%t-%x", t.Formatter.Reveal, len(t.ClockSkews) > 0, t.hashComponents())
 		}
 		cache.loaders[processIndex] = load
 	}

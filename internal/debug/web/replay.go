@@ -92,14 +92,14 @@ func (s *Server) findGapTime(ctx context.Context, gap causal.AccessID) (float64,
 func (s *Server) describeStop(ctx context.Context, replayer *player.Player, isNew bool) (*replayResponse, error) {
 	response := &replayResponse{Current: replayer.GetCurrent(), HasEnded: true, Stack: []string{}, IsNew: isNew}
 	if instant := replayer.GetTime(); !instant.IsZero() {
-		response.Time = s.getOffset(instant)
+		response.Time = s.getHostOffset(response.Current, instant)
 	}
 	for _, processIndex := range replayer.ListSelected() {
 		position := replayer.GetPosition(processIndex)
 		converted := positionResponse{Process: processIndex, Access: position.Access, HasEnded: position.HasEnded,
 			Description: s.timeline.GetProcessName(processIndex) + " " + position.Description}
 		if position.Access != 0 {
-			converted.Time, response.HasEnded = new(s.getOffset(position.Time)), false
+			converted.Time, response.HasEnded = new(s.getHostOffset(processIndex, position.Time)), false
 		}
 		if position.IsAtGap {
 			gapTime, err := s.findGapTime(ctx, causal.AccessID{Process: processIndex, Number: position.GapAccess})

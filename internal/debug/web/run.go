@@ -136,7 +136,7 @@ func (s *Server) buildExplanation(ctx context.Context, compute func(context.Cont
 	return response, nil
 }
 
-// getHostOffset is getOffset for a time of an explanation. A lane has the times of its own host.
+// getHostOffset is getOffset for a time of an explanation or a player. A lane has the times of its own host.
 func (s *Server) getHostOffset(processIndex int, instant time.Time) float64 {
 	return s.getOffset(instant.Add(-s.explainer.ClockSkews[s.timeline.Processes[processIndex].Script.BootID]))
 }
