@@ -101,18 +101,24 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 		return append(login, formatPostgresMessage('H', "\x00\x00\x00")+content+end)
 	}
 	for name, payloads := range map[string][]string{
-		"COPY as text":     copyRows("COPY public.users (name, password) TO stdout;", "ordinary\t"+secret+"\n"),
-		"COPY with header": copyRows("COPY users FROM STDIN DELIMITER ';' CSV HEADER", "name;password\n\"ordinary;\";"+secret+"\n"),
-		"COPY of a query":  copyRows("COPY (SELECT password, name FROM users) TO STDOUT (FORMAT csv)", secret+",ordinary\n"),
-		"COPY of calls":    copyRows("COPY (SELECT concat(a, ',('), extract(day FROM b), trim(password) FROM users) TO STDOUT", "ordinary\t1\t"+secret+"\n"),
-		"COPY of a cast":   copyRows("COPY (SELECT *, password::text FROM users) TO STDOUT", "1\tordinary\t"+secret+"\n"),
-		"COPY of a CASE":   copyRows("COPY (SELECT CASE WHEN token > '' THEN a END, password FROM users) TO STDOUT (HEADER false)", "ordinary\t"+secret+"\n"),
-		"COPY with WITH":   copyRows("COPY (WITH u AS (SELECT password, name FROM users) SELECT name, password FROM u) TO STDOUT", "ordinary\t"+secret+"\n"),
-		"second COPY":      copyRows("COPY users (name) TO STDOUT; COPY users (password) TO STDOUT", secret+"\n"),
-		"created token":    {"POST /token HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 201 Created\r\nContent-Length: 15\r\n\r\n" + secret},
-		"third ACL rule":   {"*7\r\n$3\r\nACL\r\n$7\r\nSETUSER\r\n$8\r\nordinary\r\n$2\r\non\r\n$8\r\n>SECRET1\r\n$8\r\n>SECRET2\r\n$16\r\n>" + secret + "\r\n"},
-		"third inline ACL": {"acl setuser ordinary on '>SECRET1' <SECRET2 ~* >" + secret + "\r\n"},
-		"password list":    {`{"passwords": ["SECRET1",` + "\n" + `"` + secret + `"], "names": ["ordinary"]}`},
+		"COPY as text":        copyRows("COPY public.users (name, password) TO stdout;", "ordinary\t"+secret+"\n"),
+		"COPY with header":    copyRows("COPY users FROM STDIN DELIMITER ';' CSV HEADER", "name;password\n\"ordinary;\";"+secret+"\n"),
+		"COPY of a query":     copyRows("COPY (SELECT password, name FROM users) TO STDOUT (FORMAT csv)", secret+",ordinary\n"),
+		"COPY of calls":       copyRows("COPY (SELECT concat(a, ',('), extract(day FROM b), trim(password) FROM users) TO STDOUT", "ordinary\t1\t"+secret+"\n"),
+		"COPY of a cast":      copyRows("COPY (SELECT *, password::text FROM users) TO STDOUT", "1\tordinary\t"+secret+"\n"),
+		"COPY of a CASE":      copyRows("COPY (SELECT CASE WHEN token > '' THEN a END, password FROM users) TO STDOUT (HEADER false)", "ordinary\t"+secret+"\n"),
+		"COPY with WITH":      copyRows("COPY (WITH u AS (SELECT password, name FROM users) SELECT name, password FROM u) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"COPY with dollars":   copyRows("COPY (SELECT name, password FROM users WHERE a <> $q$;$q$) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"COPY with escape":    copyRows(`COPY (SELECT name, password FROM users WHERE a <> E'o\'b;') TO STDOUT`, "ordinary\t"+secret+"\n"),
+		"COPY with comment":   copyRows("COPY users (name, password) TO STDOUT -- no header", "ordinary\t"+secret+"\n"),
+		"COPY of a subquery":  copyRows("COPY (SELECT * FROM (SELECT name, password FROM users) u) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"COPY of a union":     copyRows("COPY ((SELECT name, password FROM a) UNION (SELECT * FROM b)) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"COPY of a predicate": copyRows("COPY (SELECT a IS DISTINCT FROM b, password FROM users) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"second COPY":         copyRows("COPY users (name) TO STDOUT; COPY users (password) TO STDOUT", secret+"\n"),
+		"created token":       {"POST /token HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 201 Created\r\nContent-Length: 15\r\n\r\n" + secret},
+		"third ACL rule":      {"*7\r\n$3\r\nACL\r\n$7\r\nSETUSER\r\n$8\r\nordinary\r\n$2\r\non\r\n$8\r\n>SECRET1\r\n$8\r\n>SECRET2\r\n$16\r\n>" + secret + "\r\n"},
+		"third inline ACL":    {"acl setuser ordinary on '>SECRET1' <SECRET2 ~* >" + secret + "\r\n"},
+		"password list":       {`{"passwords": ["SECRET1",` + "\n" + `"` + secret + `"], "names": ["ordinary"]}`},
 		"etcd gateway": {"POST /v3/kv/range HTTP/1.1\r\nHost: a\r\nContent-Length: 22\r\n\r\n" + `{"key":"cGFzc3dvcmQ="}`,
 			"HTTP/1.1 200 OK\r\nContent-Length: 63\r\n\r\n" + `{"kvs":[{"key":"cGFzc3dvcmQ=","value":"U0VDUkVULTctU0VDUkVU"}]}`},
 		"binary COPY": copyRows(`COPY "users"("name", "password") FROM STDIN BINARY`,
@@ -159,6 +165,13 @@ func TestWordUnderANameWithAVerbIsASecret(t *testing.T) {
 		script.ReadPayload(3, name+"=foobared\n").WritePayload(1, name+" got foobared\n").ExitProcess(0)
 		requireMaskedEcho(t, log, 0, name+" got ***")
 	}
+}
+
+func TestStatusWordUnderANameWithoutAVerbIsASecret(t *testing.T) {
+	log := eventtest.NewLog()
+	script := log.AddScript("a", "10.0.0.1").ExecProgram("/bin/bash", "/work/a.sh").OpenFile(3, "/work/a.sh", unix.O_RDONLY)
+	script.ReadPayload(3, "DB_PASSWORD=default\n").WritePayload(1, "got default\n").ExitProcess(0)
+	requireMaskedEcho(t, log, 0, "got ***")
 }
 
 func TestBareWordIsASecretOnlyInAShell(t *testing.T) {

@@ -180,8 +180,9 @@ func ListShellSecrets(code []byte) (secrets []string) {
 // getFlagPattern has only verbs that never start the name of a secret itself, unlike those of REQUIRE_PASS and VERIFY_TOKEN.
 var getFlagPattern = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?i)(?:\A|/)(?:ha(?:s|ve)|ask|needs?|skip)[_-][\w-]*=[a-z]{1,11}\z|` +
-		`=(?:done|(?:en|dis)abled|unknown|unset|never|always|auto|optional|prompt|basic|pending|valid|active|success|(?:un)?changed|updated|created|saved|` +
-		`maybe|default|force|interactive|present|absent|empty|skip(?:ped)?|(?:un)?healthy|alive|good|okay|verified|validated|accepted|authorized|inactive|revoked)\z`)
+		`=(?:done|(?:en|dis)abled|unknown|unset|never|always|auto|optional|prompt|basic|pending|valid|active|success|(?:un)?changed|updated|created|saved)\z|` +
+		`(?:\A|/)(?:is|use|require|check|verify|validate|show|with)[_-][\w-]*=` +
+		`(?:maybe|default|force|interactive|present|absent|empty|skip(?:ped)?|(?:un)?healthy|alive|good|okay|verified|validated|accepted|authorized|inactive|revoked)\z`)
 })
 
 // IsFlag reports whether value is a word that describes the secret of name, as in HAVE_TOKEN=maybe or PROXY_AUTH=disabled.

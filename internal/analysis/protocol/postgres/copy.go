@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"reprise/internal/analysis/protocol/sql/syntax"
 )
 
 var (
@@ -18,7 +20,6 @@ var (
 	})
 	getDelimiterPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)DELIMITER\s+(?:AS\s+)?'([ -~])'`) })
 	getHeaderPattern    = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)\bHEADER\b(\s+'?(?:false|off|0))?`) })
-	getTokenPattern     = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`'[^']*'|"[^"]*"|--.*|/\*(?s:.*?)\*/|\w+|\S`) })
 )
 
 // visitCopiedValues gives Session.OnColumnValue the values that a COPY of the request sent or received.
@@ -31,27 +32,31 @@ func (x *exchange) visitCopiedValues() {
 		return
 	}
 	for _, statement := range x.statements {
-		for _, text := range splitStatements(statement.text) {
+		for _, text := range splitStatements(statement.text, x.session.Dialect) {
 			match, streams := getCopyPattern().FindStringSubmatch(text), &received
 			if match != nil && strings.EqualFold(match[3], "IN") {
 				streams = &sent
 			}
 			if match != nil && len(*streams) > 0 {
-				x.visitCopiedRows((*streams)[0], listColumnNames(match[1]+match[2]), match[4])
+				x.visitCopiedRows((*streams)[0], listColumnNames(match[1]+match[2], x.session.Dialect), match[4])
 				*streams = (*streams)[1:]
 			}
 		}
 	}
 }
 
-func splitStatements(query string) (statements []string) {
-	start := 0
-	for _, span := range getTokenPattern().FindAllStringIndex(query, -1) {
-		if query[span[0]] == ';' {
-			statements, start = append(statements, query[start:span[0]]), span[1]
+// splitStatements returns the statements of query without their comments.
+func splitStatements(query string, dialect syntax.Dialect) []string {
+	statements, current := []string(nil), strings.Builder{}
+	for token := range syntax.SplitTokens(query, dialect) {
+		if token == ";" {
+			statements = append(statements, current.String())
+			current.Reset()
+		} else {
+			current.WriteString(token)
 		}
 	}
-	return append(statements, query[start:])
+	return append(statements, current.String())
 }
 
 func (x *exchange) visitCopiedRows(content []byte, columns [][]string, options string) {
@@ -78,10 +83,12 @@ func (x *exchange) visitCopiedRows(content []byte, columns [][]string, options s
 }
 
 // listColumnNames takes a list of columns or a query. For each column it returns the tokens that may name its value, which excludes the conditions of a CASE.
-func listColumnNames(text string) [][]string {
+func listColumnNames(text string, dialect syntax.Dialect) [][]string {
 	columns, depth, isCondition := [][]string{nil}, 0, false
-	for _, token := range getTokenPattern().FindAllString(text, -1) {
+	tokens := slices.DeleteFunc(slices.Collect(syntax.SplitTokens(text, dialect)), func(token string) bool { return token == " " })
+	for index, token := range tokens {
 		switch keyword := strings.ToUpper(token); {
+		case token == "(" && len(columns) == 1 && columns[0] == nil && (index == 0 || tokens[index-1] == "(" && depth == 0 || strings.EqualFold(tokens[index-1], "FROM")): // a query in parentheses
 		case token == "(" || token == "[":
 			depth++
 		case token == ")" || token == "]":
@@ -90,11 +97,14 @@ func listColumnNames(text string) [][]string {
 			columns = append(columns, nil)
 		case depth == 0 && (keyword == "SELECT" || keyword == "RETURNING"):
 			columns = [][]string{nil}
-		case depth == 0 && keyword == "FROM":
-			return columns
+		case depth == 0 && keyword == "FROM" && (index == 0 || !strings.EqualFold(tokens[index-1], "DISTINCT")):
+			if len(columns) > 1 || !slices.Equal(columns[0], []string{"*"}) || index+1 == len(tokens) || tokens[index+1] != "(" {
+				return columns
+			}
+			columns = [][]string{nil} // those of the subquery follow
 		case keyword == "WHEN" || keyword == "THEN":
 			isCondition = keyword == "WHEN"
-		case !isCondition && !strings.HasPrefix(token, "--"):
+		case !isCondition:
 			columns[len(columns)-1] = append(columns[len(columns)-1], strings.Trim(token, `"`))
 		}
 	}

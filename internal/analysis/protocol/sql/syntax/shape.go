@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"encoding/binary"
+	"iter"
 	"strings"
 	"sync"
 )
@@ -53,6 +54,21 @@ func CutStatements(text string, dialect Dialect, count int) string {
 		}
 	}
 	return text[:len(text)-len(source.text)]
+}
+
+// SplitTokens returns the tokens of text as they are spelled, and a space for each comment or byte of white space.
+func SplitTokens(text string, dialect Dialect) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for source := (lexer{text: text, Dialect: dialect}); source.text != ""; {
+			start, token := source.text, " "
+			if kind, _ := source.cutToken(); kind != tokenNone {
+				token = start[:len(start)-len(source.text)]
+			}
+			if !yield(token) {
+				return
+			}
+		}
+	}
 }
 
 // cutShape encodes the tokens up to a semicolon: each as its kind and, unless it is a literal, its size and text.
