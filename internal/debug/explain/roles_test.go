@@ -105,6 +105,7 @@ func TestIndirectWriteExplainsARejection(t *testing.T) {
 	runTimedTests(t, map[string]timedTest{
 		"block drops the column":      {addBlock("ALTER TABLE hosts DROP COLUMN addr"), "b (may have )?changed", ""},
 		"block drops another column":  {addBlock("ALTER TABLE hosts DROP COLUMN site"), "cause: error", "changed"},
+		"block changes another table": {addBlock("DROP TABLE staging; UPDATE racks SET addr = 'c'"), "cause: error", "changed"},
 		"block updates the column":    {addBlock("UPDATE hosts SET addr = 'c'"), "cause: error", "changed"},
 		"update of a checked column":  {addUpdate("active = true"), "b (may have )?changed.* may be why", "inserted"},
 		"update of a selected column": {addUpdate("seen = true"), "cause: error", "changed"},

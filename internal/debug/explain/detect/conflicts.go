@@ -134,6 +134,7 @@ func lacksDefinition(rejected *graph.Operation) bool {
 // rateDefinition is rateConflict if lacksDefinition. No change of rows explains that error, which first quotes the missing name.
 func (d *Detector) rateDefinition(rejected, write *graph.Operation) conflictLink {
 	link, names := linkExcluded, graph.ListQuotations(strings.ToLower(string(rejected.Received)))
+	table := strings.ToLower(graph.GetTableName(rejected))
 	for _, statement := range d.listStatements(write) {
 		text := strings.ToLower(string(statement.Sent))
 		hasName := len(names) > 0 && graph.ContainsWord(text, names[0][strings.LastIndexByte(names[0], '.')+1:])
@@ -141,8 +142,9 @@ func (d *Detector) rateDefinition(rejected, write *graph.Operation) conflictLink
 		case statement.IsFailed():
 		case !statement.Action.HasAny(protocol.ActionDefine):
 			// The recording does not show which statements of a block or a procedure ran.
-			if hasName && statement.Action.HasAny(protocol.ActionScript) && getSchemaRemovalPattern().MatchString(text) {
-				link = max(link, linkProbable)
+			hasTable := table == "" || graph.ContainsWord(text, table)
+			if hasName && hasTable && statement.Action.HasAny(protocol.ActionScript) && getSchemaRemovalPattern().MatchString(text) {
+				link = max(link, linkPossible)
 			}
 		case len(names) == 0:
 			link = linkProbable
