@@ -104,7 +104,8 @@ type Connection struct {
 	IsSecondary bool
 	// HasUnrecordedSend is true if a request has unrecordedPayload in place of its bytes.
 	HasUnrecordedSend bool
-	// RequestCount and Statistics are final when Handler.OnClose is called.
+	// CloseTime, RequestCount and Statistics are final when Handler.OnClose is called. CloseTime is monotonic.
+	CloseTime    int64
 	RequestCount int64
 	Statistics   decode.Statistics
 
@@ -439,6 +440,7 @@ func sortConnections(connections []*Connection) []*Connection {
 func (d *Decoder) closeConnections(connections []*Connection) {
 	d.lastDescription, d.lastConnection = nil, nil
 	for _, connection := range sortConnections(connections) {
+		connection.CloseTime = d.lastTime
 		if connection.proxy != nil {
 			connection.flushProxyHandshake()
 		}

@@ -227,7 +227,7 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 		current.closesConnection, current.leavesConnectionOpen = isLast && !l.hasSubscription, isLast && l.hasSubscription
 		processes[current.id.Process].addEffect(current)
 	}
-	completeUnknownWrites(l.effects, recorded.GetEnding())
+	completeUnknownWrites(l.effects, recorded.GetEnding(), l.getTime(recorded.CloseTime))
 	return nil
 }
 

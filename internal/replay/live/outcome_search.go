@@ -120,11 +120,12 @@ func newOutcomeSearch(group *keyGroup, successors map[*effect][]*effect) *outcom
 		search.byFirstIndex[write.firstIndex] = append(search.byFirstIndex[write.firstIndex], write)
 	}
 	for _, write := range search.writes {
-		mayWait := write.unknownPop != nil && write.unknown.ending != decode.EndingNone // until its connection failed
+		mayWait := write.unknownPop != nil && write.unknown.ending != decode.EndingNone
 		// An edge may already have put the write after a step that makes it late.
 		for write.lastOnTimeIndex = max(write.firstIndex-1, 0); write.lastOnTimeIndex < len(search.steps); write.lastOnTimeIndex++ {
 			step := search.steps[write.lastOnTimeIndex]
-			if delay := step.SendTime.Sub(write.SendTime); delay > maxOnTimeDelay && !mayWait || delay > 0 && step.id.Process == write.id.Process {
+			isWaiting := mayWait && step.SendTime.Before(write.unknownPop.closeTime)
+			if delay := step.SendTime.Sub(write.SendTime); delay > maxOnTimeDelay && !isWaiting || delay > 0 && step.id.Process == write.id.Process {
 				break
 			}
 		}

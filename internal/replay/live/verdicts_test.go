@@ -36,6 +36,18 @@ func TestPushDuringAFailedBlockingPopIsUndecided(t *testing.T) {
 	}
 }
 
+func TestPopOfAClosedConnectionTakesNoLaterPush(t *testing.T) {
+	log := eventtest.NewLog()
+	consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
+	consumer.SendPayload(socketDescriptor, encodeCommand("BLPOP jobs 0")).SetInterval(1000*time.Second, 1000*time.Second+1)
+	consumer.ReceivePayload(socketDescriptor, "").SetErrno(syscall.ECONNRESET).SetInterval(1000*time.Second+2, 1002*time.Second)
+	addTimedCommand(producer, 1003, "RPUSH jobs first", ":1")
+	result, _, err := simulateReplay(t, newOptions(t, log, string(startRedis(t)), 0, 1))
+	if requireNoError(t, err); result.Status != replay.StatusReproduced {
+		t.Errorf("status %s, expected reproduced", result.Status)
+	}
+}
+
 func TestUninformativeReadDecidesNoWriteWithoutASearch(t *testing.T) {
 	var err error
 	result, isStateEqual := openRedisSession(t, startRedis(t)).replayHistory([]string{"SWAPDB 2 3", "lost:FLUSHDB", "GET text"})
