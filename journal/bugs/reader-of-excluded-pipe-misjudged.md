@@ -6,7 +6,10 @@
 
 **Cause.** The shim parsed the options of all interpreters alike, and followed only the first pipe.
 
-**Fix.** The automaton answers from the table of programs that also names scripts. A shell that opens a marked pipe and reads it in blocks is excluded, with a gap. A filter between two pipes that reads the first 8 bytes of the script is excluded, and marks its output. So does `cat <FILE`.
+**Fix.** The automaton answers from the table of programs that also names scripts. A shell that opens a marked pipe and reads the first 8 bytes of the script is excluded, with a gap. A filter between two pipes that reads the first 8 bytes of the script is excluded, and marks its output. So does `cat <FILE`.
+
+**First attempt.** A test of the fix found that `source <(awk -f FILE)`, `read -N` and the shell behind a generator that imports an excluded module went unrecorded, and that `node -p` and `ruby -Ke` were recorded. The shell now compares the text, and an import marks no pipe.
+The shell of `(grep -q A <FILE && cat other.sh) | sh` stays unrecorded, since nothing tells it from that of `sed 1d <FILE | sh`. So does `expect -c`, which reads further commands from its input.
 
 **Option that lost.** Marking the output of every reader would drop the shell of `md5sum *.sh | awk ... | sh`.
 

@@ -47,7 +47,11 @@ func BuildInputScriptExpression() string {
 		if p.kind == kindShell {
 			operands = append(operands, `-[^\x00c-]*s[^\x00c]*`)
 		}
-		return p.buildOptionsExpression() + "(?:" + JoinAlternatives(operands...) + `\x00` + anyArguments + ")?"
+		endings := []string{"", JoinAlternatives(operands...) + `\x00` + anyArguments}
+		if p.codeLetters != "" { // an option for code without its value, as in "node -p"
+			endings = append(endings, "-["+p.codeLetters+`]\x00`)
+		}
+		return p.buildOptionsExpression() + JoinAlternatives(endings...)
 	})
 }
 

@@ -37,7 +37,7 @@ var programs = map[string]program{
 	"python": {codeLetters: "c", valueLetters: "WX", operandLetter: "m", valueNames: "--check-hash-based-pycs"},
 	"pypy":   {codeLetters: "c", valueLetters: "WX", operandLetter: "m", valueNames: "--jit"},
 	"perl":   {codeLetters: "eE", valueLetters: "I", attachedLetters: "CDFMVdimx"},
-	"ruby":   {codeLetters: "e", valueLetters: "CEIr", attachedLetters: "FWix", valueNames: "--enable --disable --encoding"},
+	"ruby":   {codeLetters: "e", valueLetters: "CEIr", attachedLetters: "FKWix", valueNames: "--enable --disable --encoding"},
 	"node":   {codeLetters: "ep", valueLetters: "Cr", codeName: "--eval", valueNames: "--require --import --loader --conditions --env-file"},
 	"php":    {codeLetters: "rBRE", valueLetters: "cdzSt"},
 	"tclsh":  {valueNames: "-encoding"},

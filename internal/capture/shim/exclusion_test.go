@@ -203,6 +203,8 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 	directory := t.TempDir()
 	for name, content := range map[string]string{
 		"rotate_keys.sh": "#!/bin/sh\n/bin/true private-text; echo KEY-$((6 * 7))\n", "rotate_keys.pl": `print "KEY-", 6 * 7, "\n" # private-text`,
+		"rotate_keys_library.py": "", "generate.py": "import rotate_keys_library; print('echo KEY-$((6 * 7))')",
+		"rotate_keys.js": `"KEY-" + 6 * 7 // private-text`, "rotate_keys.rb": `puts "KEY-#{6 * 7}" # private-text`,
 		"count.pl": `<STDIN>; print "KEY-", 6 * 7, "\n"`, "count.py": "input(); print(f'KEY-{6 * 7}')",
 	} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
@@ -214,10 +216,14 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 		"wc -l rot*.sh | perl -I/usr/lib count.pl": true, "wc -l rot*.sh | $0 -Es count.py": true, "cp count.py count; wc -l rot*.sh | $0 -O count": true,
 		"read line < <(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "exec 3< <(wc -l rot*.sh); read -u 3; echo KEY-$((6 * 7))": true,
 		"count=$(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "wc -l rot*.sh | sed 's/.*/echo KEY-$((6 * 7))/' | sh": true,
+		"source <(wc -l rot*.sh | sed 's/.*/:/'); source <(grep -c ^ rot*.sh) 2>/dev/null; echo KEY-$((6 * 7))": true,
+		"read -N 32 -u 3 digest 3< <(md5sum rot*.sh); echo KEY-$((6 * 7))":                                      true,
+		"$0 -B generate.py | sh": true,
 
 		"source <(cat rot*.sh)": false, "cat rot*.sh | source /dev/stdin": false, "cat rot*.sh | sh -c '. /dev/stdin'": false,
 		"cat rot*.sh | bash --rcfile /dev/null": false, "setsid -w bash --rcfile <(cat rot*.sh) -ic : 2>/dev/null": false,
 		"cat rot*.pl | perl -I lib": false, "perl <(cat rot*.pl)": false, "cat rot*.sh | busybox sh": false,
+		"cat rot*.js | node -p >/dev/null; cat rot*.sh | sh": false, "cat rot*.rb | ruby -Ke >/dev/null; cat rot*.sh | sh": false,
 		"cat rot*.sh | cat | sed 1d | bash": false, "cat rot*.sh | perl -pe 1 | sh": false, "sed 1d <rot*.sh | sh": false,
 	} {
 		runCount++
