@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -122,6 +123,44 @@ func TestEditOfFileWhoseContentSurvivesIsNotDropped(t *testing.T) {
 		cluster.RequireSuccess("record", "--required", "--run", run, "bash", writeFile(t, directory+"/main.sh", script))
 		if replayed := cluster.RunCommand("replay", run, "--source", directory+"="+editedDirectory); replayed.ExitStatus == 0 || !strings.Contains(replayed.Stderr, testCase[1]) {
 			t.Errorf("after %q the replay is %+v, expected a failure with %q", testCase[0], replayed, testCase[1])
+		}
+	}
+}
+
+func TestEditOfRenamedOrLinkedFileIsRun(t *testing.T) {
+	const exchange = python + ` -S -c 'import ctypes; ctypes.CDLL(None).renameat2(-100, b"lib.sh", -100, b"../new", 2)'`
+	cluster := testcluster.Start(t)
+	// Each case has the commands, a command that prepares the edited directory, and the expected output or error.
+	for index, testCase := range [][3]string{
+		{"mv lib.sh new; . ./new", "", "edited\n"},
+		{"ln lib.sh new; . ./new; . ./lib.sh", "", "edited\nedited\n"},
+		{"ln -s lib.sh new; . $PWD/new; . ./new", "", "edited\nedited\n"},
+		{"ln -s $PWD ../new; mv ../new ../current; . ${PWD%/*}/current/lib.sh", "", "edited\n"},
+		{"mv lib.sh ../first; ln ../first ../second; rm ../first; cat ../second", "", "echo edited\n"},
+		{"mkdir ../new; mv lib.sh ../new; mv ../new ../current; . ../current/lib.sh", "", "edited\n"},
+		{"cd ..; mv app old; mkdir app; echo echo data >app/lib.sh; . old/lib.sh; . app/lib.sh", "", "edited\ndata\n"},
+		{"mv lib.sh new; echo echo data >lib.sh; . ./new; . ./lib.sh", "", "edited\ndata\n"},
+		{"ln lib.sh new; rm new; echo echo data >new; . ./new; . ./lib.sh", "", "data\nedited\n"},
+		{"ln lib.sh new; echo echo data >new; . ./lib.sh", "", "data\n"},
+		{"echo echo data >../new; mv ../new lib.sh; . ./lib.sh", "", "data\n"},
+		{"echo echo data >../new; " + exchange + "; . ../new; . ./lib.sh", "", "edited\ndata\n"},
+		{"echo data >new; exec 3<new; mv lib.sh new; exec 4<new; rm new; cat <&3; cat <&4", "", "data\necho edited\n"},
+		{"mv lib.sh new; . ./new", "mv lib.sh new", "edited\n"},
+		{"mv lib.sh new; . ./new", "cp -p ../app/new new", "original\n"},
+		{"ln lib.sh new; . ./new", "echo echo other >new", "differ; name the edited files"},
+		{"mv lib.sh new; echo : >>new; . ./new", "", "has changed a part"},
+	} {
+		run, directory := fmt.Sprint("job", index), t.TempDir()
+		script := "cd ${0%/*}\n" + testCase[0] + "\n"
+		writeFile(t, directory+"/edited/main.sh", script)
+		writeFile(t, directory+"/edited/lib.sh", "echo edited\n")
+		writeFile(t, directory+"/app/lib.sh", "echo original\n")
+		cluster.RequireSuccess("record", "--required", "--run", run, "bash", writeFile(t, directory+"/app/main.sh", script))
+		requireNoError(t, exec.Command("sh", "-ec", "cd $0/edited; "+testCase[1], directory).Run())
+		replayed := cluster.RunCommand("replay", run, "--source", directory+"/app="+directory+"/edited")
+		if expected := testCase[2]; strings.HasSuffix(expected, "\n") && (replayed.ExitStatus != 0 || replayed.Stdout != expected) ||
+			!strings.HasSuffix(expected, "\n") && (replayed.ExitStatus == 0 || !strings.Contains(replayed.Stderr, expected)) {
+			t.Errorf("with %q the replay is %+v, expected %q", testCase[:2], replayed, expected)
 		}
 	}
 }

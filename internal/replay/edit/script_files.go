@@ -1,8 +1,10 @@
 package edit
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -15,9 +17,10 @@ import (
 // scriptFiles is the state of the served files that the processes of a script share.
 type scriptFiles struct {
 	offsets sync.Map // descriptor.ID to int64
-	// These sets have the local paths of the files whose whole content the script has replaced, and of those in which it has changed a part.
-	writtenPaths, modifiedPaths sync.Map
-	movedPaths                  sync.Map // the set of recorded paths to which it has renamed a served file
+	// These sets have the keys of the files whose whole content the script has replaced, and of those in which it has changed a part.
+	writtenFiles, modifiedFiles sync.Map
+	names                       fileNames
+	openedOrigins               sync.Map // inode to origin, for the files that were last opened by a changed name
 	openedCount                 atomic.Int32
 }
 
@@ -28,21 +31,56 @@ func (f *scriptFiles) getOffset(id descriptor.ID) (offset int64, isServed bool) 
 	return offset, isServed
 }
 
-// findServedSource is findSource, except that a file below a served directory is data once the script has replaced its content.
-func (p *Process) findServedSource(target target) ([]byte, *mapping) {
+type inode struct{ device, number uint64 }
+
+// servedFile is the local file that replaces a recorded one. Its source is nil if there is none.
+type servedFile struct {
+	localPath string
+	source    *mapping
+	key       origin // in the sets of scriptFiles
+	isNamed   bool   // the path is a RECORDED_PATH itself, and is always served
+}
+
+// findFile prefers the local file of the target's origin to that of its current path.
+func (p *Process) findFile(target target) servedFile {
 	localPath, source := p.findLocalPath(target.path)
-	if source == nil {
+	file := servedFile{localPath, source, origin{path: target.path}, source != nil && localPath == source.localPath}
+	if opened := target.description; opened == nil || opened.ID.Process == editedFileOwner {
+		file.key = p.files.names.findEntry(target.path, true).origin
+	} else if stored, isStored := p.files.openedOrigins.Load(inode{opened.Device, opened.Inode}); isStored {
+		file.key, _ = stored.(origin)
+	}
+	if file.key.path != target.path {
+		localPath, source = p.findLocalPath(file.key.path)
+	}
+	if source != nil {
+		if file.key.path = localPath; !file.isNamed {
+			file.localPath, file.source = localPath, source
+		}
+	}
+	return file
+}
+
+func hasKey(set *sync.Map, file servedFile) bool {
+	_, isFound := set.Load(file.key)
+	return isFound && !file.isNamed
+}
+
+// findServedSource returns the edited content of target, or nil. A file below a served directory is data once the script has replaced its content.
+func (p *Process) findServedSource(target target) ([]byte, *mapping) {
+	file := p.findFile(target)
+	if file.source == nil {
 		return nil, nil
 	}
-	if _, isWritten := p.files.writtenPaths.Load(localPath); isWritten {
+	if hasKey(&p.files.writtenFiles, file) {
 		if target.description == nil {
 			return nil, nil
 		}
-		if _, isServed := p.files.getOffset(target.description.ID); !isServed { // as for a script that replaces itself
+		if _, isServed := p.files.getOffset(target.description.ID); !isServed { // as for a script that rewrites itself
 			return nil, nil
 		}
 	}
-	return p.sources.readFile(localPath), source
+	return p.sources.readFile(file.localPath), file.source
 }
 
 func (p *Process) isServed(target target) bool {
@@ -53,40 +91,129 @@ func (p *Process) isServed(target target) bool {
 // MayChangeServedFile reports whether ApplyFileCall needs the Exit of call.
 func MayChangeServedFile(call event.Call) bool {
 	effects := call.GetEffects()
-	return call.IsOpen() || effects.File == event.FileWrite || effects.Paths[0] == event.FileWrite || effects.Paths[1] == event.FileReplace
+	return call.IsOpen() || effects.File == event.FileWrite || effects.Paths[0] == event.FileWrite || effects.Paths[0] == event.FileRemove || effects.Paths[1].ChangesName()
 }
 
-// ApplyFileCall notes how an access that both sides make changes the files below a served directory.
-// It returns an error if the access opens a file whose content is partly that of the local file and partly recorded.
+// ApplyFileCall notes how an access that both sides make changes the served files and their names.
+// It returns an error if the access opens a file whose edited content is unknown.
 func (p *Process) ApplyFileCall(entry, exit *event.Event, table *descriptor.Table) error {
-	addPath := func(set *sync.Map, path string) {
-		if localPath, source := p.findLocalPath(path); source != nil && localPath != source.localPath {
-			set.Store(localPath, true)
+	addKey := func(set *sync.Map) {
+		if file := p.findFile(p.findTarget(entry, table)); !file.isNamed && (file.source != nil || p.isRelated(file.key.path)) {
+			set.Store(file.key, true)
 		}
 	}
 	effects, paths := entry.Call.GetEffects(), table.ResolvePaths(entry)
 	switch status, hasStatus := exit.GetFileStatus(); {
 	case exit.Result < 0:
-	case effects.Paths[1] == event.FileReplace:
-		if _, isMoved := p.files.movedPaths.LoadAndDelete(paths[0]); isMoved || p.isServed(target{path: paths[0]}) {
-			p.files.movedPaths.Store(paths[1], true)
-			localPath, _ := p.findLocalPath(paths[1])
-			p.files.writtenPaths.Delete(localPath)
-		} else {
-			addPath(&p.files.writtenPaths, paths[1])
+	case entry.Call.IsRename():
+		p.renameFile(paths[0], paths[1], entry.Call == unix.SYS_RENAMEAT2 && entry.Arguments[4]&unix.RENAME_EXCHANGE != 0)
+	case effects.Paths[0] == event.FileLink:
+		linked := p.files.names.findEntry(paths[0], entry.Call == unix.SYS_LINKAT && entry.Arguments[4]&unix.AT_SYMLINK_FOLLOW != 0)
+		linked.isLink = true
+		p.addName(paths[1], map[string]nameEntry{"": linked})
+	case effects.Paths[1] == event.FileCreate:
+		linked := string(entry.Buffers.Find(event.RolePath))
+		if !filepath.IsAbs(linked) {
+			linked = filepath.Join(filepath.Dir(paths[1]), linked)
 		}
-	case (entry.Call == unix.SYS_TRUNCATE || entry.Call == unix.SYS_FTRUNCATE) && entry.Arguments[1] == 0,
-		entry.IsWritingOpen() && hasStatus && status.Size == 0:
-		addPath(&p.files.writtenPaths, p.findTarget(entry, table).path)
+		p.addName(paths[1], map[string]nameEntry{"": {origin: origin{path: filepath.Clean(linked)}, isSymbolic: true}})
+	case effects.Paths[0] == event.FileRemove:
+		p.removeName(paths[0])
+	case (entry.Call == unix.SYS_TRUNCATE || entry.Call == unix.SYS_FTRUNCATE) && entry.Arguments[1] == 0:
+		addKey(&p.files.writtenFiles)
 	case effects.File == event.FileWrite || effects.Paths[0] == event.FileWrite:
-		addPath(&p.files.modifiedPaths, p.findTarget(entry, table).path)
-	case entry.Call.IsOpen() && !entry.IsWritingOpen() && p.isServed(target{path: paths[0]}):
-		localPath, _ := p.findLocalPath(paths[0])
-		if _, isModified := p.files.modifiedPaths.Load(localPath); isModified && !hasRecordedStatus(localPath, status) {
-			return fmt.Errorf("--source cannot replace %q, which the script reads after it has changed a part; name the edited files instead of their directory", paths[0])
+		addKey(&p.files.modifiedFiles)
+	case entry.Call.IsOpen():
+		var err error
+		if !entry.IsWritingOpen() {
+			err = p.checkOpenedFile(paths[0], status)
+		} else if hasStatus && status.Size == 0 {
+			addKey(&p.files.writtenFiles)
 		}
+		p.rememberOrigin(status, paths[0], string(exit.Buffers.Find(event.RoleFilePath)))
+		return err
 	}
 	return nil
+}
+
+// rememberOrigin binds the descriptors of an opened file to its origin, which a later change of its paths does not affect.
+func (p *Process) rememberOrigin(status event.FileStatus, paths ...string) {
+	for _, path := range paths {
+		if found := p.files.names.findEntry(path, true).origin; found != (origin{path: path}) {
+			p.files.openedOrigins.Store(inode{status.Device, status.Inode}, found)
+			return
+		}
+	}
+	p.files.openedOrigins.Delete(inode{status.Device, status.Inode})
+}
+
+func (p *Process) renameFile(oldPath, newPath string, isExchange bool) {
+	moved, replaced := p.removeName(oldPath), p.removeName(newPath)
+	if p.addName(newPath, moved); isExchange {
+		p.addName(oldPath, replaced)
+	}
+}
+
+// removeName returns the entries at and below path, by the rest of their paths. A later file at path is another one.
+func (p *Process) removeName(path string) map[string]nameEntry {
+	entry, isWritten := p.files.names.findEntry(path, false), hasKey(&p.files.writtenFiles, p.findFile(target{path: path}))
+	tree := p.files.names.removeTree(path)
+	tree[""] = entry
+	if p.isRelated(path) || p.isRelated(p.files.names.findEntry(path, false).path) {
+		if p.files.names.createOrigin(path); isWritten {
+			p.files.writtenFiles.Store(p.findFile(target{path: path}).key, true)
+		}
+	}
+	return tree
+}
+
+// addName takes a result of removeName.
+func (p *Process) addName(path string, tree map[string]nameEntry) {
+	entry := tree[""]
+	isRelated := p.isRelated(entry.path) || entry.isSymbolic && p.isRelated(p.files.names.findEntry(entry.path, true).path)
+	if !isRelated && !p.isRelated(path) && len(tree) == 1 {
+		return
+	}
+	p.files.names.setEntry(path, entry) // first, since it can replace a symbolic link
+	for rest, below := range tree {
+		p.files.names.setEntry(path+rest, below)
+	}
+	if file := p.findFile(target{path: path}); !entry.isLink && !entry.isSymbolic && file.source != nil && file.key.path != file.localPath &&
+		(!isRelated || hasKey(&p.files.modifiedFiles, file)) { // the script has replaced a served file with data
+		p.files.writtenFiles.Store(file.key, true)
+	}
+}
+
+// checkOpenedFile returns an error if no single local file has the content that the script reads from path.
+func (p *Process) checkOpenedFile(path string, status event.FileStatus) error {
+	const advice = "name the edited files instead of their directory"
+	if !p.isServed(target{path: path}) {
+		return nil
+	}
+	file := p.findFile(target{path: path})
+	if otherPath, source := p.findLocalPath(path); source != nil && otherPath != file.localPath && !passesLink(source.localPath, otherPath) &&
+		!bytes.Equal(p.sources.readFile(otherPath), p.sources.readFile(file.localPath)) {
+		// The local directory may be a copy from before or after the run.
+		switch isLink := p.files.names.findEntry(path, true).isLink; {
+		case !isLink && hasRecordedStatus(file.localPath, status):
+		case !isLink && hasRecordedStatus(otherPath, status):
+			p.files.names.createOrigin(path)
+			return nil
+		default:
+			return fmt.Errorf("--source cannot replace %q, which the script reads after a rename or link, since %q and %q differ; %s", path, file.localPath, otherPath, advice)
+		}
+	}
+	if hasKey(&p.files.modifiedFiles, file) && !hasRecordedStatus(file.localPath, status) {
+		return fmt.Errorf("--source cannot replace %q, which the script reads after it has changed a part; %s", path, advice)
+	}
+	return nil
+}
+
+// passesLink reports whether the part of the local path below directory has a symbolic link.
+func passesLink(directory, path string) bool {
+	resolvedDirectory, _ := filepath.EvalSymlinks(directory)
+	resolvedPath, _ := filepath.EvalSymlinks(path)
+	return resolvedPath != filepath.Join(resolvedDirectory, path[len(directory):])
 }
 
 // hasRecordedStatus reports whether the local file at path has the size and modification time of recorded.

@@ -69,24 +69,23 @@ func (s *Sources) ListUnused() []string {
 	return unused
 }
 
-// findContent returns the edited content of a recorded path, or nil if it is not edited.
-func (p *Process) findContent(path string) []byte {
-	content, _ := p.findSource(path)
-	return content
-}
-
 func cutDirectory(path, directory string) (rest string, isInside bool) {
 	rest, isInside = strings.CutPrefix(path, directory)
 	return rest, isInside && (rest == "" || rest[0] == '/')
 }
 
-// findSource is findContent with the mapping that supplies the content.
-func (p *Process) findSource(path string) ([]byte, *mapping) {
-	localPath, source := p.findLocalPath(path)
-	if source == nil {
-		return nil, nil
+// isRelated reports whether path is served, or is at, below or above a RECORDED_PATH.
+func (p *Process) isRelated(path string) bool {
+	for _, mapping := range p.sources.mappings {
+		for _, recordedPath := range mapping.recordedPaths {
+			_, isBelow := cutDirectory(path, recordedPath)
+			if _, isAbove := cutDirectory(recordedPath, path); isBelow || isAbove {
+				return true
+			}
+		}
 	}
-	return p.sources.readFile(localPath), source
+	_, source := p.findLocalPath(path)
+	return source != nil
 }
 
 // findLocalPath returns the file that replaces a recorded path, and its mapping. That is nil if there is none.
@@ -124,16 +123,10 @@ func (p *Process) RememberLink(input *event.Event, table *descriptor.Table) {
 
 // resolveLinks follows the symbolic links that the process has read.
 func (p *Process) resolveLinks(path string) string {
-	const maxLinkCount = 40 // as in the kernel
-	for prefix, linkCount := path, 0; len(prefix) > 1 && linkCount < maxLinkCount; {
-		if linked, isLink := p.links[prefix]; isLink {
-			path = filepath.Join(linked, path[len(prefix):])
-			prefix, linkCount = path, linkCount+1
-		} else {
-			prefix = filepath.Dir(prefix)
-		}
-	}
-	return path
+	return resolveLinks(path, func(prefix string) (string, bool) {
+		linked, isLink := p.links[prefix]
+		return linked, isLink
+	})
 }
 
 // readFile reads each file once, so that all processes see the same content.
@@ -154,5 +147,5 @@ const bytecodeDirectory = "__pycache__"
 func (p *Process) isStaleBytecode(path string) bool {
 	directory, name := filepath.Split(path)
 	module, _, _ := strings.Cut(name, ".")
-	return filepath.Base(directory) == bytecodeDirectory && p.findContent(filepath.Join(directory, "..", module+".py")) != nil
+	return filepath.Base(directory) == bytecodeDirectory && p.findFile(target{path: filepath.Join(directory, "..", module+".py")}).source != nil
 }

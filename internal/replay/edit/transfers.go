@@ -39,7 +39,7 @@ func (p *Process) FindChangedSource(entry, exit *event.Event, table *descriptor.
 	if exit.Result == 0 {
 		isEqual = count == 0 || len(rest) == 0
 	} else if moved == nil { // a copy to a file has no recorded bytes
-		isEqual, err = p.isUnchanged(file.Path, content)
+		isEqual, err = p.isUnchanged(file, content)
 	}
 	if isEqual || err != nil {
 		return "", err
@@ -48,13 +48,13 @@ func (p *Process) FindChangedSource(entry, exit *event.Event, table *descriptor.
 }
 
 // isUnchanged compares content with a local file that has the recorded size and modification time.
-func (p *Process) isUnchanged(path string, content []byte) (bool, error) {
+func (p *Process) isUnchanged(file *descriptor.Description, content []byte) (bool, error) {
+	path := file.Path
 	recorded := cmp.Or(p.statuses[statusKey{path: path}].FileStatus, p.statuses[statusKey{path: path, isExtended: true}].FileStatus)
 	if recorded.IsRegular() && recorded.Size != int64(len(content)) {
 		return false, nil
 	}
-	localPath, _ := p.findLocalPath(path)
-	for _, candidate := range []string{path, localPath} {
+	for _, candidate := range []string{path, p.findFile(target{path, file}).localPath} {
 		if hasRecordedStatus(candidate, recorded) {
 			if original := p.sources.readFile(candidate); original != nil {
 				return bytes.Equal(original, content), nil
