@@ -3,9 +3,9 @@ package live
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -19,7 +19,6 @@ import (
 	"reprise/internal/analysis/protocol/redis"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
-	"reprise/testbed/knownissue"
 	"reprise/testbed/services"
 )
 
@@ -240,20 +239,24 @@ func TestPlaintextOfTLSIsForwarded(t *testing.T) {
 	requireReproduced(t, newOptions(t, newTLSLog(), string(startRedis(t)), 0), 1)
 }
 
-func TestScratchServiceWithTLSGetsNoPlaintext(t *testing.T) {
-	const handshakeRecord = 0x16
-	firstBytes := make(chan byte, 8)
-	scratch := startServer(t, func(connection net.Conn) {
-		var first [1]byte
-		_, _ = connection.Read(first[:])
-		firstBytes <- first[0]
-	})
-	_, _, err := simulateReplay(t, newOptions(t, newTLSLog(), scratch, 0))
-	requireNoError(t, err)
-	if first := <-firstBytes; first != handshakeRecord {
-		err = fmt.Errorf("the connection starts with the plaintext %q", first)
+// parseRoutes only compares addresses: nothing is contacted.
+func TestPlaintextOfTLSStaysOnThisHost(t *testing.T) {
+	const remoteScratch = "198.51.100.7:7000"
+	for _, test := range []struct {
+		log       event.Log
+		scratch   string
+		isRefused bool
+	}{
+		{newTLSLog(), remoteScratch, true}, {newTLSLog(), "[::ffff:198.51.100.7]:7000", true}, {newTLSLog(), "[2001:db8::1]:7000", true},
+		{newTLSLog(), "127.0.0.2:7000", false}, {newTLSLog(), "[::1]:7000", false}, {newLostUpdateLog(), remoteScratch, false},
+	} {
+		options := newOptions(t, test.log, test.scratch, 0)
+		options.Allowlist = []string{"198.51.100.0/24", "2001:db8::1"}
+		_, err := parseRoutes(t.Context(), &options)
+		if _, isRefused := errors.AsType[*RefusalError](err); (err != nil) != test.isRefused || err != nil && (!isRefused || !strings.Contains(err.Error(), "in the clear")) {
+			t.Errorf("for %s the error is %v, expected a refusal: %v", test.scratch, err, test.isRefused)
+		}
 	}
-	knownissue.ExpectFailure(t, "live-sends-tls-requests-in-clear", "the plaintext '*'", err)
 }
 
 func TestReplacementPrecedesTheDeletionThatItOverlaps(t *testing.T) {

@@ -155,6 +155,11 @@ func (c *addressChecker) normalizeHost(address netip.Addr) netip.Addr {
 	return address
 }
 
+// isRemote reports whether packets to scratch leave this host.
+func (c *addressChecker) isRemote(scratch netip.AddrPort) bool {
+	return !c.normalizeHost(scratch.Addr()).IsLoopback()
+}
+
 func (c *addressChecker) isAllowed(ctx context.Context, scratch netip.AddrPort) bool {
 	return scratch.Addr().IsLoopback() || slices.ContainsFunc(c.allowlist, func(entry string) bool {
 		if prefix, err := netip.ParsePrefix(entry); err == nil {
@@ -221,6 +226,10 @@ func parseRoutes(ctx context.Context, options *Options) (map[uint64]*route, erro
 		scratch, err := checker.resolveScratch(ctx, text[separator+1:])
 		if err != nil {
 			return nil, err
+		}
+		if remote := slices.IndexFunc(scratch, checker.isRemote); remote >= 0 && component.Statistics.IsEncrypted {
+			return nil, newRefusal("the traffic with %q was encrypted, and would cross the network to %s in the clear; give the local end of an encrypted tunnel instead",
+				component.Name, scratch[remote])
 		}
 		routes[component.ChannelID] = &route{component: component, scratch: scratch, adapters: map[string]protocol.Adapter{}}
 	}
