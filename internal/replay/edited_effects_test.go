@@ -64,6 +64,21 @@ func TestEditThatUnblocksSignalOfEndedThreadHalts(t *testing.T) {
 	replayEdit(t, script, "pass", "print('added')").requireStatus(t, replay.StatusReproduced)
 }
 
+func TestEditThatUnblocksSignalOfRunningThreadHalts(t *testing.T) {
+	const script = `is_blocked = threading.Event()
+def wait_forever(): signal.pthread_sigmask(signal.SIG_BLOCK, [10]); is_blocked.set(); threading.Event().wait()
+thread = threading.Thread(target=wait_forever, daemon=True); thread.start(); is_blocked.wait()
+signal.pthread_kill(thread.ident, 10)
+`
+	for _, ending := range []string{"pass", "os.execv('/bin/true', ['true'])", "os.kill(os.getpid(), 9)", "signal.signal(10, signal.SIG_IGN)"} {
+		t.Run(ending, func(t *testing.T) {
+			t.Parallel()
+			replayEdit(t, script+ending, "[10]", "[  ]").requireStatus(t, replay.StatusGap)
+			replayEdit(t, script+ending, ending, "print('added', flush=True); "+ending).requireStatus(t, replay.StatusReproduced)
+		})
+	}
+}
+
 func TestKernelTransferOfEditedFileDiverges(t *testing.T) {
 	for name, statement := range map[string]string{
 		"socket": `pair = socket.socketpair(); pair[0].sendfile(open("request", "rb"))`,

@@ -157,18 +157,31 @@ func (p *process) getUnblockedByEdit() (signals uint64) {
 	return signals & blockableSignals
 }
 
+// getUnblockedInOtherThreads includes the changes since the last common call, since a waiting thread may make no further one.
+func (p *process) getUnblockedInOtherThreads(threadNumber uint32) (signals uint64) {
+	for _, other := range p.threads {
+		if masks := other.masks; !other.hasExited && other.number != threadNumber {
+			masks.noteCommonCall()
+			signals |= masks.unblockedByEdit
+		}
+	}
+	return signals & blockableSignals
+}
+
 // findDiscardedSignalGap returns a gap if e discards a signal that the edit has unblocked, and the recording does not say whether it was pending.
 func (p *process) findDiscardedSignalGap(e *event.Event) (gap event.Gap, isGap bool) {
 	const ignoreAction = 1
 	var signals uint64
 	switch {
 	case e.Kind == event.KindEnd && e.Arguments[event.EndPendingSignals] == 0:
-		signals = p.getUnblockedByEdit()
+		signals = p.getUnblockedByEdit() | p.getUnblockedInOtherThreads(e.Thread)
+	case e.Kind == event.KindEnd || e.Call.IsExec(): // event.EndPendingSignals lacks the signals of other threads
+		signals = p.getUnblockedInOtherThreads(e.Thread)
 	case e.Kind != event.KindEnd && e.Call == unix.SYS_EXIT:
 		signals = p.threads[e.Thread].masks.unblockedByEdit & blockableSignals
 	case e.Kind != event.KindEnd && e.Call == unix.SYS_RT_SIGACTION && e.Arguments[1] != 0:
 		if disposition, _ := p.findSetting(e); len(disposition) > 0 && disposition[0] == ignoreAction { // compareSetting has waited for it
-			signals = p.getUnblockedByEdit() & getSignalBit(int64(e.Arguments[0]))
+			signals = (p.getUnblockedByEdit() | p.getUnblockedInOtherThreads(e.Thread)) & getSignalBit(int64(e.Arguments[0]))
 		}
 	}
 	if signals == 0 {
