@@ -1,18 +1,22 @@
 package replay
 
 import (
+	"cmp"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/model/access"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/edit"
 )
 
 // An edit changes which threads wait for each other: a print releases the interpreter's lock,
-// and a set of threads is joined in another order. So the waits of an edited script with threads are not
-// compared. A futex wait may always return early, and its caller then checks its condition again.
+// and a set of threads is joined in another order. So the waits of an edited script with threads are compared
+// only where a timeout decides their result. A futex wait may always return early, and its caller then checks its condition again.
 
 // maxWakeCount bounds the attempts to get a thread past its waits to one recorded call.
 const maxWakeCount = 10_000
@@ -28,16 +32,120 @@ func (p *process) isFutexSleep(call *event.Event) bool {
 
 // isEquivalentTimeout compares two encoded timeouts of the futex wait e. They derive from clock reads, whose answers an edit may shift.
 func isEquivalentTimeout(owner *thread, e *event.Event, actual, expected []byte) bool {
-	const tolerance = 10 * time.Millisecond
 	difference := time.Duration(decodeTimespec(actual) - decodeTimespec(expected))
 	shift := time.Duration(owner.answeredTime - owner.recordedTime).Abs()
 	if e.Arguments[1]&futexClockRealtime != 0 {
 		shift += time.Second // the resolution of time(2)
 	}
-	return len(actual) == len(expected) && difference.Abs() <= shift+tolerance
+	return len(actual) == len(expected) && difference.Abs() <= shift+timeoutTolerance
 }
 
 const futexClockRealtime = 256
+
+// timeoutTolerance exceeds the 5 ms for which Python waits for its interpreter's lock. An edit may add and remove such short waits.
+const timeoutTolerance = 10 * time.Millisecond
+
+const noTimeout = time.Duration(math.MaxInt64)
+
+// decodeTimeout returns the duration of a futex wait that started at startTime or later. clockTime is the thread's last read of CLOCK_MONOTONIC.
+func (p *process) decodeTimeout(call *event.Event, encoded []byte, clockTime, startTime int64) time.Duration {
+	const futexCommandMask, futexWait = 0x7f, 0
+	switch operation := call.Arguments[1]; {
+	case len(encoded) == 0:
+		return noTimeout
+	case operation&futexCommandMask == futexWait:
+		clockTime = 0
+	case operation&futexClockRealtime != 0:
+		clockTime = access.NewClock(p.session.options.Log, p.summary.Script).GetWallTime(startTime).UnixNano()
+	case clockTime == 0:
+		clockTime = startTime
+	}
+	return time.Duration(decodeTimespec(encoded) - clockTime)
+}
+
+// findLatestTime returns an upper bound of the time of the next event, which is an input.
+func (p *process) findLatestTime() int64 {
+	latestTime := p.findNextTime()
+	for e := range p.listUnverified {
+		if e.Time != 0 {
+			break
+		} else if isMonotonicRead(e) {
+			return parseTimespec(e.Buffers)
+		}
+	}
+	return latestTime
+}
+
+// isAtAddedClockRead reports whether a thread reads a clock where the recorded one began a futex wait.
+func (p *process) isAtAddedClockRead(current *thread) bool {
+	if call := current.call.Call; call != unix.SYS_CLOCK_GETTIME && call != unix.SYS_GETTIMEOFDAY {
+		return false
+	}
+	p.decodeWholeBlock()
+	next := slices.IndexFunc(p.batch, func(e event.Event) bool { return e.Thread == current.number })
+	return next >= 0 && isFutexWait(&p.batch[next])
+}
+
+// feedThreadWait precedes feedEdited, and has its results. It reports a divergence if e is a futex wait of a process
+// with threads, and the timeout of only one side would have expired.
+func (p *process) feedThreadWait(owner *thread, e *event.Event) (isHandled, isFed bool, err error) {
+	isSwitch, isWait := owner != p.thread && !p.needsResume, isFutexWait(e) && !p.isFutexSleep(e)
+	switch {
+	case (isSwitch || isWait) && !p.checks.isEmpty():
+		return true, false, nil
+	case isSwitch && p.isAtAddedClockRead(p.thread): // its timeout starts before the other threads run
+		return true, false, cmp.Or(p.checkAlignment(e), p.emulateCall(p.thread))
+	case !isWait:
+		return false, false, nil
+	}
+	expected, isKnown := p.findSetting(e)
+	if !isKnown {
+		p.alignment.stall = stallTimer{} // the script is waiting for the reference
+		return true, false, nil
+	}
+	call := &owner.call
+	var actual []byte
+	if isFutexWait(call) {
+		if actual, err = p.readSetting(owner, edit.ReadFutexTimeout); err != nil || isEqualCall(e, call, true) && isEquivalentTimeout(owner, e, actual, expected) {
+			return err != nil, false, err
+		}
+	} else if p.classifyCall(call) != edit.Required {
+		return false, false, nil
+	}
+	startTime, hasExpired := max(owner.recordedTime, owner.fedEntry.Time), e.GetErrno() == unix.ETIMEDOUT
+	recordedTimeout, editedTimeout := p.decodeTimeout(e, expected, owner.recordedTime, startTime), p.decodeTimeout(call, actual, owner.answeredTime, startTime)
+	isAddedWait := editedTimeout <= timeoutTolerance && e.Arguments[0] != call.Arguments[0]
+	expectedText := fmt.Sprintf("a futex wait whose timeout of %v expires", recordedTimeout.Round(time.Millisecond))
+	switch {
+	case recordedTimeout <= timeoutTolerance:
+		if hasExpired && editedTimeout > timeoutTolerance { // that expiry must not end a long wait
+			p.skipEvent(owner, e)
+			return true, true, nil
+		}
+		return false, false, nil
+	case hasExpired && isAddedWait:
+		if err := p.checkAlignment(e); err != nil {
+			return true, false, err
+		}
+		if isAttempted, err := p.wakeThread(owner, edit.Required); isAttempted {
+			return true, false, err
+		}
+	case !hasExpired:
+		if isAddedWait || editedTimeout >= recordedTimeout {
+			return false, false, nil
+		}
+		duration := time.Duration(p.findLatestTime() - startTime)
+		if editedTimeout >= duration {
+			return false, false, nil
+		}
+		expectedText = fmt.Sprintf("a futex wait of up to %v", duration.Round(time.Millisecond))
+	}
+	divergence := p.newDivergence(nil, nil, "the call differs: it is no wait with a timeout")
+	if divergence.ExpectedText = expectedText; editedTimeout != noTimeout {
+		divergence.Reason = fmt.Sprintf("the call differs: it has a timeout of %v", editedTimeout.Round(time.Millisecond))
+	}
+	return true, false, divergence
+}
 
 // wakeThread makes one attempt to end a wait of the owner that the recording lacks, and reports
 // whether any was left. Other threads run early only if the owner's recorded call is required.

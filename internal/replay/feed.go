@@ -125,6 +125,9 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 		}
 	}
 	if p.editor != nil && !p.isLoading {
+		if isHandled, isFed, err := p.feedThreadWait(owner, e); isHandled {
+			return isFed, err
+		}
 		if isHandled, isFed, err := p.feedEdited(owner, e); isHandled {
 			return isFed, err
 		}

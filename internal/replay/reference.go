@@ -107,7 +107,7 @@ func (p *process) compareSetting(owner *thread, e *event.Event) (isCompared bool
 		return false, err
 	}
 	read := edit.FindSettingReader(e)
-	if p.isFutexSleep(e) {
+	if p.isFutexSleep(e) || isFutexWait(e) && p.editor == nil { // see also feedThreadWait
 		read = edit.ReadFutexTimeout
 	}
 	if read == nil || !p.checks.isEmpty() {

@@ -1,7 +1,6 @@
 package replay_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -195,12 +194,32 @@ func TestEditThatUsesSavedPipeDiverges(t *testing.T) {
 }
 
 func TestEditedTimeoutOfProcessWithThreadsDiverges(t *testing.T) {
-	const script = "thread = threading.Thread(target=int); thread.start(); thread.join(); threading.Event().wait(0.1)"
-	result, err := replayEdit(t, script, "0.1", "900").Run(t.Context())
-	if requireNoError(t, err); result.Divergence == nil {
-		err = errors.New("the edit is reproduced")
+	const preamble = "import time; event = threading.Event(); thread = threading.Thread(target=int); thread.start(); thread.join()\n"
+	// The second thread sets the event a while after the first one has begun to wait for it.
+	const setLater = `def set_event():
+    while not event._cond._waiters: time.sleep(0.01)
+    time.sleep(0.5); event.set()
+threading.Thread(target=set_event).start()
+`
+	for name, texts := range map[string][3]string{
+		"longer":           {"event.wait(0.1)", "0.1", "900"},
+		"shorter":          {"event.wait(0.1)", "0.1", "0.001"},
+		"unlimited":        {"event.wait(0.1)", "0.1", ""},
+		"removed":          {"event.wait(0.1)", "event.wait(0.1)", "pass"},
+		"was short":        {"event.wait(0.009)", "0.009", "900"},
+		"lock":             {"lock = threading.Lock(); lock.acquire(); lock.acquire(timeout=0.1)", "0.1", "900"},
+		"in a thread":      {"threading.Thread(target=event.wait, args=[0.1]).start()", "0.1", "900"},
+		"before the event": {setLater + "event.wait(900)", "900", ".02"},
+		"added timeout":    {setLater + "event.wait(None)", "None", "0.02"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			script := preamble + texts[0] + "\nos.chdir('/')"
+			replayEdit(t, script, texts[1], texts[2]).requireStatus(t, replay.StatusDiverged)
+			replayEdit(t, script, texts[0], "print('added', flush=True)\n"+texts[0]).requireStatus(t, replay.StatusReproduced)
+		})
 	}
-	knownissue.ExpectIntermittentFailure(t, "source-edit-of-thread-timeout-reproduced", "is reproduced", err)
+	replayEdit(t, preamble+setLater+"event.wait(900)", "900", "800").requireStatus(t, replay.StatusReproduced) // neither timeout expires
 }
 
 func TestEditedOutputBesideRecordedRedirection(t *testing.T) {

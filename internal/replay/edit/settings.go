@@ -156,7 +156,7 @@ func readSignatureKey(c *Caller) []byte {
 	return slices.Concat(address, []byte{value.Flags, value.Prefixlen}, digest[:4])
 }
 
-// ReadFutexTimeout is the SettingReader of a futex wait. It applies only if no other thread can end that wait.
+// ReadFutexTimeout is the SettingReader of a futex wait. FindSettingReader omits it, since the waits of threads may differ.
 func ReadFutexTimeout(c *Caller) []byte { return selectFields(3, 0, 16)(c) }
 
 // readDisposition returns SIG_DFL or SIG_IGN, or for a handler 2 and its flags.
