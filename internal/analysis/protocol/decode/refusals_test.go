@@ -117,3 +117,13 @@ func TestCloseReleasesADeviceLockAfterAnUnansweredRequest(t *testing.T) {
 func TestUnansweredShowCommandIsOrdered(t *testing.T) {
 	requireDecoded(t, newDialog(&device.Protocol, "", "r1#", "show interfaces Gi0/1\n"), "(no reply)\n    read server:state")
 }
+
+func TestEntryWithACompoundKeyIsUncertain(t *testing.T) {
+	const edit = "<rpc><edit-config><target><running/></target><config><protocol><type>static</type><name>red</name><mtu>9</mtu></protocol></config></edit-config></rpc>]]>]]>"
+	requireDecoded(t, newDialog(&netconf.Protocol, edit, "<rpc-reply><ok/></rpc-reply>]]>]]>"), "write running:protocol/mtu* uncertain")
+}
+
+func TestOverridingLoadReplacesTheCandidate(t *testing.T) {
+	const load = `<rpc><load-configuration action="override"><configuration><system><mtu>9</mtu></system></configuration></load-configuration></rpc>]]>]]>`
+	requireDecoded(t, newDialog(&netconf.Protocol, load, "<rpc-reply><ok/></rpc-reply>]]>]]>"), "write candidate:* uncertain")
+}

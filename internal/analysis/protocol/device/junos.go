@@ -15,6 +15,7 @@ var (
 	// junosLists are followed by the name of one of their entries, and junosFlags have no value.
 	junosLists = strings.Fields("interfaces interface unit vlans address members server name-server neighbor group user term next-hop route family")
 	junosFlags = strings.Fields("disable passive vlan-tagging flexible-vlan-tagging accept reject discard")
+	junosVerbs = "set show delete edit commit rollback run exit quit top up activate deactivate annotate insert status discard"
 	// junosRoots are the top-level statements.
 	junosRoots = `interfaces system vlans protocols routing-options routing-instances policy-options firewall snmp chassis security groups
 		class-of-service forwarding-options services applications access bridge-domains switch-options event-options`
@@ -102,11 +103,13 @@ func (d *junosDialect) executeEdit(typed *command, base, words []string) result 
 		typed.rejection = protocol.RejectionNone
 	}
 	path, isAccepted := expandRoot(slices.Concat(base, operands)), typed.rejection == protocol.RejectionNone
-	switch verb := findKeyword(words[0], "set show delete edit commit rollback run exit quit top up activate deactivate annotate insert status discard"); {
+	switch verb := findKeyword(words[0], junosVerbs); {
 	case verb == "run" && len(operands) > 0:
 		return d.executeOperational(typed, words[1:])
 	case verb == "top" && len(operands) > 0:
 		return d.executeEdit(typed, nil, words[1:])
+	case verb == "up" && len(cutLevelCount(operands)) > 0:
+		return d.executeAbove(typed, cutLevelCount(words[1:]))
 	case verb == "show":
 		return d.showCandidate(typed.output, path, filter)
 	case verb == "commit":
@@ -135,6 +138,26 @@ func (d *junosDialect) executeEdit(typed *command, base, words []string) result 
 		return newResult(d.candidate.Stage(changes)...)
 	}
 	return result{}
+}
+
+// cutLevelCount returns the command among the operands of "up".
+func cutLevelCount(operands []string) []string {
+	if len(operands) > 0 && strings.Trim(operands[0], "0123456789") == "" {
+		return operands[1:]
+	}
+	return operands
+}
+
+// executeAbove executes the command of "up". Its level is unknown, since a level has one word or two.
+func (d *junosDialect) executeAbove(typed *command, words []string) result {
+	switch findKeyword(words[0], junosVerbs) {
+	case "run", "top", "commit", "rollback", "discard", "status", "edit":
+		return d.executeEdit(typed, nil, words)
+	case "show":
+		return d.showCandidate("", nil, nil)
+	default:
+		return d.executeEdit(typed, nil, []string{"load"}) // which may change any statement
+	}
 }
 
 func (d *junosDialect) showCandidate(output string, path, filter []string) result {

@@ -14,7 +14,7 @@ const maxDepth = 128
 // element is an XML element without its namespace.
 type element struct {
 	name, text string
-	// operation is the attribute of that name. Junos also has delete="delete" and replace="replace".
+	// operation is the attribute of that name. Junos also has delete="delete", replace="replace" and the action of a load.
 	operation string
 	children  []*element
 }
@@ -35,6 +35,8 @@ func parseMessage(message []byte) *element {
 			for _, attribute := range token.Attr {
 				if name := attribute.Name.Local; name == "operation" || name == "delete" || name == "replace" {
 					child.operation = attribute.Value
+				} else if name == "action" && child.name == "load-configuration" && (attribute.Value == "override" || attribute.Value == "update") {
+					child.operation = "replace"
 				}
 			}
 			current.children, open, text = append(current.children, child), append(open, child), text[:0]

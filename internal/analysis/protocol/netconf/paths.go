@@ -33,7 +33,8 @@ func (n *node) newChild(child *element) *node {
 			created.keyCount, created.path = 2, created.path+"["+child.children[1].text+"]"
 		}
 	default:
-		created.isAmbiguous = created.isAmbiguous || !device.IsScalar(first.name)
+		hasCompoundKey := len(child.children) > 1 && slices.Contains(keyNames, child.children[1].name) // as in "type name"
+		created.isAmbiguous = created.isAmbiguous || !device.IsScalar(first.name) || hasCompoundKey
 	}
 	return created
 }
