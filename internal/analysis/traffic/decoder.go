@@ -104,8 +104,9 @@ type Connection struct {
 	IsSecondary bool
 	// HasUnrecordedSend is true if a request has unrecordedPayload in place of its bytes.
 	HasUnrecordedSend bool
-	// CloseTime, RequestCount and Statistics are final when Handler.OnClose is called. CloseTime is monotonic.
-	CloseTime    int64
+	// KillTime is the monotonic time at which the process ended during a wait for a peer, or 0.
+	KillTime int64
+	// RequestCount, Statistics and KillTime are final when Handler.OnClose is called.
 	RequestCount int64
 	Statistics   decode.Statistics
 
@@ -174,6 +175,7 @@ type Decoder struct {
 	lastTime   int64
 	thread     uint32
 	lastAccess uint64
+	killTime   int64 // see Connection.KillTime
 	// findScript is set at the first event. scriptError is its failure.
 	findScript  func(hash string) []byte
 	scriptError error
@@ -440,7 +442,7 @@ func sortConnections(connections []*Connection) []*Connection {
 func (d *Decoder) closeConnections(connections []*Connection) {
 	d.lastDescription, d.lastConnection = nil, nil
 	for _, connection := range sortConnections(connections) {
-		connection.CloseTime = d.lastTime
+		connection.KillTime = d.killTime
 		if connection.proxy != nil {
 			connection.flushProxyHandshake()
 		}

@@ -48,6 +48,9 @@ func (d *Decoder) markTimeouts(made *access.Access, table *descriptor.Table) {
 	default:
 		awaited = append(awaited, d.lastDescription)
 	}
+	if made.Exit == nil && len(awaited) > 0 {
+		d.killTime = d.lastTime
+	}
 	for _, description := range awaited {
 		d.markConnection(description, (*decode.Connection).MarkTimeout)
 	}

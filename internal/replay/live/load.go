@@ -227,7 +227,11 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 		current.closesConnection, current.leavesConnectionOpen = isLast && !l.hasSubscription, isLast && l.hasSubscription
 		processes[current.id.Process].addEffect(current)
 	}
-	completeUnknownWrites(l.effects, recorded.GetEnding(), l.getTime(recorded.CloseTime))
+	var killTime time.Time
+	if recorded.KillTime != 0 {
+		killTime = l.getTime(recorded.KillTime)
+	}
+	completeUnknownWrites(l.effects, recorded.GetEnding(), killTime)
 	return nil
 }
 

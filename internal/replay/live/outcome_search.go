@@ -124,7 +124,7 @@ func newOutcomeSearch(group *keyGroup, successors map[*effect][]*effect) *outcom
 		// An edge may already have put the write after a step that makes it late.
 		for write.lastOnTimeIndex = max(write.firstIndex-1, 0); write.lastOnTimeIndex < len(search.steps); write.lastOnTimeIndex++ {
 			step := search.steps[write.lastOnTimeIndex]
-			isWaiting := mayWait && step.SendTime.Before(write.unknownPop.closeTime)
+			isWaiting := mayWait && (write.unknownPop.killTime.IsZero() || step.SendTime.Before(write.unknownPop.killTime))
 			if delay := step.SendTime.Sub(write.SendTime); delay > maxOnTimeDelay && !isWaiting || delay > 0 && step.id.Process == write.id.Process {
 				break
 			}

@@ -24,8 +24,8 @@ import (
 // unknownWrite is the state of a write with an unknown outcome.
 type unknownWrite struct {
 	ending decode.Ending
-	// closeTime is when the client of a blocking pop closed its connection or ended.
-	closeTime time.Time
+	// killTime is when the client of a blocking pop was killed, or zero. After a timeout or a reset, the server may not learn of the close.
+	killTime time.Time
 	// changes are the first operations for which isStoredChange holds.
 	changes []protocol.Operation
 	// previous is the unknown write before it in the same pipeline, or nil.
@@ -90,7 +90,7 @@ func isStoredChange(operation protocol.Operation) bool {
 }
 
 // completeUnknownWrites takes the effects of a connection whose requests the server executes in order.
-func completeUnknownWrites(effects []*effect, ending decode.Ending, closeTime time.Time) {
+func completeUnknownWrites(effects []*effect, ending decode.Ending, killTime time.Time) {
 	hasLaterReply := false
 	for _, current := range slices.Backward(effects) {
 		isIndependent := current.connection.isDatagram || current.isMultiplexed
@@ -99,7 +99,7 @@ func completeUnknownWrites(effects []*effect, ending decode.Ending, closeTime ti
 			hasLaterReply = hasLaterReply || current.hasReply
 		case current.isBlocking && current.connection.protocol.Trials == nil: // see forwardRequest
 			if current.isRedis() && redis.IsBlockingPop(current.Sent) {
-				current.unknownPop = &unknownWrite{ending: cmp.Or(current.unknown.ending, ending), closeTime: closeTime}
+				current.unknownPop = &unknownWrite{ending: cmp.Or(current.unknown.ending, ending), killTime: killTime}
 			}
 			current.unknown = nil
 		case hasLaterReply && current.isOpaque && !isIndependent: // the peer has read it, and its output is part of a later reply

@@ -36,15 +36,21 @@ func TestPushDuringAFailedBlockingPopIsUndecided(t *testing.T) {
 	}
 }
 
-func TestPopOfAClosedConnectionTakesNoLaterPush(t *testing.T) {
-	log := eventtest.NewLog()
-	consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
-	consumer.SendPayload(socketDescriptor, encodeCommand("BLPOP jobs 0")).SetInterval(1000*time.Second, 1000*time.Second+1)
-	consumer.ReceivePayload(socketDescriptor, "").SetErrno(syscall.ECONNRESET).SetInterval(1000*time.Second+2, 1002*time.Second)
-	addTimedCommand(producer, 1003, "RPUSH jobs first", ":1")
-	result, _, err := simulateReplay(t, newOptions(t, log, string(startRedis(t)), 0, 1))
-	if requireNoError(t, err); result.Status != replay.StatusReproduced {
-		t.Errorf("status %s, expected reproduced", result.Status)
+func TestOnlyAKillEndsTheWaitOfAnUnansweredPop(t *testing.T) {
+	for isKilled, expected := range map[bool]replay.Status{true: replay.StatusReproduced, false: replay.StatusUndecided} {
+		log := eventtest.NewLog()
+		consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
+		consumer.SendPayload(socketDescriptor, encodeCommand("BLPOP jobs 0")).SetInterval(1000*time.Second, 1000*time.Second+1)
+		if isKilled {
+			consumer.SetTime(1001*time.Second).EnterAccess(syscall.SYS_RECVFROM, nil, socketDescriptor).SetTime(1002 * time.Second).EndProcess(9)
+		} else {
+			consumer.ReceivePayload(socketDescriptor, "").SetErrno(syscall.ECONNRESET).SetInterval(1000*time.Second+2, 1002*time.Second)
+		}
+		addTimedCommand(producer, 1003, "RPUSH jobs first", ":1")
+		result, _, err := simulateReplay(t, newOptions(t, log, string(startRedis(t)), 0, 1))
+		if requireNoError(t, err); result.Status != expected {
+			t.Errorf("status %s with isKilled = %t, expected %s", result.Status, isKilled, expected)
+		}
 	}
 }
 
