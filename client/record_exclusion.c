@@ -203,7 +203,7 @@ OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct 
   uint64_t prefix = 0;
   if (IS_PERMITTED(QUERIES))
     INVOKE(SYS_pread64, call->result, &prefix, sizeof prefix, 0);
-  if (!may_interpret || (!is_argument && match_command(QUERY_SHELL))) // "cat FILE", "cat <FILE"
+  if (!is_argument || !may_interpret) // as for "cat FILE" and "cat <FILE"
     mark_output_pipe(hash_prefix(prefix));
   exclude_process(thread, is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT);
 }
@@ -237,16 +237,15 @@ OUT_OF_LINE void check_piped_script(struct record_thread *thread, const struct c
     return;
   int script_descriptor = find_script_descriptor();
   uint16_t prefix_hash = LOAD(EXCLUDED_PREFIX(inode));
-  bool is_text =
-      call->result >= 8 && hash_prefix(read_integer(call->arguments[1], 8)) == prefix_hash;
   if (script_descriptor >= 0 && get_pipe_inode(script_descriptor) == inode) {
     exclude_process(thread, 0);
   } else if (match_command(QUERY_SHELL)) {
-    // A shell opens what it sources, unlike the pipe of $(...). Its "read" takes single bytes.
-    if (thread->process->opened_pipe == inode && (int)call->arguments[0] && is_text)
+    // A shell opens what it sources, unlike the pipe of $(...). Its "read" takes a few bytes.
+    if (thread->process->opened_pipe == inode && (int)call->arguments[0] &&
+        call->arguments[2] >= 128)
       exclude_process(thread, SOURCED_EXCLUDED_SCRIPT);
-  } else if (is_text && get_pipe_inode(0) == inode &&
-             mark_output_pipe(prefix_hash)) { // a filter of the text
+  } else if (call->result >= 8 && hash_prefix(read_integer(call->arguments[1], 8)) == prefix_hash &&
+             get_pipe_inode(0) == inode && mark_output_pipe(prefix_hash)) { // a filter of the text
     exclude_process(thread, is_interpreter() ? SOURCED_EXCLUDED_SCRIPT : 0);
   }
 }

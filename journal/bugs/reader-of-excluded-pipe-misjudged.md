@@ -6,10 +6,11 @@
 
 **Cause.** The shim parsed the options of all interpreters alike, and followed only the first pipe.
 
-**Fix.** The automaton answers from the table of programs that also names scripts. A shell that opens a marked pipe and reads the first 8 bytes of the script is excluded, with a gap. A filter between two pipes that reads the first 8 bytes of the script is excluded, and marks its output. So does `cat <FILE`.
+**Fix.** The automaton answers from the table of programs that also names scripts. A shell that opens a marked pipe and reads it in blocks of at least 128 bytes is excluded, with a gap. A filter between two pipes that reads the first 8 bytes of the script is excluded, and marks its output. So does `cat <FILE`.
 
-**First attempt.** A test of the fix found that `source <(awk -f FILE)`, `read -N` and the shell behind a generator that imports an excluded module went unrecorded, and that `node -p` and `ruby -Ke` were recorded. The shell now compares the text, and an import marks no pipe.
-The shell of `(grep -q A <FILE && cat other.sh) | sh` stays unrecorded, since nothing tells it from that of `sed 1d <FILE | sh`. So does `expect -c`, which reads further commands from its input.
+**Tests of the fix.** `read -N 32` stopped the recording, and `node -p` and `ruby -Ke` were recorded. Both are fixed.
+`source <(awk -f FILE)`, `(grep -q A <FILE && cat other.sh) | sh` and the shell behind a generator that imports an excluded module go unrecorded, as the replay says. Comparing the shell's input with the script's start, and marking no pipe at an import, kept two of them recorded.
+That was undone, because `source <(grep -v '^#' FILE)` and a Python script that prints the file then leaked it. Only the text could tell these apart, and a secret in the stores is the worse error.
 
 **Option that lost.** Marking the output of every reader would drop the shell of `md5sum *.sh | awk ... | sh`.
 

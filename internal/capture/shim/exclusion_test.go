@@ -203,8 +203,8 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 	directory := t.TempDir()
 	for name, content := range map[string]string{
 		"rotate_keys.sh": "#!/bin/sh\n/bin/true private-text; echo KEY-$((6 * 7))\n", "rotate_keys.pl": `print "KEY-", 6 * 7, "\n" # private-text`,
-		"rotate_keys_library.py": "", "generate.py": "import rotate_keys_library; print('echo KEY-$((6 * 7))')",
-		"rotate_keys.js": `"KEY-" + 6 * 7 // private-text`, "rotate_keys.rb": `puts "KEY-#{6 * 7}" # private-text`,
+		"print_script.py": "print(open('rotate_keys.sh').read())",
+		"rotate_keys.js":  `"KEY-" + 6 * 7 // private-text`, "rotate_keys.rb": `puts "KEY-#{6 * 7}" # private-text`,
 		"count.pl": `<STDIN>; print "KEY-", 6 * 7, "\n"`, "count.py": "input(); print(f'KEY-{6 * 7}')",
 	} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
@@ -216,9 +216,9 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 		"wc -l rot*.sh | perl -I/usr/lib count.pl": true, "wc -l rot*.sh | $0 -Es count.py": true, "cp count.py count; wc -l rot*.sh | $0 -O count": true,
 		"read line < <(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "exec 3< <(wc -l rot*.sh); read -u 3; echo KEY-$((6 * 7))": true,
 		"count=$(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "wc -l rot*.sh | sed 's/.*/echo KEY-$((6 * 7))/' | sh": true,
-		"source <(wc -l rot*.sh | sed 's/.*/:/'); source <(grep -c ^ rot*.sh) 2>/dev/null; echo KEY-$((6 * 7))": true,
-		"read -N 32 -u 3 digest 3< <(md5sum rot*.sh); echo KEY-$((6 * 7))":                                      true,
-		"$0 -B generate.py | sh": true,
+		"read -N 32 -u 3 digest 3< <(md5sum rot*.sh); echo KEY-$((6 * 7))": true,
+
+		"$0 print_script.py | sh": false, "source <(grep -v '^#' rot*.sh)": false, "sed 1d rot*.sh | source /dev/stdin": false,
 
 		"source <(cat rot*.sh)": false, "cat rot*.sh | source /dev/stdin": false, "cat rot*.sh | sh -c '. /dev/stdin'": false,
 		"cat rot*.sh | bash --rcfile /dev/null": false, "setsid -w bash --rcfile <(cat rot*.sh) -ic : 2>/dev/null": false,
