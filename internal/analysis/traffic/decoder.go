@@ -289,6 +289,7 @@ func (d *Decoder) disconnectSocket(connection *Connection, lastEntry *event.Even
 		return
 	}
 	closing := protocol.Tag{Access: lastEntry.Access, Time: max(lastEntry.Time, connection.lastTransferTime+1), Process: int32(d.processIndex), Thread: lastEntry.Thread}
+	connection.flushUnclaimedSends()
 	if connection.decoder.Disconnect(closing); connection.ssh != nil {
 		for _, channel := range sortConnections(slices.Collect(maps.Values(connection.ssh.channels))) {
 			channel.decoder.Disconnect(closing)

@@ -36,6 +36,9 @@ type tlsState struct {
 	unclaimedSize int
 	// unsent is plaintext that was written to a memory BIO, or by Go, and awaits the next send.
 	unsent [][]byte
+	// unclaimed stays empty if hasEarlyPlaintext, which says that some plaintext has been in unsent.
+	unclaimed                              unclaimedSends
+	hasEarlyPlaintext, hasInterruptedWrite bool
 
 	// decryption is nil before the ClientHello. It stops within the handshake if the library's keys are not recorded.
 	decryption *tlsrecord.Session
@@ -142,7 +145,9 @@ func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
 	}
 	switch {
 	case !added.isSent:
-		state.lastReceive, state.unclaimedSize = added.tag, 0
+		if state.lastReceive, state.unclaimedSize = added.tag, 0; !connection.IsTLS {
+			state.unclaimed.clearSends()
+		}
 	case len(state.unsent) > 0:
 		for _, plaintext := range state.unsent {
 			d.addDecryptedChunk(connection, chunk{plaintext, added.tag, true})
@@ -150,7 +155,9 @@ func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
 		state.lastSend, state.unsent = added.tag, state.unsent[:0]
 	case connection.IsTLS || state.unclaimedSize > 0 || measureFirstData(added.content) > 0:
 		state.lastSend = added.tag
-		state.unclaimedSize += len(added.content)
+		if state.unclaimedSize += len(added.content); !state.hasEarlyPlaintext && (connection.IsTLS || !state.isOpaque) {
+			state.unclaimed.addSend(added)
+		}
 	default:
 		state.lastSend = added.tag
 	}
@@ -203,7 +210,6 @@ func measureFirstData(ciphertext []byte) int {
 
 // attributeWrites gives a connection without a session the oldest one whose first write fits the ciphertext that it sent.
 func (d *Decoder) attributeWrites(connection *Connection, ciphertext []byte) {
-	const maxPlaintextSize, maxOverhead = 1 << 14, 80
 	recordSize := measureFirstData(ciphertext)
 	d.sessions.unattributed = slices.DeleteFunc(d.sessions.unattributed, func(write event.Event) bool {
 		overhead := recordSize - min(len(write.Buffers.Find(event.RolePayload)), maxPlaintextSize)
@@ -231,10 +237,11 @@ func (d *Decoder) addSessionPlaintext(connection *Connection, input *event.Event
 	case input.Call == event.CallTLSRead:
 		d.addDecryptedChunk(connection, chunk{plaintext, state.lastReceive, false})
 	case !event.PrecedesCiphertext(input) && (hasDescriptor || state.unclaimedSize > len(plaintext)):
-		d.addDecryptedChunk(connection, chunk{plaintext, state.lastSend, true})
+		d.addWrittenPlaintext(connection, plaintext)
 		state.unclaimedSize = 0
 	default:
-		state.unsent = append(state.unsent, bytes.Clone(plaintext))
+		state.unsent, state.hasEarlyPlaintext = append(state.unsent, bytes.Clone(plaintext)), true
+		state.unclaimed.clearSends()
 	}
 }
 
@@ -265,6 +272,7 @@ func (d *Decoder) findSession(input *event.Event, table *descriptor.Table) *Conn
 }
 
 func (d *Decoder) closeSession(connection *Connection) {
+	connection.flushUnclaimedSends()
 	if inner := connection.tls.inner; inner != nil {
 		d.nestedMessages = append(d.nestedMessages, nestedMessage{inner, chunk{tag: protocol.Tag{Access: d.lastAccess, Time: d.lastTime, Thread: d.thread}}})
 	}

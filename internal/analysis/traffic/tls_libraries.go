@@ -58,6 +58,8 @@ func (d *Decoder) addEncryption(connection *Connection, statistics decode.Statis
 	state := connection.tls
 	switch {
 	case !statistics.IsEncrypted || connection.ssh != nil:
+	case state != nil && state.hasInterruptedWrite:
+		statistics.UnreadableReason = errInterruptedWrite.Error()
 	case state == nil || state.decryption == nil:
 		if !connection.IsTLS {
 			statistics.UnreadableReason = "the handshake was not recognized"

@@ -27,6 +27,16 @@ func (c *Connection) MarkGap() {
 	c.decoder.Finish()
 }
 
+// StopDecoding makes the rest of the connection opaque. Open requests end with an unknown outcome.
+func (c *Connection) StopDecoding(cause error) {
+	if c.resumer != nil {
+		c.endTurn()
+	}
+	c.resumer = nil
+	c.fallBack(cause)
+	c.decoder.Finish()
+}
+
 // startTurn is called before a send that follows a receive is added.
 func (c *Connection) startTurn() {
 	if c.resumer != nil {
