@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/explain"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
@@ -20,19 +22,20 @@ func init() { registerCommand(newPeersCommand) }
 
 // peerRow is the JSON form of a hidden component.
 type peerRow struct {
-	Peer             string   `json:"peer"`
-	Addresses        []string `json:"addresses"`
-	Decoder          string   `json:"decoder"`
-	ProcessCount     int      `json:"process_count"`
-	ConnectionCount  int64    `json:"connection_count"`
-	RequestCount     int64    `json:"request_count"`
-	DecodedBytes     int64    `json:"decoded_bytes"`
-	UndecodedBytes   int64    `json:"undecoded_bytes"`
-	UndecodedShare   float64  `json:"undecoded_share"`
-	IsEncrypted      bool     `json:"encrypted"`
-	HasHiddenSchema  bool     `json:"hidden_schema"`
-	FallbackReason   string   `json:"fallback_reason,omitempty"`
-	UnreadableReason string   `json:"unreadable_reason,omitempty"`
+	Peer               string   `json:"peer"`
+	Addresses          []string `json:"addresses"`
+	Decoder            string   `json:"decoder"`
+	ProcessCount       int      `json:"process_count"`
+	ConnectionCount    int64    `json:"connection_count"`
+	RequestCount       int64    `json:"request_count"`
+	DecodedBytes       int64    `json:"decoded_bytes"`
+	UndecodedBytes     int64    `json:"undecoded_bytes"`
+	UndecodedShare     float64  `json:"undecoded_share"`
+	IsEncrypted        bool     `json:"encrypted"`
+	HasHiddenSchema    bool     `json:"hidden_schema"`
+	FallbackReason     string   `json:"fallback_reason,omitempty"`
+	UnreadableReason   string   `json:"unreadable_reason,omitempty"`
+	FailedConnectCount int      `json:"failed_connect_count,omitempty"`
 }
 
 func newPeersCommand() *cobra.Command {
@@ -49,6 +52,16 @@ has no keys, so it is ordered only by content and timing, and races in it can be
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			rows := listPeerRows(analyzer.Index.ListComponents(), &run.Formatter)
+			if explainer := explain.New(analyzer); explainer.IsSmall() {
+				connects, err := explainer.ListFailedConnects(command.Context(), explainer.ListProcessIndexes())
+				if err != nil {
+					return err
+				}
+				rows = addFailedConnects(rows, connects)
+			} else {
+				fmt.Fprintf(command.ErrOrStderr(), "This run is too large to be searched for failed connects. 'reprise dump %s --errors' lists them.\n",
+					display.QuoteShellWord(arguments[0]))
+			}
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, rows...)
 			}
@@ -74,6 +87,23 @@ func listPeerRows(components []causal.Component, formatter *display.Formatter) [
 			IsEncrypted:     statistics.IsEncrypted, FallbackReason: string(formatter.MaskBytes([]byte(statistics.FallbackReason))),
 			UnreadableReason: string(formatter.MaskBytes([]byte(statistics.UnreadableReason))),
 		})
+	}
+	return rows
+}
+
+// addFailedConnects counts connects in the rows of their addresses, and adds a row for each address that has none.
+func addFailedConnects(rows []peerRow, connects []*graph.Operation) []peerRow {
+	rowIndexes := map[string]int{}
+	for index, row := range rows {
+		for _, address := range row.Addresses {
+			rowIndexes[address] = index
+		}
+	}
+	for _, connect := range connects {
+		if _, isListed := rowIndexes[connect.Channel]; !isListed {
+			rowIndexes[connect.Channel], rows = len(rows), append(rows, peerRow{Peer: connect.Channel, Addresses: []string{connect.Channel}})
+		}
+		rows[rowIndexes[connect.Channel]].FailedConnectCount++
 	}
 	return rows
 }
@@ -105,7 +135,10 @@ func writePeerTable(output io.Writer, rows []peerRow) error {
 		if row.FallbackReason != "" && row.FallbackReason != row.UnreadableReason {
 			notes = append(notes, "fell back: "+row.FallbackReason)
 		}
-		table.AddRow(row.Peer, row.Decoder, row.ProcessCount, row.ConnectionCount, row.RequestCount,
+		if row.FailedConnectCount > 0 {
+			notes = append(notes, display.FormatCount(row.FailedConnectCount, "failed connect", "failed connects"))
+		}
+		table.AddRow(row.Peer, cmp.Or(row.Decoder, "-"), row.ProcessCount, row.ConnectionCount, row.RequestCount,
 			display.FormatByteCount(row.DecodedBytes+row.UndecodedBytes), formatShare(row.UndecodedShare), cmp.Or(strings.Join(notes, "; "), "-"))
 	}
 	return table.Flush()

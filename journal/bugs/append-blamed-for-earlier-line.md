@@ -8,6 +8,6 @@
 
 **Fix.** If that write is the only one and an append, the content before it is known.
 
-**Cost.** After several appends the trial still refutes none.
+**Cost.** It did not cover [several appends](why-blames-bystander-among-appends.md).
 
 **Test.** `TestAppendIsNotBlamedForAnEarlierLine`.

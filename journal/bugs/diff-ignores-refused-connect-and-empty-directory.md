@@ -8,6 +8,6 @@
 
 **Fix.** `diff` reads both from the calls. It compares the connects to each address at which one failed.
 
-**Cost.** `diff` reads each process once more. `peers` and `history` still list only requests, and so no refused connect.
+**Cost.** `diff` reads each process once more.
 
 **Test.** `TestDiffComparesConnectsAndListings`.

@@ -1,11 +1,11 @@
-# Open: `why-blames-pid-file-for-killed-child`
+# `why` blamed a PID file for a child that another script had killed
 
 **Found by** an independent test of the fixes.
 
-**Symptom.** If another script kills a child with `kill -KILL $(cat worker.pid)`, `why` names the write of that file as an unconfirmed cause, and not the kill.
+**Symptom.** After `kill -KILL $(cat worker.pid)`, the write of that file was the unconfirmed cause, and the kill was only a step.
 
-**Cause.** Not traced. The shell's message has the PID, which is also the content of the file.
+**Cause.** A signal that ended a sleep ranked as an idle wait, below any value that the message names. The shell's message has the PID.
 
-**Fix.** Not attempted.
+**Fix.** A fatal signal that a recorded call of another script sent ranks above unconfirmed leads.
 
-**Test.** `TestKnownIssues/why-blames-pid-file-for-killed-child` in `test/reproducers` is expected to fail.
+**Test.** `TestKillByAnotherScriptOutranksItsPIDFile`.

@@ -1,11 +1,15 @@
-# Open: `why-misses-lost-update-through-expression`
+# `why` missed a lost update that was written through an expression
 
 **Found by** an independent test of the fixes.
 
-**Symptom.** `why` calls a lost update `check_then_act` if the stale value is written through an expression that names the column, such as `jsonb_set(v, ...)`. This is a regression.
+**Symptom.** A stale value that an `UPDATE` wrote through `jsonb_set(v, ...)`, `COALESCE($1, v)` or `CASE ... ELSE v END` was called `check_then_act`.
 
-**Cause.** Since `28f4b381`, `readsColumn` takes each mention of the column for an atomic update.
+**Cause.** Since `28f4b381`, each mention of the column counted as an atomic update.
 
-**Fix.** Not attempted. The change stays, since the false statements that it removed were worse.
+**Fix.** The decoder evaluates which branch applies, from the constants and the key of the row, and which paths of a document or array are set. A write is lost if that branch does not read the column, or if both writes set one path and the later value does not read it.
 
-**Test.** `TestKnownIssues/why-misses-lost-update-through-expression` in `test/reproducers` is expected to fail.
+**Rejected.** Counting every such expression as an overwrite: `COALESCE(NULL, v)` and two different paths lose nothing.
+
+**Cost.** An operation has 16 more bytes. The kind stays `check_then_act` if the branch depends on another column or a function, and for a path after a write of the whole document.
+
+**Test.** `TestExpressionThatDiscardsTheStoredValueLosesAWrite`.

@@ -104,6 +104,8 @@ type Operation struct {
 	// KeyColumns names the schema and the columns by which Key selects a row. If it differs
 	// within a namespace, two keys may be one row, or one key two rows.
 	KeyColumns string
+	// Parts has the paths in a document or an array that a relative write sets, each followed by PartTerminator.
+	Parts string
 	// Returned is set for the read of a predicate or a table if the reply shows all rows that it returned.
 	Returned *ReturnedRows
 	// Value is what a read observed or a mutation installed; see Kind.
@@ -157,6 +159,8 @@ type Operation struct {
 	IsLogin bool
 	// IsRelative is true for a KindWrite whose value the component computes from the one that it replaces. It does not affect inference.
 	IsRelative bool
+	// ReplacesParts is true for a relative write that gives its Parts values which do not depend on the previous one.
+	ReplacesParts bool
 	// InsertsRow is true for a write that adds a row with its Key, and replaces none.
 	InsertsRow bool
 	// IsSharedCommit is true for a write whose Value another session may have replaced in a shared candidate.
@@ -165,6 +169,9 @@ type Operation struct {
 	// insert of the same row, which a unique index other than the arbiter detects, and then no serial order repeats it.
 	IsFailedUpsert bool
 }
+
+// PartTerminator ends each path in Operation.Parts.
+const PartTerminator = "\x00"
 
 // NewStateRead is the operation of a request that names no key, but whose reply may depend on any. Only requests with operations are ordered.
 func NewStateRead() Operation {

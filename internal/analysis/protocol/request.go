@@ -167,6 +167,8 @@ type Request struct {
 	Summarize func(*Request) Summary
 	// IsExitStatus is true for the non-zero exit status of an SSH command. Its channel has the request itself.
 	IsExitStatus bool
+	// ResultCount counts the commands that the request ran as a batch, as a Redis EXEC does. ErrorCount of them failed without an effect.
+	ResultCount, ErrorCount int
 }
 
 // Watch is a key that a client has watched, with the times of the request that began that.

@@ -77,8 +77,9 @@ func TestWhyNamesTheCause(t *testing.T) {
 		"child that timeout(1) kills with itself": {func(a, _ inspecttest.Client) {
 			child := a.ForkChild().ConnectSocket(4, "10.0.0.1:5000", inspecttest.StoreAddress).SendPayload(4, inspecttest.EncodeCommand("BLPOP", "k", "0"))
 			child.EnterAccess(unix.SYS_RECVFROM, nil, 4, 0, 100).EndProcess(event.UnknownStatus)
-			a.EnterAccess(unix.SYS_RT_SIGSUSPEND, nil).ExitAccess(-int(unix.EINTR), nil).EndProcess(int64(unix.SIGKILL))
-		}, "timeout: a/1 timed out: it waited 6ms for a reply from 10.0.0.9:6379 to BLPOP k 0."},
+			a.EnterAccess(unix.SYS_RT_SIGSUSPEND, nil).ExitAccess(-int(unix.EINTR), nil)
+			a.EnterAccess(unix.SYS_KILL, nil, 0, int(unix.SIGKILL)).EndProcess(int64(unix.SIGKILL))
+		}, "timeout: a/1 timed out: it waited 7ms for a reply from 10.0.0.9:6379 to BLPOP k 0."},
 		"process that is killed inside a call": {func(a, _ inspecttest.Client) {
 			a.EnterAccess(unix.SYS_PAUSE, nil).EndProcess(int64(unix.SIGTERM))
 		}, "killed: a ended inside pause() = ?."},

@@ -81,15 +81,16 @@ func TestUsualWaitIsNoCause(t *testing.T) {
 		a.setSecond(9).SendPayload(socket, "test cable ge9\n")
 		return a
 	}
-	addKill := func(end float64) func(a, b, c script) {
+	addKill := func(end float64, signal unix.Signal) func(a, b, c script) {
 		return func(a, _, _ script) {
 			addBatch(a).EnterAccess(unix.SYS_RECVFROM, nil, socket, 0, 100)
-			a.setSecond(end).EndProcess(int64(unix.SIGKILL))
+			a.setSecond(end).EndProcess(int64(signal))
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"signal in a usual wait": {addKill(9.5), "cause: killed .* a was killed by SIGKILL after", "timed out"},
-		"signal in a long wait":  {addKill(12), `cause: timeout \(confirmed`, ""},
+		"signal in a usual wait": {addKill(9.5, unix.SIGKILL), "cause: killed .* a was killed by SIGKILL after", "timed out"},
+		"signal in a long wait":  {addKill(12, unix.SIGKILL), `cause: killed \(consistent\) a was interrupted: it waited 3s`, "timed out"},
+		"timer in a long wait":   {addKill(12, unix.SIGALRM), `cause: timeout \(confirmed`, ""},
 		"deadline of the job": {func(a, _, _ script) {
 			addBatch(a).expirePoll(socket, 9.5).WritePayload(2, "timed out\n").ExitProcess(1)
 		}, "a time limit of the whole job", `\(confirmed`},

@@ -51,10 +51,23 @@ func (s *diffSide) loadCallOutcomes(ctx context.Context, processIndexes []int, r
 	return nil
 }
 
-func (s *diffSide) readCallOutcomes(ctx context.Context, processIndex int) (*callOutcomes, error) {
+// ListFailedConnects returns the connects of stream sockets that failed, in order of time. It omits the probes of absent socket files.
+func (e *Explainer) ListFailedConnects(ctx context.Context, processIndexes []int) ([]*graph.Operation, error) {
+	failed, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]*graph.Operation, error) {
+		outcomes, err := e.readCallOutcomes(ctx, processIndex)
+		return slices.Clone(slices.DeleteFunc(outcomes.connects, func(attempt *graph.Operation) bool {
+			return attempt.Errno == 0 || attempt.Errno == unix.ENOENT || attempt.Errno == unix.EINTR
+		})), err
+	})
+	connects := slices.Concat(failed...)
+	slices.SortStableFunc(connects, func(first, second *graph.Operation) int { return first.SendTime.Compare(second.SendTime) })
+	return connects, err
+}
+
+func (e *Explainer) readCallOutcomes(ctx context.Context, processIndex int) (*callOutcomes, error) {
 	outcomes := &callOutcomes{isEmpty: map[listingID]bool{}}
 	attempts, hasEntry := map[descriptor.ID]*graph.Operation{}, map[descriptor.ID]bool{}
-	return outcomes, s.VisitRecords(ctx, processIndex, func(record *inspect.Record) (bool, error) {
+	return outcomes, e.VisitRecords(ctx, processIndex, func(record *inspect.Record) (bool, error) {
 		description, call, errno := record.Description, record.GetCall(), record.GetErrno()
 		switch {
 		case description == nil || description.IsDatagram():

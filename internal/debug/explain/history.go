@@ -58,9 +58,12 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	isSelectedAddress := func(address string) bool {
 		return slices.ContainsFunc(options.Peers, func(peer string) bool { return peer == address || inspect.MatchPeer(peer, address) })
 	}
-	isSelectedChannel := map[uint64]bool{}
+	isSelectedChannel, isSelectedAlias := map[uint64]bool{}, map[string]bool{}
 	clients := e.ListClients(func(component *causal.Component) bool {
 		isSelectedChannel[component.ChannelID] = isSelectedAddress(component.Name) || slices.ContainsFunc(component.Addresses, isSelectedAddress)
+		for _, address := range component.Addresses {
+			isSelectedAlias[address] = isSelectedAlias[address] || isSelectedChannel[component.ChannelID]
+		}
 		return isSelectedChannel[component.ChannelID]
 	})
 	if len(options.Peers) == 0 || len(clients) == 0 || e.IsSmall() {
@@ -96,6 +99,11 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 		if current.Errno != 0 || current.Transaction.IsAborted && current.Action.HasAny(protocol.ActionCommit) {
 			entries[index].Outcome = protocol.OutcomeFailed.String()
 		}
+		if current.ErrorCount > 0 && current.ErrorCount == current.ResultCount {
+			entries[index].Outcome = protocol.OutcomeFailed.String()
+		} else if current.ErrorCount > 0 {
+			entries[index].Note = cmp.Or(entries[index].Note, fmt.Sprintf("%d of its %d commands failed", current.ErrorCount, current.ResultCount))
+		}
 		pairings.completeEntry(&entries[index], current)
 		if isIndirect[current.ID] {
 			entries[index].Note = cmp.Or(entries[index].Note, "may change it")
@@ -104,7 +112,30 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 			entries[index].After = append(entries[index].After, e.NewLink(&edge))
 		}
 	}
-	return entries, loaded.GetReadError(ctx)
+	if err := loaded.GetReadError(ctx); err != nil || options.Key != "" {
+		return entries, err
+	}
+	connects, err := e.ListFailedConnects(ctx, clients)
+	connects = slices.DeleteFunc(connects, func(connect *graph.Operation) bool {
+		return len(options.Peers) > 0 && !isSelectedAddress(connect.Channel) && !isSelectedAlias[connect.Channel]
+	})
+	if entries = e.mergeFailedConnects(entries, connects); options.Limit > 0 {
+		entries = entries[max(len(entries)-options.Limit, 0):]
+	}
+	return entries, err
+}
+
+// mergeFailedConnects inserts an entry for each of connects, which are in order of time, before the first later one of entries.
+func (e *Explainer) mergeFailedConnects(entries []HistoryEntry, connects []*graph.Operation) (merged []HistoryEntry) {
+	for _, connect := range connects {
+		for len(entries) > 0 && !entries[0].Time.After(connect.SendTime) {
+			merged, entries = append(merged, entries[0]), entries[1:]
+		}
+		merged = append(merged, HistoryEntry{Process: e.Processes[connect.ID.Process].Name, Access: connect.Access,
+			Time: connect.SendTime.UTC(), Channel: connect.Channel, Outcome: connect.Outcome.String(), Request: connect.FormatSummary(),
+			After: []inspect.Link{}})
+	}
+	return append(merged, entries...)
 }
 
 // loadHistory returns the requests to the selected peers that name options.Key. A second pass adds those that may have changed

@@ -40,7 +40,7 @@ func TestSignalThatEndsAPollIsATimeout(t *testing.T) {
 		"in a pause":              {addPoll(addSleep(8)), poll, ""},
 		"between two calls":       {addPoll(func(child script) { child.CloseDescriptor(9) }), poll, ""},
 		"in an attempt":           {addPoll(addAttempt(10.01)), poll, "for a reply"},
-		"in an attempt that hung": {addPoll(addAttempt(12.5)), "cause: timeout .* for a reply", "polled"},
+		"in an attempt that hung": {addPoll(addAttempt(12.5)), "cause: killed .* for a reply", "polled"},
 		"long after the loop":     {addPoll(addSleep(60)), "slept for", `\) a polled`},
 	})
 }

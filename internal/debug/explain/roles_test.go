@@ -46,12 +46,13 @@ func TestSignalOfAnotherScriptIsNoTimeout(t *testing.T) {
 		}
 	}
 	getVictim, sender := func(victim, _ script) int { return int(victim.PID) }, `cause: killed \(consistent.* b:\d+ sent the signal`
+	const noSender = `cause: killed \(consistent.* SIGTERM ended the wait, and no recorded call that sent it was found`
 	runTimedTests(t, map[string]timedTest{
 		"process":         {addKill(2, unix.SIGTERM, getVictim), sender, "time[ds] out"},
 		"process group":   {addKill(2, unix.SIGTERM, func(victim, _ script) int { return -int(victim.PID) }), sender, "time[ds] out"},
-		"another signal":  {addKill(2, unix.SIGCONT, getVictim), "cause: timeout", "signal"},
-		"ignored signal":  {addKill(0.5, unix.SIGTERM, getVictim), "cause: timeout", "signal"},
-		"another process": {addKill(2, unix.SIGTERM, func(_, bystander script) int { return int(bystander.PID) }), "cause: timeout", "signal"},
+		"another signal":  {addKill(2, unix.SIGCONT, getVictim), noSender, `time[ds] out|b:\d`},
+		"ignored signal":  {addKill(0.5, unix.SIGTERM, getVictim), noSender, `time[ds] out|b:\d`},
+		"another process": {addKill(2, unix.SIGTERM, func(_, bystander script) int { return int(bystander.PID) }), noSender, `time[ds] out|b:\d`},
 		"sleep": {func(a, b, _ script) {
 			a.setSecond(1).EnterAccess(unix.SYS_NANOSLEEP, nil)
 			b.setSecond(2).SendSignal(a.Process, unix.SIGKILL)

@@ -181,7 +181,9 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 	}
 	request.Operations, request.Queued, request.Server, request.IsParsed = d.operations, d.queued, d.server, true
 	request.PossibleOperations, request.MayCloseConnections = d.possibleOperations, len(d.operations) == 0 && mayCloseConnections(arguments)
+	request.ResultCount, request.ErrorCount = d.resultCount, d.errorCount
 	d.conversation.EmitPartlyDecoded(request, d.hasUnknownCommand)
+	request.ResultCount, request.ErrorCount, d.resultCount, d.errorCount = 0, 0, 0, 0
 	request.Watches, request.PossibleOperations, request.Action, request.ErrorClass = nil, nil, 0, protocol.ErrorNone
 	return nil
 }

@@ -19,12 +19,14 @@ type session struct {
 	operations         []protocol.Operation
 	possibleOperations []protocol.Operation
 	queued             []byte // the commands that the request executed, if it is an EXEC
-	numbers            []byte // storage for computed values
-	hasUnknownCommand  bool
-	fieldType          protocol.FieldType // of the current command
-	server             *protocol.Server
-	scripts            map[string]*lua.Script // by hash
-	findScript         func(hash string) []byte
+	// resultCount and errorCount are those of protocol.Request.
+	resultCount, errorCount int
+	numbers                 []byte // storage for computed values
+	hasUnknownCommand       bool
+	fieldType               protocol.FieldType // of the current command
+	server                  *protocol.Server
+	scripts                 map[string]*lua.Script // by hash
+	findScript              func(hash string) []byte
 }
 
 func (s *session) resetOperations() {

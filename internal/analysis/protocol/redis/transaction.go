@@ -150,7 +150,11 @@ func interpretExec(s *session, _ [][]byte, reply value) {
 		arguments, _ := t.parser.parse(commands[:size])
 		commands = commands[size:]
 		var name nameBuffer
-		s.interpretCommand(findCommand(name.convert(arguments[0])), arguments, reply.takeChild())
+		queued, result := findCommand(name.convert(arguments[0])), reply.takeChild()
+		if s.resultCount++; getOutcome(queued, &result) == protocol.OutcomeFailed {
+			s.errorCount++
+		}
+		s.interpretCommand(queued, arguments, result)
 	}
 	t.markCompareAndSet(s.operations)
 	// The watched keys that the transaction does not change still had the values that were read.

@@ -238,7 +238,7 @@ func (a *access) listUpsertWrites(key footprint, inserted insertedRow, isCertain
 		}
 		write, assignment := a.newOperation(protocol.KindWrite, key, current.column), a.findAssignment(current.column)
 		write.Value, write.IsUncertain = a.getWrittenValue(current.datum), !isCertain
-		write.IsRelative = assignment != nil && assignment.IsRelative
+		a.markRelativeWrite(&write, assignment, key, current.datum)
 		switch {
 		case inserted.returned.findCell(current.column) != nil:
 			write.IsIndirect = assignment == nil

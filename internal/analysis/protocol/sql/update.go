@@ -166,8 +166,48 @@ func (a *access) newColumnWrite(changed returnedRow, assignment syntax.Assignmen
 	} else if result, isInteger := parseInteger(string(write.Value.Bytes)); isInteger && write.Kind == protocol.KindCounter {
 		write.Previous = formatInteger(result - write.Delta)
 	}
-	write.IsRelative = assignment.IsRelative && write.Kind == protocol.KindWrite
+	a.markRelativeWrite(&write, &assignment, changed.footprint, Datum{})
 	return write
+}
+
+// markRelativeWrite says how much of the previous value assignment keeps in row. inserted is the value that an INSERT proposed.
+func (a *access) markRelativeWrite(write *protocol.Operation, assignment *syntax.Assignment, row footprint, inserted Datum) {
+	if assignment == nil || !assignment.IsRelative || write.Kind != protocol.KindWrite {
+		return
+	}
+	write.IsRelative, write.ReplacesParts = true, assignment.ReplacesParts
+	for _, operand := range assignment.Parts {
+		if path := a.execution.evaluateOperand(operand); path.Class != ClassUnknown {
+			write.Parts += path.Text + protocol.PartTerminator
+		}
+	}
+	for _, branch := range assignment.Branches {
+		if isSelected, isKnown := a.evaluateBranch(branch, row, inserted); isSelected || !isKnown {
+			write.IsRelative = branch.IsRelative || !isKnown
+			return
+		}
+	}
+}
+
+// evaluateBranch reports whether branch applies to row, if its key and the constants of the statement show that.
+func (a *access) evaluateBranch(branch syntax.Branch, row footprint, inserted Datum) (isSelected, isKnown bool) {
+	if branch.NonNull != nil {
+		value := inserted
+		if branch.NonNull.Kind != syntax.OperandInserted {
+			value = a.execution.evaluateOperand(*branch.NonNull)
+		}
+		return value.Class != ClassNull, value != Datum{}
+	}
+	for _, condition := range branch.Conditions {
+		accepted, _ := a.evaluateList(condition)
+		actual := findConstraint(row.constraints, condition.Column)
+		if actual == nil || len(actual.Values) != 1 || len(accepted.Values) == 0 || a.findAssignment(condition.Column) != nil {
+			return false, false
+		} else if !slices.ContainsFunc(accepted.Values, func(value []byte) bool { return bytes.Equal(value, actual.Values[0]) }) {
+			return false, true
+		}
+	}
+	return true, true
 }
 
 // getComparedValue returns the value that a condition requires of the column.

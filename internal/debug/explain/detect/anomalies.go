@@ -28,6 +28,10 @@ func (d *Detector) FindAnomaly(ctx context.Context, last *graph.Operation) *find
 			found.Kind == finding.PhantomRead || found.IsAwaited {
 			return nil
 		}
+		// The next holder of a lock is meant to replace what the previous one wrote.
+		if requests := found.ListRequests(); found.Kind == finding.OverwrittenWrite && d.IsProtected(requests[0], requests[1]) {
+			return nil
+		}
 		d.blameBrokenLock(found)
 	}
 	return found

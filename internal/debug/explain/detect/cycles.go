@@ -107,8 +107,8 @@ func (d *Detector) FindCycleOnOneFootprint(ctx context.Context, last *graph.Oper
 		return d.NewUpdateCycle(first, other, last)
 	case first.IsFile && first.Call.IsOpen() && first.Value.State != protocol.StateKnown && other.Kind != protocol.KindDelete:
 		return nil // O_CREAT stores nothing that could be lost
-	case last.IsRead() && first.Outcome == protocol.OutcomeAcknowledged && !first.IsCumulative() && (other.Kind != protocol.KindLock ||
-		!first.IsRelease()) && !last.HasObserved(first) && !d.IsRecordedBefore(ctx, first.Request, other.Request):
+	case last.IsRead() && first.Outcome == protocol.OutcomeAcknowledged && !first.IsCumulative() &&
+		(other.Kind != protocol.KindLock && !other.TakesLockFile || !first.IsRelease()) && !last.HasObserved(first) && !d.IsRecordedBefore(ctx, first.Request, other.Request):
 		return d.newOverwriteCycle(first, other, last)
 	default:
 		return nil
@@ -166,7 +166,7 @@ func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.
 	isCheckedInsert := write.IsInsert() && (read.IsWide() || read.Value.State == protocol.StateAbsent)
 	var found *finding.Finding
 	switch {
-	case link == linkExcluded:
+	case link == linkExcluded, write.CreatesExclusively: // the kernel checked again that the path was free
 		return nil
 	case isCheckedInsert && other.IsUpdate() && !write.IsRejected():
 		return nil
@@ -184,7 +184,7 @@ func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.
 		found = finding.NewCycle(finding.WriteConflict, other, "%s %s %s after %s had read it, %s %s's write was rejected.", otherName,
 			graph.DescribeChange(other, read, "changed"), d.FormatKey(other), name, link.getConjunction(), name)
 		found.AddNote(other, "changes it").AddNote(write, "is rejected")
-	case write.Kind == protocol.KindWrite && !write.IsUncertain && !write.IsRelative && (!read.IsWide() || write.IsGuessed):
+	case write.Kind == protocol.KindWrite && !write.IsUncertain && write.ReplacesValueOf(other) && (!read.IsWide() || write.IsGuessed):
 		if other.Outcome != protocol.OutcomeAcknowledged {
 			return nil
 		}

@@ -330,6 +330,7 @@ func (d *FailureDetector) explainSignal(ctx context.Context) *finding.Finding {
 	if sender := d.FindFatalSender(ctx, origin.ID.Process); sender != nil {
 		found.AddStatement("%s sent it a signal.", d.FormatAccess(sender.Process, sender.Number))
 		d.addSenderStep(ctx, found, *sender)
+		found.SetEvidence(finding.KilledByOtherScript, !d.IsOwn(sender.Process))
 	}
 	return found
 }

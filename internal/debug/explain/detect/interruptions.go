@@ -11,6 +11,7 @@ import (
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
 
@@ -42,7 +43,8 @@ func (d *Detector) getUsualDuration(waited *graph.Wait) time.Duration {
 // reviseUsualWait corrects the finding of a wait that had only just begun, or had not lasted much longer than earlier ones.
 func (d *FailureDetector) reviseUsualWait(ctx context.Context, found *finding.Finding) {
 	waited := found.UnblockedWait
-	if waited == nil || waited.AttemptCount > 1 || found.Kind != finding.Timeout {
+	if waited == nil || waited.AttemptCount > 1 ||
+		found.Kind != finding.Timeout && (found.Kind != finding.Killed || d.findUnknownSignal(ctx, waited) == 0) {
 		return
 	}
 	duration, usual := waited.GetDuration(), d.getUsualDuration(waited)
@@ -108,7 +110,7 @@ func (d *FailureDetector) findForeignSender(ctx context.Context, waited *graph.W
 			}
 		}
 	}
-	if waited.Block == nil || waited.Block.Record == nil || waited.Block.Record.GetErrno() != unix.EINTR {
+	if !isInterrupted(waited) {
 		return nil
 	}
 	for _, edge := range d.ListRecentSignals(waited.Process) {
@@ -119,10 +121,26 @@ func (d *FailureDetector) findForeignSender(ctx context.Context, waited *graph.W
 	return nil
 }
 
+// findUnknownSignal returns the signal that ended a wait if no recorded access sent it, and otherwise 0.
+func (d *FailureDetector) findUnknownSignal(ctx context.Context, waited *graph.Wait) unix.Signal {
+	switch {
+	case d.wasEndedDuring(waited):
+		return d.FindUnknownSignal(ctx, waited.Process, waited.End, graph.MaxPollInterval)
+	case isInterrupted(waited):
+		return d.FindUnknownSignal(ctx, waited.Process, waited.End, graph.TimeTolerance)
+	default:
+		return 0
+	}
+}
+
+func isInterrupted(waited *graph.Wait) bool {
+	return waited.Block != nil && waited.Block.Record != nil && waited.Block.Record.GetErrno() == unix.EINTR
+}
+
 // describeTimeout says how the wait of the process name ended.
 func (d *FailureDetector) describeTimeout(ctx context.Context, name string, waited *graph.Wait) finding.Statement {
 	switch {
-	case d.findForeignSender(ctx, waited) != nil:
+	case d.findForeignSender(ctx, waited) != nil, d.findUnknownSignal(ctx, waited) != 0:
 		return finding.NewStatement("%s was interrupted: it %s.", name, d.DescribeWait(waited))
 	case waited.AttemptCount > 1:
 		return finding.NewStatement("%s gave up: it %s.", name, d.DescribeWait(waited))
@@ -131,21 +149,28 @@ func (d *FailureDetector) describeTimeout(ctx context.Context, name string, wait
 	}
 }
 
-// addForeignSender names the other script that ended the wait of found. The recording does not show that a time limit was its reason.
+// addForeignSender reports a signal from outside the script that ended the wait of found. The recording does not show that a time limit
+// was its reason.
 func (d *FailureDetector) addForeignSender(ctx context.Context, found *finding.Finding, waited *graph.Wait) {
 	if sender := d.findForeignSender(ctx, waited); sender != nil {
 		found.AddStatement("%s sent the signal that ended the wait.", d.FormatAccess(sender.Process, sender.Number))
-		if found.Notes[waited.Request] == noteTimeout {
-			found.Notes[waited.Request] = noteInterruption
+		d.addSenderStep(ctx, found, *sender)
+	} else if signal := d.findUnknownSignal(ctx, waited); signal != 0 {
+		found.AddStatement("%s ended the wait, and no recorded call that sent it was found.", display.GetSignalName(signal))
+		found.AddAssumption(finding.Consistent, "The recording does not show whether a time limit was the reason for that signal.")
+	} else {
+		return
+	}
+	if found.Notes[waited.Request] == noteTimeout {
+		found.Notes[waited.Request] = noteInterruption
+	}
+	for _, step := range found.AccessSteps {
+		if step.Note == noteTimeout {
+			step.Note = noteInterruption
 		}
-		for _, step := range found.AccessSteps {
-			if step.Note == noteTimeout {
-				step.Note = noteInterruption
-			}
-		}
-		if d.addSenderStep(ctx, found, *sender); found.Kind == finding.Timeout {
-			found.Kind = finding.Killed
-		}
+	}
+	if found.Kind == finding.Timeout {
+		found.Kind = finding.Killed
 	}
 }
 

@@ -88,6 +88,9 @@ func (t *Tester) listFileChanges(subject *graph.Operation, other finding.Alterna
 	case subject.Value.State == protocol.StateAbsent && subject.HasPathEffect(event.FileRemove):
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.Access}}}
 	case other.Value != nil:
+	case isFileAppend(cmp.Or(other.Restored, other.Undone)) && subject.Value.State != protocol.StateKnown &&
+		subject.Value.State != protocol.StateAbsent:
+		return nil // the trial would also discard the rest of the content
 	case other.Restored != nil && other.Restored.Kind == protocol.KindAppend:
 		value = protocol.NewValue(slices.Concat(subject.Value.Bytes, value.Bytes))
 	case other.Restored == nil && other.Undone.Kind == protocol.KindAppend:

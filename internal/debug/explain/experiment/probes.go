@@ -72,7 +72,7 @@ func (t *Tester) probeInputs(ctx context.Context, findings []*finding.Finding) (
 			isPart := isOpen(open) && (open.Subject.Request == found.read.Request || open.Notes[found.read.Request] != "" && open.IsCycle &&
 				!open.IsAcrossFootprints && open.GetEffect() == finding.EffectUnknown)
 			if isPoll || isPart && (!open.HasEvidence(finding.RefutedByTrial) || found.effect >= finding.EffectAvoided) &&
-				mayExplainMutation(open, found) {
+				t.mayExplainMutation(open, found) {
 				isCredited, open.Writes = true, append(open.Writes, found.writes...)
 				if found.effect > open.GetEffect() {
 					open.SetTrial(finding.MutationTrial, found.effect)
@@ -134,8 +134,13 @@ func isOpen(f *finding.Finding) bool {
 		(!f.HasEvidence(finding.RefutedByTrial) || f.Final != nil)
 }
 
-// MayHaveWritten is false if the failure depends on a named field, and the writes of the finding are all to other fields.
-func mayExplainMutation(f *finding.Finding, found *dependence) bool {
+// mayExplainMutation is false if the failure depends on a named field, and the writes of the finding are all to other fields.
+func (t *Tester) mayExplainMutation(f *finding.Finding, found *dependence) bool {
+	// An append made only its own bytes of a file.
+	if f.Lost != nil && f.Stale == nil && isFileAppend(f.Lost) && f.Lost.Position < found.read.Position &&
+		f.Lost != t.findMutatedAppend(found) {
+		return false
+	}
 	isRelevant := func(write *graph.Operation) bool {
 		return write.IsWrite() && !write.IsBookkeeping() && (len(write.Field) == 0 || string(write.Field) == found.Field)
 	}
@@ -165,6 +170,56 @@ func mayExplainMutation(f *finding.Finding, found *dependence) bool {
 	})
 }
 
+// appendedRange is the part of a file's content from start to end that write appended.
+type appendedRange struct {
+	write      *graph.Operation
+	start, end int
+}
+
+// listAppendedRanges returns the appends that a read of a file returned, latest first.
+func (t *Tester) listAppendedRanges(read *graph.Operation) (ranges []appendedRange) {
+	before, _ := t.ListNeighbors(read)
+	content := read.Received
+	for _, write := range slices.Backward(before) {
+		if !write.IsWrite() {
+			continue
+		} else if !isFileAppend(write) {
+			break
+		}
+		if start := bytes.LastIndex(content, write.Value.Bytes); start >= 0 {
+			ranges, content = append(ranges, appendedRange{write, start, start + len(write.Value.Bytes)}), content[:start]
+		}
+	}
+	return ranges
+}
+
+func isFileAppend(write *graph.Operation) bool {
+	return write.IsFile && write.Kind == protocol.KindAppend
+}
+
+// findMutatedAppend returns the append whose bytes, and no others, the mutation of found changed, or nil.
+func (t *Tester) findMutatedAppend(found *dependence) *graph.Operation {
+	for _, appended := range t.listAppendedRanges(found.read) {
+		rest, hasPrefix := bytes.CutPrefix(found.Reply, found.read.Received[:appended.start])
+		changed, hasSuffix := bytes.CutSuffix(rest, found.read.Received[appended.end:])
+		if hasPrefix && hasSuffix && !bytes.Contains(changed, appended.write.Value.Bytes) {
+			return appended.write
+		}
+	}
+	return nil
+}
+
+// listAppendRemovals returns the content of a read without one append, for each of the last appends of other actors.
+func (t *Tester) listAppendRemovals(read *graph.Operation) (mutations []reply.Mutation) {
+	const maxRemovalCount = 16
+	for _, appended := range t.listAppendedRanges(read) {
+		if len(mutations) < maxRemovalCount && !t.IsSameActor(appended.write.Request, read.Request) {
+			mutations = append(mutations, reply.Mutation{Reply: slices.Concat(read.Received[:appended.start], read.Received[appended.end:])})
+		}
+	}
+	return mutations
+}
+
 // isOneOfSeveralItems reports whether write stored a known value that can be only a part of the result of read.
 func isOneOfSeveralItems(write, read *graph.Operation) bool {
 	return (write.Kind == protocol.KindPush || write.Kind == protocol.KindWrite && read.ReadsSeveralItems()) &&
@@ -179,8 +234,9 @@ func (t *Tester) searchDependence(ctx context.Context, read *graph.Operation) *d
 		read.Operations[0].Value.State) || !read.IsRead() && read.Kind != protocol.KindPop && read.Kind != protocol.KindCounter {
 		return best
 	}
-	mutations := reply.FindFormat(read.ProtocolName).ListMutations(read.Received, t.listExpectedValues(ctx, read))
-	for index, limit := 0, min(len(mutations), maxTrialCount); index < limit && best.effect != finding.EffectPassed &&
+	removals := t.listAppendRemovals(read)
+	mutations := append(removals, reply.FindFormat(read.ProtocolName).ListMutations(read.Received, t.listExpectedValues(ctx, read))...)
+	for index, limit := 0, min(len(mutations), len(removals)+maxTrialCount); index < limit && best.effect != finding.EffectPassed &&
 		ctx.Err() == nil; index++ {
 		mutation := mutations[index]
 		changes := newReplyChange(read.Request, read.Received, mutation.Reply)
@@ -294,9 +350,14 @@ func (t *Tester) listExpectedValues(ctx context.Context, read *graph.Operation) 
 func (t *Tester) findForeignWrite(decisive *dependence) *finding.Finding {
 	read := decisive.read
 	before, _ := t.ListNeighbors(read)
+	// Any line can be changed into one that the script needs, so only the removal of an append shows that it was harmful.
+	removedAppend := t.findMutatedAppend(decisive)
+	if removedAppend != nil && len(decisive.Reply)+len(removedAppend.Value.Bytes) != len(read.Received) {
+		return nil
+	}
 	write := graph.FindLast(detect.ListPossibleSources(read, before), func(other *graph.Operation) bool {
 		return t.MayHaveAffected(other, read) && !t.IsSameActor(other.Request, read.Request) &&
-			(!other.HasUnknownFootprint() || len(other.Namespace) > 0)
+			(!other.HasUnknownFootprint() || len(other.Namespace) > 0) && (other == removedAppend || removedAppend == nil && !isFileAppend(other))
 	})
 	if write == nil || write == graph.FindLast(before, (*graph.Operation).IsWrite) && read.HasMissed(write) {
 		return nil
@@ -316,7 +377,7 @@ func (t *Tester) findForeignWrite(decisive *dependence) *finding.Finding {
 		}
 	}
 	found.Subject, found.Lost = read, write
-	if found.AddNote(write, "changes it"); !mayExplainMutation(found, decisive) {
+	if found.AddNote(write, "changes it"); !t.mayExplainMutation(found, decisive) {
 		return nil
 	}
 	return found.AddNote(read, "sees the result")
@@ -326,7 +387,7 @@ func (t *Tester) findForeignWrite(decisive *dependence) *finding.Finding {
 func (t *Tester) explainInput(decisive *dependence, findings []*finding.Finding) *finding.Finding {
 	read := decisive.read
 	if found := t.findForeignWrite(decisive); found != nil && !slices.ContainsFunc(findings, func(known *finding.Finding) bool {
-		return known.HasEvidence(finding.RefutedByTrial) && known.Notes[found.Lost.Request] != ""
+		return known.HasEvidence(finding.RefutedByTrial) && known.Notes[found.Lost.Request] != "" && !isFileAppend(found.Lost)
 	}) {
 		return found
 	}

@@ -51,6 +51,7 @@ const (
 	EndedScript                       // the script ended in the wait, or by the exception of the failed call
 	FollowsMessage                    // its process printed nothing, and started after the script's own message
 	NamesOtherScript                  // it gives a role to a call of another script
+	KilledByOtherScript               // a recorded call of another script sent the signal by which the process ended
 	ChildError                        // it is the error with which a child ended
 )
 

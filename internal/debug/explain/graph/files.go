@@ -32,6 +32,7 @@ type fileTransfer struct {
 	errno                    syscall.Errno
 	payload                  []byte
 	isTruncation, isAppended bool
+	isExclusiveOpen          bool
 	// isSequential marks a read or write at the descriptor's offset.
 	isSequential bool
 	// followsRewind means that the process had just set the offset to 0, and followsSeekToEnd that it had sought from the end since its last read.
@@ -95,6 +96,7 @@ func (r *Reader) loadFileContents(ctx context.Context, requests []*Request, limi
 	}
 	for _, current := range requests {
 		current.Opening, current.writtenRange = getTransfer(current).opening, getTransfer(current).writtenRange
+		current.CreatesExclusively = current.Errno == 0 && (getTransfer(current).isExclusiveOpen || current.HasPathEffect(event.FileCreate))
 		if transfer := transfers[current.ID.Process][current.Access]; transfer != nil {
 			current.waitCount = transfer.waitCount
 		}
@@ -234,6 +236,7 @@ func (t *fileTransfer) readRecord(ctx context.Context, record *inspect.Record) e
 	t.call, t.errno = made.Entry.Call, made.GetErrno()
 	t.isTruncation = t.call.IsOpen() && flags&(unix.O_TRUNC|unix.O_EXCL) != 0 ||
 		t.call == unix.SYS_FTRUNCATE && made.Entry.Arguments[1] == 0
+	t.isExclusiveOpen = t.call.IsOpen() && flags&unix.O_CREAT != 0 && flags&unix.O_EXCL != 0
 	t.isSequential = t.call == unix.SYS_READ || t.call == unix.SYS_WRITE || t.call == unix.SYS_WRITEV
 	t.isAppended = flags&unix.O_APPEND != 0
 	payload, err := made.ReadPayload(ctx)

@@ -51,6 +51,8 @@ type Graph struct {
 	localVisitCount int
 	// fatalSenders holds the results of FindFatalSender.
 	fatalSenders map[int]*causal.AccessID
+	// stopSignals holds the results of getStopSignals.
+	stopSignals map[int][]stopSignal
 	// wideCount is the part of maxWideCount that is used.
 	wideCount int
 	// distantCount is the part of maxDistantCount that is used, and SearchLimits has the bounds that a search reached.
@@ -95,7 +97,7 @@ func (r *Reader) NewGraph(ctx context.Context, requests []*Request) (*Graph, err
 	graph := &Graph{Reader: r, EdgesTo: map[traffic.RequestID][]causal.Edge{}, predecessors: map[*Request][]*Request{},
 		ByScript: map[int][]*Request{}, namespaces: map[NamespaceID]*namespaceIndex{}, overlapping: map[FootprintID][]*Operation{},
 		WritesByTarget: map[string]map[uint64][]*Operation{}, IsWritten: map[uint64]bool{}, recorded: plan.NewRecordedOrder(r.Index),
-		localEdges: map[int][]causal.Edge{}, fatalSenders: map[int]*causal.AccessID{}}
+		localEdges: map[int][]causal.Edge{}, fatalSenders: map[int]*causal.AccessID{}, stopSignals: map[int][]stopSignal{}}
 	if err := graph.orderRequests(ctx, requests); err != nil {
 		return nil, err
 	}

@@ -99,6 +99,14 @@ func (o *Operation) IsBlindWrite() bool {
 	return (o.Kind == protocol.KindWrite || o.Kind == protocol.KindDelete) && !o.IsUncertain && !o.IsRelative && o.IsWrite()
 }
 
+// ReplacesValueOf reports whether the operation, a KindWrite, discards the value or a part that earlier stored in its footprint.
+func (o *Operation) ReplacesValueOf(earlier *Operation) bool {
+	earlierParts := strings.Split(earlier.Parts, protocol.PartTerminator)
+	return !o.IsRelative || o.ReplacesParts && slices.ContainsFunc(strings.Split(o.Parts, protocol.PartTerminator), func(part string) bool {
+		return part != "" && slices.Contains(earlierParts, part)
+	})
+}
+
 // IsContinuationOf reports whether the operation writes more of the file that an earlier one began.
 func (o *Operation) IsContinuationOf(earlier *Operation) bool {
 	return o.IsFile && o.IsWrite() && earlier.IsWrite() && o.Kind == earlier.Kind && o.Call.GetEffects().File == event.FileWrite &&

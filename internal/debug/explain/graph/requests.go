@@ -61,6 +61,12 @@ type Request struct {
 	writtenRange [2]int64
 	// isSSHChannel marks a request in a channel of SSH, and isExitStatus is protocol.Request.IsExitStatus.
 	isSSHChannel, isExitStatus bool
+	// CreatesExclusively marks a successful call that would have failed if its path had existed, such as mkdir or an open with O_EXCL.
+	CreatesExclusively bool
+	// TakesLockFile marks such a call whose path serves as a lock.
+	TakesLockFile bool
+	// ResultCount and ErrorCount are those of protocol.Request.
+	ResultCount, ErrorCount int
 	// HasExitStatus marks an SSH command that ended with a non-zero status. It may have had an effect before that.
 	HasExitStatus bool
 	// MayBeImport marks a listing that the interpreter may have made, and that is therefore no check by the script.
@@ -246,7 +252,7 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
 	kept.Summary = kept.Text.String()
 	kept.isSSHChannel = connection.IsSSH
-	kept.isExitStatus = decoded.IsExitStatus
+	kept.isExitStatus, kept.ResultCount, kept.ErrorCount = decoded.IsExitStatus, decoded.ResultCount, decoded.ErrorCount
 	kept.MayBeImport = decoded.File.IsListing && string(decoded.Operations[0].Key) == getImportDirectory(&r.Processes[decoded.ID.Process])
 	if decoded.IsEventStream {
 		kept.ReplyEnd = protocol.EndUnread

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/event"
 )
@@ -119,4 +120,77 @@ func (g *Graph) findUnhandledSender(ctx context.Context, victim int, signal unix
 		}))
 	}
 	return sender
+}
+
+// FindUnknownSignal returns the signal that stopped a process or an ancestor within tolerance of instant, if no recorded access sent it.
+// Otherwise it returns 0. A signal of a timer has no sender, and is not returned.
+func (g *Graph) FindUnknownSignal(ctx context.Context, processIndex int, instant time.Time, tolerance time.Duration) unix.Signal {
+	for victim := processIndex; victim != event.NoParent; victim = g.Processes[victim].Parent {
+		received := g.getStopSignals(ctx, victim)
+		index := slices.IndexFunc(received, func(stop stopSignal) bool { return stop.time.Sub(instant).Abs() <= tolerance })
+		if index >= 0 && !g.hasSender(ctx, victim, received[index]) {
+			return received[index].signal
+		}
+	}
+	return 0
+}
+
+// stopSignal is a request to end that a process got. accessNumber is that of its handler, or 0 if it ended the process.
+type stopSignal struct {
+	signal       unix.Signal
+	time         time.Time
+	accessNumber uint64
+}
+
+// getStopSignals returns the last such signals of a process in order. The terminal of a child may be the script's own, so its signals
+// count only for the first process.
+func (g *Graph) getStopSignals(ctx context.Context, victim int) []stopSignal {
+	received, isKnown := g.stopSignals[victim]
+	if isKnown {
+		return received
+	}
+	process := &g.Processes[victim]
+	addSignal := func(stop stopSignal) {
+		if stop.signal == unix.SIGTERM || stop.signal == unix.SIGKILL ||
+			process.Parent == event.NoParent && slices.Contains([]unix.Signal{unix.SIGINT, unix.SIGQUIT, unix.SIGHUP}, stop.signal) {
+			received = AppendBounded(received, stop, maxRecentEdgeCount)
+		}
+	}
+	g.KeepReadError(g.VisitRecords(ctx, victim, func(record *inspect.Record) (bool, error) {
+		if record.Access != nil && record.GetCall() == event.CallSignal {
+			addSignal(stopSignal{unix.Signal(record.Access.Entry.Arguments[0]), record.GetTime(), record.AccessNumber})
+		}
+		return true, nil
+	}))
+	if _, end := g.GetTimeSpan(victim); IsSignaled(process) {
+		addSignal(stopSignal{signal: unix.WaitStatus(process.WaitStatus).Signal(), time: end})
+	}
+	g.stopSignals[victim] = received
+	return received
+}
+
+// hasSender reports whether a recorded access can have sent stop to victim. The members of a process group are not recorded, so in the
+// script of victim any call that sent that signal shortly before counts.
+func (g *Graph) hasSender(ctx context.Context, victim int, stop stopSignal) (isSent bool) {
+	if stop.accessNumber == 0 {
+		isSent = g.FindFatalSender(ctx, victim) != nil
+	} else {
+		edges, err := g.ListRecentEdges(causal.AccessID{Process: victim, Number: stop.accessNumber}, 1, func(edge *causal.Edge) bool {
+			return edge.Rule == infer.RuleKillSignal && edge.To.Number == stop.accessNumber
+		})
+		g.KeepReadError(err)
+		isSent = len(edges) > 0
+	}
+	earliest := stop.time.Add(-MaxPollInterval)
+	for index := range g.Processes {
+		if start, end := g.GetLifetime(index); isSent || g.GetScriptIndex(index) != g.GetScriptIndex(victim) ||
+			end.Before(earliest) || start.After(stop.time) {
+			continue
+		}
+		g.KeepReadError(g.VisitRecords(ctx, index, func(record *inspect.Record) (bool, error) {
+			isSent = getSentSignal(record) == stop.signal && !record.GetTime().Before(earliest) && !record.GetTime().After(stop.time)
+			return !isSent, nil
+		}))
+	}
+	return isSent
 }

@@ -103,7 +103,11 @@ func (p *parser) parseAssignments(t tokens, current *scope, insertedAlias string
 		case column.name != "" && (p.isMySQL || column.qualifier == ""):
 			added = append(added, p.parseAssignment(column.name, element, current, insertedAlias))
 		case first.isName(): // an element of an array or a field of a composite value
-			added = append(added, Assignment{Column: first.text, IsRelative: true})
+			assignment := Assignment{Column: first.text, IsRelative: true, ReplacesParts: !readsColumn(element, first.text, current)}
+			if len(left) == 2 && left[1].kind == tokenGroup {
+				assignment.Parts = []Operand{parseOperand(left[1].children)}
+			}
+			added = append(added, assignment)
 		}
 		p.isInvalid = p.isInvalid || len(added) == 0 || len(element) == 0 || isAssigned[column.name] && p.isMySQL
 		assignments, isAssigned[column.name] = append(assignments, added...), true
@@ -126,6 +130,10 @@ func (p *parser) parseAssignment(name string, value tokens, current *scope, inse
 		}
 		return parseOperand(t)
 	}
+	if assignment.IsRelative {
+		assignment.Branches = p.parseBranches(trimCasts(value), name, current, parseValue)
+		assignment.Parts, assignment.ReplacesParts = parseParts(trimCasts(value), name, current)
+	}
 	rest := value
 	column := rest.takeColumn()
 	if sign := rest.takeToken(); column.name == name && sign.isWord("+", "-") && len(current.sources) == 1 && current.findTable(column.qualifier) != nil {
@@ -135,6 +143,68 @@ func (p *parser) parseAssignment(name string, value tokens, current *scope, inse
 	}
 	assignment.Operand = parseValue(value)
 	return assignment
+}
+
+// parseBranches returns the alternatives of value for the column name, up to the first whose condition is not decoded.
+func (p *parser) parseBranches(value tokens, name string, current *scope, parseValue func(tokens) Operand) (branches []Branch) {
+	addBranch := func(predicate, result tokens) (isDecoded bool) {
+		branch := Branch{IsRelative: readsColumn(result, name, current)}
+		comparisons, isExact := p.parsePredicate(predicate)
+		for _, compared := range comparisons {
+			table := current.findTable(compared.qualifier)
+			isExact = isExact && table != nil && table.Action != ActionRead
+			branch.Conditions = append(branch.Conditions, compared.Condition)
+		}
+		if isExact {
+			branches = append(branches, branch)
+		}
+		return isExact
+	}
+	switch first, arguments := value.getAt(0), value.getAt(1).children.splitAt(","); {
+	case len(value) == 1 && first.kind == tokenGroup && first.text == "case":
+		cases := first.children.splitAt("else")
+		clauses := cases[0]
+		subject := clauses.takeUntil(func(all tokens, index int) bool { return all[index].isWord("when") })
+		clauses.takeToken()
+		for _, clause := range clauses.splitAt("when") {
+			predicate := clause.takeUntil(func(all tokens, index int) bool { return all[index].isWord("then") })
+			if clause.takeToken(); len(subject) > 0 {
+				predicate = slices.Concat(subject, tokens{{kind: tokenSymbol, text: "="}}, predicate)
+			}
+			if !addBranch(predicate, clause) {
+				return branches
+			}
+		}
+		addBranch(nil, slices.Concat(cases[1:]...))
+	case len(value) != 2:
+	case first.isWord("if") && len(arguments) == 3:
+		if addBranch(arguments[0], arguments[1]) {
+			addBranch(nil, arguments[2])
+		}
+	case first.isWord("coalesce", "ifnull"):
+		for _, argument := range arguments {
+			operand := parseValue(argument)
+			branches = append(branches, Branch{NonNull: &operand, IsRelative: readsColumn(argument, name, current)})
+		}
+	}
+	return branches
+}
+
+// parseParts returns the paths that value sets in the document of the column name, and whether no new element depends on that document.
+func parseParts(value tokens, name string, current *scope) (paths []Operand, areReplaced bool) {
+	arguments := value.getAt(1).children.splitAt(",")
+	if len(value) != 2 || !value[0].isWord("jsonb_set", "jsonb_set_lax", "json_set", "json_replace") || len(arguments) < 3 {
+		return nil, false
+	}
+	paths, areReplaced = parseParts(trimCasts(arguments[0]), name, current)
+	areReplaced = areReplaced || len(paths) == 0
+	if value[0].isWord("jsonb_set", "jsonb_set_lax") { // further arguments are options
+		arguments = arguments[:3]
+	}
+	for index := 1; index+1 < len(arguments); index += 2 {
+		paths, areReplaced = append(paths, parseOperand(arguments[index])), areReplaced && !readsColumn(arguments[index+1], name, current)
+	}
+	return paths, areReplaced
 }
 
 // readsColumn reports whether expression uses the stored value of the column name of a table in current that the statement changes.

@@ -181,8 +181,20 @@ type Assignment struct {
 	DeltaSign int64
 	// IsRelative means that the new value is computed from the previous value of Column.
 	IsRelative bool
+	// Branches are the first alternatives of a relative CASE, IF or COALESCE. The first that applies gives the value.
+	Branches []Branch
+	// Parts are the paths in Column that a relative assignment sets, and ReplacesParts means that their values are not relative.
+	Parts         []Operand
+	ReplacesParts bool
 	// SetsInsertID means that the value passes through LAST_INSERT_ID(), so the reply has it.
 	SetsInsertID bool
+}
+
+// Branch applies to a row that meets Conditions, unless NonNull, which may be nil, is NULL.
+type Branch struct {
+	Conditions []Condition
+	NonNull    *Operand
+	IsRelative bool
 }
 
 // Result is one element of a select list.
