@@ -47,7 +47,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0x1ffffff
+#define ALL_FEATURES 0x3ffffff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -2068,6 +2068,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(LOOKUP, mmap, "mmap", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, copy_file_range, "copy_file_range", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, _dl_find_object, "_dl_find_object", true && HAS_FEATURE(0x800000), ) \
+  X(CUSTOM, backtrace, "backtrace", true && HAS_FEATURE(0x2000000), ) \
   X(ARGUMENT, dladdr, "dladdr", true && HAS_FEATURE(0x1000000), resolve_hook_stub(a), b, c, d, e) \
   X(ARGUMENT, dladdr1, "dladdr1", true && HAS_FEATURE(0x1000000), resolve_hook_stub(a), b, c, d, e) \
   X(PARALLEL, deflate, "deflate", true && HAS_FEATURE(0x20), a ? ((uint32_t *)a)[2] : 0, 0) \

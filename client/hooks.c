@@ -64,6 +64,9 @@ void *find_address(char *image, size_t size, const char *name) {
 
 typedef long function(long, long, long, long);
 
+long leave_hook(long result);
+int leave_int_hook(int result); // the same code in entry.S, as a conversion prevents a tail call
+
 // Issues a pseudo-call after a function has succeeded. The random generator thus also runs
 // during replay, where it allocates the same memory, and its output is then replaced.
 #define DEFINE_RESULT_HOOK(name, ...)                                                              \
@@ -71,7 +74,7 @@ typedef long function(long, long, long, long);
     int result = original_##name(a, b, c, d);                                                      \
     if (result > 0)                                                                                \
       issue_pseudo_call(__VA_ARGS__);                                                              \
-    return result;                                                                                 \
+    return leave_int_hook(result);                                                                 \
   }
 
 // Returns the descriptor argument of CALL_TLS_READ and CALL_TLS_WRITE; see event.GetHelloID.
@@ -91,11 +94,11 @@ static __attribute__((noinline)) int identify_connection(long session, function 
     if (secret_size)                                                                               \
       issue_pseudo_call(b, secret_size, 0, 0, CALL_CIPHER_KEY);                                    \
     if ((size_t)(input_size) < MIN_PARALLEL_SIZE)                                                  \
-      return original_##name(a, b, c, 0);                                                          \
+      return leave_int_hook(original_##name(a, b, c, 0));                                          \
     issue_pseudo_call(PARALLEL_FUNCTION, 0, 0, 0, CALL_PARALLEL);                                  \
     int result = original_##name(a, b, c, 0);                                                      \
     issue_pseudo_call(PARALLEL_NONE, 0, 0, 0, CALL_PARALLEL);                                      \
-    return result;                                                                                 \
+    return leave_int_hook(result);                                                                 \
   }
 
 // Some libraries set the key again for each packet, so recent keys are not reported.
@@ -115,7 +118,7 @@ static void report_key(long context, long key, long iv, function *size_key, func
     int result = ((typeof(hook_##name) *)(void *)original_##name)(a, b, c, d, e, f);               \
     if (result > 0 && (is_reported))                                                               \
       report_key(a, __VA_ARGS__);                                                                  \
-    return result;                                                                                 \
+    return leave_int_hook(result);                                                                 \
   }
 
 // The third word of glibc's sem_t is nonzero if other processes may use it.
@@ -127,11 +130,11 @@ static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; 
       return original_##name(a, b, c, 0);                                                          \
     long result = issue_pseudo_call(a, clock, deadline, 0, call);                                  \
     if (!result)                                                                                   \
-      return 0;                                                                                    \
+      return leave_hook(0);                                                                        \
     if (result == -ECANCELED) /* a tail call, which needs no unwind tables */                      \
       return original_pthread_testcancel(0, 0, 0, 0);                                              \
     *(int *)original___errno_location(0, 0, 0, 0) = -result;                                       \
-    return -1;                                                                                     \
+    return leave_hook(-1);                                                                         \
   }
 
 // A call of a few frequent functions is a step, at which a thread can be preempted so that replay
@@ -170,24 +173,25 @@ void (*mutex_observer)(void);
   DEFINE_##kind##_HOOK(name, __VA_ARGS__)
 HOOKED_FUNCTIONS(DEFINE_HOOK)
 
-static int hook_sem_getvalue(long semaphore, int *value) {
+static long hook_sem_getvalue(long semaphore, int *value) {
   if (!is_shared_semaphore(semaphore))
     return original_sem_getvalue(semaphore, (long)value, 0, 0);
   *value = issue_pseudo_call(semaphore, 0, 0, 0, CALL_SEMAPHORE_VALUE);
-  return 0;
+  return leave_hook(0);
 }
 
 // Gives defaults to variables that libraries read. The script's environment does not change.
 #define MATCH_VARIABLE(variable, value, bit) HAS_FEATURE(bit) && is_equal(name, variable) ? value:
-static const char *hook_getenv(const char *name) {
+static long hook_getenv(const char *name) {
   // OpenBLAS's threads spin for each other, so it gets one even if the script asks for more. It
   // reads these two variables in this order, and other callers get the real value.
   static bool is_called_by_openblas;
   is_called_by_openblas |=
       is_equal(name, "OPENBLAS_THREAD_TIMEOUT") && HAS_FEATURE(FEATURE_SERIAL_BLAS);
   if (is_equal(name, "OPENBLAS_NUM_THREADS") && EXCHANGE(is_called_by_openblas, false))
-    return "1";
-  return (char *)original_getenv((long)name, 0, 0, 0) ?: DEFAULT_VARIABLES(MATCH_VARIABLE) NULL;
+    return leave_hook((long)"1");
+  return leave_hook(original_getenv((long)name, 0, 0, 0)
+                        ?: (long)(DEFAULT_VARIABLES(MATCH_VARIABLE) NULL));
 }
 
 // The unwinder of libgcc gets the tables for an address from this function of glibc 2.35.
@@ -201,6 +205,28 @@ static int hook__dl_find_object(uint64_t address, uint64_t *result) {
   return 0;
 }
 
+static long map_buffer(size_t size) {
+  return (long)((typeof(mmap) *)(void *)original_mmap)(NULL, size, PROT_READ | PROT_WRITE,
+                                                       MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+}
+
+// Omits the frames of hooks. An unwinder that lacks their tables finds no other frame, and is
+// called again without this one.
+static long hook_backtrace(uint64_t *frames, int max_count) {
+  enum { MAX_HOOK_FRAME_COUNT = 32 };
+  long capacity = (long)max_count + MAX_HOOK_FRAME_COUNT, size = capacity * sizeof *frames,
+       count = 0;
+  long buffer = max_count > 0 ? map_buffer(size) : -1;
+  if (buffer != -1) {
+    int found_count = original_backtrace(buffer, MIN(capacity, INT32_MAX), 0, 0);
+    for (uint64_t *frame = (uint64_t *)buffer; found_count-- > 0 && count < max_count; frame++)
+      if (!is_shim_address(*frame))
+        frames[count++] = *frame;
+    issue_pseudo_call(buffer, size, 0, 0, SYS_munmap);
+  }
+  return count ? leave_hook(count) : original_backtrace((long)frames, max_count, 0, 0);
+}
+
 static long set_errno(long result) {
   if (result < 0)
     *(int *)original___errno_location(0, 0, 0, 0) = -result;
@@ -211,8 +237,7 @@ static long set_errno(long result) {
 // their count or an error.
 static long copy_bytes(int source, long *source_offset, int target, long *target_offset,
                        size_t size) {
-  long buffer = (long)((typeof(mmap) *)(void *)original_mmap)(
-      NULL, COPY_BUFFER_SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  long buffer = map_buffer(COPY_BUFFER_SIZE);
   if (buffer == -1)
     return -ENOMEM;
   long total = 0, result = 0;
@@ -241,8 +266,9 @@ static long copy_bytes(int source, long *source_offset, int target, long *target
 size_t recorded_copy_size;
 
 // The system call is disabled, since no event would have its bytes. The pseudo-call copies none.
-static long hook_copy_file_range(int source, long *source_offset, int target, long *target_offset,
-                                 size_t size, unsigned flags) {
+static inline __attribute__((always_inline)) long copy_range(int source, long *source_offset,
+                                                             int target, long *target_offset,
+                                                             size_t size, unsigned flags) {
   struct stat from, to;
   if (issue_pseudo_call(source, (long)&from, 0, 0, SYS_fstat) ||
       issue_pseudo_call(target, (long)&to, 0, 0, SYS_fstat))
@@ -270,12 +296,17 @@ static long hook_copy_file_range(int source, long *source_offset, int target, lo
   return set_errno(copy_bytes(source, source_offset, target, target_offset, MIN(size, limit)));
 }
 
+static long hook_copy_file_range(int source, long *source_offset, int target, long *target_offset,
+                                 size_t size, unsigned flags) {
+  return leave_hook(copy_range(source, source_offset, target, target_offset, size, flags));
+}
+
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
 DEFINE_HOOK(STEP, copy, , )
 static function *copy_stub;
-static function *hook_memcpy(void) {
+static long hook_memcpy(void) {
   original_copy = (function *)original_memcpy(0, 0, 0, 0);
-  return copy_stub;
+  return leave_hook((long)copy_stub);
 }
 
 // Each hook takes the first library that defines its function. A null hook only looks that up.

@@ -1,11 +1,16 @@
 package replay_test
 
 import (
+	"os/exec"
+	"regexp"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/replay"
+	"reprise/testbed/knownissue"
 )
 
 func TestStackThatGrowsAndBecomesExecutableIsReproduced(t *testing.T) {
@@ -34,4 +39,53 @@ int main(int count, char **arguments) {
 		requireSuccessWithoutGap(t, log, outcome)
 		requireReproduced(t, log, outcome)
 	}
+}
+
+func compileHookedCalls(t *testing.T) string {
+	t.Helper()
+	return runCompiler(t, `gcc -O0 -w -rdynamic -Wl,-z,lazy -o "$0" testdata/hooked_calls.c -l:libcrypto.so.3 -l:libz.so.1`)
+}
+
+func TestHookLeavesNoShimAddressOnTheStack(t *testing.T) {
+	t.Parallel()
+	program := compileHookedCalls(t)
+	for _, name := range []string{"getenv", "sem_post", "sem_trywait", "sem_getvalue", "copy_file_range", "RAND_bytes", "EVP_CipherInit", "deflate", "backtrace"} {
+		t.Run(name, func(t *testing.T) {
+			log, outcome := shimtest.Record(t, program, name)
+			if outcome.WaitStatus != 0 || len(outcome.Stdout) != 768 {
+				t.Fatalf("the wait status is %d after %d bytes, expected 0 after 768", outcome.WaitStatus, len(outcome.Stdout))
+			}
+			requireReproduced(t, log, outcome)
+		})
+	}
+}
+
+func TestBacktraceOmitsTheFramesOfHooks(t *testing.T) {
+	t.Parallel()
+	program := compileHookedCalls(t)
+	addressPattern := regexp.MustCompile(`\.so\.\d.*|\[0x\w+\]`) // a hooked function has no name in its library
+	for _, name := range []string{"trace_callback", "trace_two_frames", "trace_fault"} {
+		log, outcome := shimtest.Record(t, program, name)
+		requireReproduced(t, log, outcome)
+		native, err := exec.CommandContext(t.Context(), program, name).Output()
+		requireNoError(t, err)
+		actual, expected := addressPattern.ReplaceAllString(outcome.Stdout, ""), addressPattern.ReplaceAllString(string(native), "")
+		if name == "trace_fault" { // the hook reads the argument before libc does
+			expected = expected[strings.Index(expected, "(main+"):]
+			actual = actual[max(0, len(actual)-len(expected)):]
+		}
+		if actual != expected {
+			t.Errorf("%s printed %q, expected %q", name, actual, expected)
+		}
+	}
+}
+
+func TestUnwinderSeesNoShimAddress(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, compileHookedCalls(t), "trace_unwinder")
+	result, err := startReplay(t, log, replay.Options{}).Run(t.Context())
+	if requireNoError(t, err); result.Divergence != nil {
+		err = result.Divergence
+	}
+	knownissue.ExpectFailure(t, "unwinder-sees-hook-frames", "the call differs", err)
 }

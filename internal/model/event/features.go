@@ -63,6 +63,8 @@ const (
 	FeatureUnwindTables
 	// FeatureResolvedStubs says that dladdr finds the library of a hooked function.
 	FeatureResolvedStubs
+	// FeatureHiddenFrames says that backtrace omits the frames of hooks.
+	FeatureHiddenFrames
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1
