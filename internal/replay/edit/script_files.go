@@ -108,7 +108,7 @@ func (p *Process) ApplyFileCall(entry, exit *event.Event, table *descriptor.Tabl
 	case entry.Call.IsRename():
 		p.renameFile(paths[0], paths[1], entry.Call == unix.SYS_RENAMEAT2 && entry.Arguments[4]&unix.RENAME_EXCHANGE != 0)
 	case effects.Paths[0] == event.FileLink:
-		linked := p.files.names.findEntry(paths[0], entry.Call == unix.SYS_LINKAT && entry.Arguments[4]&unix.AT_SYMLINK_FOLLOW != 0)
+		linked := p.files.names.findEntry(paths[0], entry.Arguments[4]&unix.AT_SYMLINK_FOLLOW != 0) // link has no such argument, so it is 0
 		linked.isLink = true
 		p.addName(paths[1], map[string]nameEntry{"": linked})
 	case effects.Paths[1] == event.FileCreate:
