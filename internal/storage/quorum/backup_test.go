@@ -92,7 +92,8 @@ func TestBackupUnderLoadIsConsistentAndHasAllThatWasSaved(t *testing.T) {
 	f.client = f.NewClient(pki.RoleAdmin)
 	requireWhole := f.saveWholeRun("pinned", 5<<20)
 	ctx, cancel := context.WithCancel(t.Context())
-	var writers errgroup.Group
+	defer cancel()
+	writers, ctx := errgroup.WithContext(ctx)
 	var savedCounts [8]atomic.Uint64
 	var expectedCounts []uint64
 	for index := range savedCounts {
@@ -101,8 +102,9 @@ func TestBackupUnderLoadIsConsistentAndHasAllThatWasSaved(t *testing.T) {
 		})
 	}
 	for index := range savedCounts {
-		f.WaitUntil("the writer has saved objects", func() bool { return savedCounts[index].Load() >= 5 })
+		f.WaitUntil("the writer has saved objects", func() bool { return savedCounts[index].Load() >= 5 || ctx.Err() != nil })
 	}
+	requireSuccess(t, context.Cause(ctx))
 	for index := range savedCounts {
 		expectedCounts = append(expectedCounts, savedCounts[index].Load())
 	}
