@@ -75,10 +75,11 @@ func TestTransactionThatALockTimeoutRollsBackWritesNoRow(t *testing.T) {
 		}
 		return nil
 	}
-	if err := checkRollback(deadlockError); err != nil {
-		t.Fatal(err)
+	for _, errorReply := range []string{deadlockError, timeoutError} {
+		if err := checkRollback(errorReply); err != nil {
+			t.Error(err)
+		}
 	}
-	knownissue.ExpectFailure(t, "rollback-on-timeout-counts-as-commit", "commits the update", checkRollback(timeoutError))
 }
 
 func TestIdleConnectionOrStaleReadKeepsARunDivided(t *testing.T) {

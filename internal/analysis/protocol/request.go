@@ -55,8 +55,8 @@ const (
 	OutcomeUnknown Outcome = iota
 	// OutcomeAcknowledged means that the operations took effect before the end of the reply.
 	OutcomeAcknowledged
-	// OutcomeFailed means that the component refused the request. It has only reads and
-	// the unlocks of a transaction that it aborted, if any.
+	// OutcomeFailed means that the component refused the request. It has only reads, the
+	// steps of sequences, and the unlocks of a transaction that it aborted, if any.
 	OutcomeFailed
 )
 

@@ -156,6 +156,8 @@ func (t *trial) forwardOnce() error {
 func (t *trial) injectAbort() error {
 	if t.statement.transaction.IsAborted {
 		return t.runStatements([]string{t.statements.Rollback})
+	} else if t.statement.transaction.ID != 0 && t.statements.WaitAtLock == "" { // in MariaDB, a deadlock of named locks undoes only its statement
+		return nil
 	}
 	return t.runStatements(slices.Concat(t.getSteps().Start, t.getSteps().Abort))
 }

@@ -64,6 +64,8 @@ type decoder struct {
 	isAutocommit bool
 	statements   map[uint32]*prepared
 	session      sql.Session
+	// lastError is zero unless a statement has failed inside a transaction, and no later reply has had status flags.
+	lastError errorEffect
 
 	// requestSize is that of the packets scanned so far. If hasCommand, the one at commandOffset awaits reply.
 	requestSize, commandOffset int

@@ -14,8 +14,14 @@ const (
 	codeDuplicateEntry   = 1062
 	codeSyntaxError      = 1064
 	codeLockWaitTimeout  = 1205
+	codeLockTableFull    = 1206
 	codeDeadlock         = 1213
+	codeOptionPrevents   = 1290
 	codeQueryInterrupted = 1317
+	codeXAUnknownID      = 1397
+	codeXAInvalid        = 1398
+	codeXAWrongState     = 1399
+	codeXAOutside        = 1400
 	codeRowIsReferenced  = 1451
 	codeNoReferencedRow  = 1452
 	codeConnectionKilled = 1927
@@ -63,9 +69,6 @@ func findQuotedName(message, prefix string) string {
 	return strings.ToLower(name)
 }
 
-// endsTransaction reports whether an error rolls back more than its statement.
-func endsTransaction(code uint64) bool { return code == codeDeadlock || code == codeRecordChanged }
-
 // endsSession reports whether an error can follow a commit, so that it leaves the outcome open.
 func endsSession(code uint64) bool { return code == codeServerShutdown || code == codeConnectionKilled }
 
@@ -106,7 +109,7 @@ func classifyError(code uint64) protocol.ErrorClass {
 		return protocol.ErrorRateLimit
 	case 1021, 1037, 1041, 1114: // DISK_FULL, OUTOFMEMORY, OUT_OF_RESOURCES, RECORD_FILE_FULL
 		return protocol.ErrorResources
-	case 1290, 1792, 1836: // OPTION_PREVENTS_STATEMENT, CANT_EXECUTE_IN_READ_ONLY_TRANSACTION, READ_ONLY_MODE
+	case codeOptionPrevents, 1792, 1836: // CANT_EXECUTE_IN_READ_ONLY_TRANSACTION, READ_ONLY_MODE
 		return protocol.ErrorReadOnly
 	default:
 		return protocol.ErrorOther

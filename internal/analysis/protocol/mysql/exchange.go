@@ -114,6 +114,7 @@ func classifyCommand(command byte) protocol.Action {
 func (x *exchange) applyReset(payload []byte) {
 	x.session.Reset()
 	clear(x.statements)
+	x.lastError = errorEffect{}
 	switch payload[0] {
 	case commandQuit:
 		x.text = "(quit)"
@@ -149,12 +150,12 @@ func (x *exchange) applyBulkExecution(statement *prepared, payload []byte) {
 	if len(x.results) > 0 {
 		whole = x.results[0]
 	}
-	x.beginImplicitly(statement.instance, &whole)
+	x.startStatement(statement.instance, &whole)
 	for _, parameters := range rows {
 		x.session.Execute(&sql.Execution{Instance: statement.instance, Parameters: parameters, RowCount: -1, HasWarnings: whole.HasWarnings, Failure: whole.Failure})
 	}
 	x.parameters = rows[0]
-	x.finishStatement(&whole)
+	x.finishStatement(statement.instance, &whole)
 }
 
 // executeStatements pairs the statements with the results. After an error the server skips the rest.
@@ -195,30 +196,12 @@ func (x *exchange) executeStatement(instance syntax.Instance, current *result) {
 	case isUpdate:
 		execution.RowCount = -1
 	}
-	x.beginImplicitly(instance, current)
+	execution.SkipsImplicitCommit = skipsImplicitCommit(instance, current)
+	x.startStatement(instance, current)
 	if x.session.Execute(&execution); instance.Kind == syntax.KindUnknown && current.status&statusInTransaction == 0 {
 		x.session.MarkWritesUncertain() // it may have ended the transaction by a rollback
 	}
-	x.finishStatement(current)
-}
-
-// beginImplicitly opens the transaction that a statement starts when autocommit is off.
-func (x *exchange) beginImplicitly(instance syntax.Instance, current *result) {
-	isOpen := current.status&statusInTransaction != 0 || !current.hasStatus && !x.isAutocommit
-	if isOpen && (instance.Kind == syntax.KindData || instance.Kind == syntax.KindUnknown) {
-		x.session.BeginTransaction()
-	}
-}
-
-func (x *exchange) finishStatement(current *result) {
-	switch {
-	case current.hasStatus:
-		x.applyStatus(current.status)
-	case endsTransaction(current.errorCode):
-		x.session.EndTransaction(false)
-	case !x.session.IsInTransaction():
-		x.session.EndTransaction(true)
-	}
+	x.finishStatement(instance, current)
 }
 
 func (x *exchange) summarizeRequest(request *protocol.Request) protocol.Summary {

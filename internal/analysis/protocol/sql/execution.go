@@ -50,7 +50,9 @@ type Execution struct {
 	IsUnchanged bool
 	// HasWarnings means that the server may have adjusted the written values.
 	HasWarnings bool
-	Failure     *Failure
+	// SkipsImplicitCommit means that MySQL did not commit the open transaction, although statements of this Kind usually do.
+	SkipsImplicitCommit bool
+	Failure             *Failure
 	// skipsExcessRows means that the visitor of VisitExcessRow needs none of the columns.
 	skipsExcessRows bool
 }

@@ -40,6 +40,8 @@ type Session struct {
 	resetSettings       settings
 	sessionLocks        map[string]*heldLock
 	prepared            map[string]syntax.Instance // by PREPARE
+	// aborted is the transaction of the last AbortTransaction, without its locks.
+	aborted *transaction
 	settings
 	transaction
 }
@@ -87,7 +89,8 @@ func (s *Session) FinishRequest(hasError bool) {
 		request.Transaction.Isolation = s.getIsolation()
 	}
 	if hasError && request.Outcome == protocol.OutcomeAcknowledged && !slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
-		return operation.Kind.IsMutation() && operation.Kind != protocol.KindUnlock
+		isSequenceStep := operation.IsIndirect && bytes.HasPrefix(operation.Namespace, []byte(protocol.SequenceNamespace+":")) // no rollback undoes it
+		return operation.Kind.IsMutation() && operation.Kind != protocol.KindUnlock && !isSequenceStep
 	}) {
 		request.Outcome = protocol.OutcomeFailed
 	}
@@ -162,7 +165,7 @@ func (s *Session) Execute(e *Execution) {
 		return
 	}
 	s.Prepare(e.Statement)
-	if s.Dialect.IsMySQL && (e.Kind == syntax.KindDefinition && !s.dropsOnlyTemporary(e) || e.Kind == syntax.KindLockTables || e.Kind == syntax.KindBegin) {
+	if s.Dialect.IsMySQL && !e.SkipsImplicitCommit && (e.Kind == syntax.KindDefinition && !e.DropsTemporaryTables || e.Kind == syntax.KindLockTables || e.Kind == syntax.KindBegin) {
 		s.commitImplicitly(e.Kind != syntax.KindDefinition)
 	}
 	if e.Kind == syntax.KindUnknown || e.CallsUnknownFunction {
@@ -200,10 +203,6 @@ func (s *Session) resolvePrepared(e *Execution) {
 	e.Instance, e.Parameters = prepared, parameters
 }
 
-func (s *Session) dropsOnlyTemporary(e *Execution) bool {
-	return len(e.Tables) > 0 && !slices.ContainsFunc(e.Tables, func(table *syntax.Table) bool { return table.Action != syntax.ActionDrop || !s.isTemporary(table) })
-}
-
 // commitImplicitly is what MySQL does before some statements.
 func (s *Session) commitImplicitly(unlocksTables bool) {
 	if s.isOpen {
@@ -237,7 +236,10 @@ func (s *Session) addUnknownWrite() {
 
 func (s *Session) applyTables(e *Execution) {
 	for _, table := range e.Tables {
-		if s.isTemporary(table) {
+		if s.isTemporary(table) || e.DropsTemporaryTables {
+			if s.Dialect.IsMySQL && e.isConsistentRead(table) && e.mayReadInnoDBRow(table, s.Database) { // only if its engine is InnoDB and not MEMORY
+				s.mayHaveSnapshot = s.isOpen && !s.hasSnapshot
+			}
 			continue
 		}
 		current := access{Session: s, execution: e, table: table, schemaPrefix: s.getSchemaPrefix(table), rowCount: -1}
@@ -268,8 +270,7 @@ func (a *access) applyAction() {
 		a.evaluateConditions()
 	}
 	a.request.IsBlocking = a.request.IsBlocking || a.table.Action != syntax.ActionRead || a.table.Lock != syntax.LockNone
-	isConsistentRead := a.Dialect.IsMySQL && a.execution.Kind == syntax.KindData && !a.isLockingRead()
-	if isConsistentRead && a.execution.Failure == nil {
+	if a.Dialect.IsMySQL && a.execution.isConsistentRead(a.table) && !a.bypassesSnapshot() {
 		a.takeSnapshot()
 	}
 	switch action := a.table.Action; {
@@ -363,7 +364,7 @@ func (s *Session) applyCommand(e *Execution) {
 	case syntax.KindFinishPrepared:
 		s.addCascade()
 	case syntax.KindSavepoint, syntax.KindReleaseSavepoint, syntax.KindRollbackToSavepoint:
-		s.applySavepointStatement(e.Statement)
+		s.applySavepointStatement(e)
 	case syntax.KindDiscard:
 		switch e.Name {
 		case "all":

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
@@ -15,6 +16,8 @@ type savepoint struct {
 	name                  string
 	writeCount, lockCount int
 	settings              settings
+	// precedesTables means that the transaction had used no table. InnoDB then rolls back whole, which also ends its snapshot.
+	precedesTables bool
 }
 
 // writtenTable holds the rows of a table that the transaction has written.
@@ -88,6 +91,31 @@ func (s *Session) EndTransaction(isCommitted bool) {
 	}
 }
 
+// AbortTransaction rolls back the open transaction at an error. ResumeTransaction reverts that.
+func (s *Session) AbortTransaction() {
+	aborted := s.transaction
+	aborted.uncommitted = slices.Clone(s.uncommitted)
+	aborted.locks, aborted.isLocked, aborted.reportedLockCount, aborted.usedTables, aborted.deferredReads = nil, nil, 0, maps.Clone(s.usedTables), nil
+	s.EndTransaction(false)
+	s.aborted = &aborted
+}
+
+// ResumeTransaction continues the transaction of AbortTransaction, which the server has not rolled back after all.
+func (s *Session) ResumeTransaction() {
+	s.BeginTransaction()
+	s.transaction, s.aborted = *s.aborted, nil
+}
+
+// ApplyEarlierRollback ends the open transaction, which the server has rolled back during an earlier request.
+func (s *Session) ApplyEarlierRollback() {
+	for index := range s.locks {
+		s.locks[index].mayBeReleased = true
+	}
+	if len(s.uncommitted)+len(s.locks) > 0 { // otherwise the server may never have begun it
+		s.EndTransaction(false)
+	}
+}
+
 // MarkWritesUncertain says that the writes so far may have been rolled back.
 func (s *Session) MarkWritesUncertain() {
 	for index := range s.uncommitted {
@@ -114,20 +142,44 @@ func (s *Session) AbortSubtransaction() {
 	}
 }
 
-func (s *Session) applySavepointStatement(statement *syntax.Statement) {
-	if statement.Kind == syntax.KindSavepoint {
-		s.savepoints = append(s.savepoints[max(len(s.savepoints)-maxUncommittedCount, 0):], savepoint{statement.Name, len(s.uncommitted), len(s.locks), s.settings})
+func (s *Session) applySavepointStatement(e *Execution) {
+	if e.Kind == syntax.KindSavepoint {
+		added := savepoint{e.Name, len(s.uncommitted), len(s.locks), s.settings, len(s.usedTables) == 0 && !s.hasUnknownEffects && !s.hasSnapshot && !s.mayHaveSnapshot}
+		s.savepoints = append(s.savepoints[max(len(s.savepoints)-maxUncommittedCount, 0):], added)
 		return
 	}
-	for index, candidate := range slices.Backward(s.savepoints) {
-		if candidate.name != statement.Name {
-			continue
+	index := len(s.savepoints) - 1
+	for index >= 0 && s.savepoints[index].name != e.Name {
+		index--
+	}
+	switch {
+	case e.Kind == syntax.KindReleaseSavepoint:
+		if index >= 0 {
+			s.savepoints = s.savepoints[:index]
 		}
-		if s.savepoints = s.savepoints[:index]; statement.Kind == syntax.KindRollbackToSavepoint {
-			s.savepoints = append(s.savepoints, candidate)
-			s.AbortSubtransaction()
+	case index >= 0:
+		s.savepoints = s.savepoints[:index+1]
+		s.rollBackToLastSavepoint(e.HasWarnings)
+	case s.Dialect.IsMySQL && !s.hasUnknownEffects && len(s.savepoints) <= maxUncommittedCount:
+		// With autocommit off, a savepoint can precede the first statement that has the status flag of a transaction.
+		s.savepoints = []savepoint{{name: e.Name, precedesTables: true}}
+		s.rollBackToLastSavepoint(e.HasWarnings)
+	default: // an unknown statement has set the savepoint, or it is not in the recording
+		s.MarkWritesUncertain()
+	}
+}
+
+// rollBackToLastSavepoint takes whether the server has warned that it could not undo the writes to a table without transactions.
+func (s *Session) rollBackToLastSavepoint(hasWarnings bool) {
+	last := s.savepoints[len(s.savepoints)-1]
+	if hasWarnings {
+		for _, write := range s.uncommitted[last.writeCount:] {
+			write.IsUncertain = true
+			s.addOperation(write)
 		}
-		return
+	}
+	if s.AbortSubtransaction(); s.Dialect.IsMySQL && last.precedesTables {
+		s.hasSnapshot, s.mayHaveSnapshot = false, false
 	}
 }
 
@@ -235,7 +287,7 @@ func (a *access) addRead(read protocol.Operation) {
 	if mayBeWritten || isDirty { // the value need not be one that a commit has published
 		read.Value, read.Previous = protocol.Value{}, protocol.Value{}
 	}
-	if a.usesSnapshot() && !a.isLockingRead() && (read.Rejection == protocol.RejectionNone || read.Rejection == protocol.RejectionCondition) {
+	if a.usesSnapshot() && !a.isLockingRead() && !a.bypassesSnapshot() && (read.Rejection == protocol.RejectionNone || read.Rejection == protocol.RejectionCondition) {
 		read.IsSnapshotRead, read.MayBeStale = a.hasSnapshot, !a.hasSnapshot
 	}
 	read.MayBeStale = read.MayBeStale || a.hasGap || a.server != nil && a.server.IsReplica
@@ -248,3 +300,34 @@ func (a *access) isLockingRead() bool {
 }
 
 func isModified(table *syntax.Table) bool { return table.Action != syntax.ActionRead }
+
+// isConsistentRead reports whether a MySQL statement has read table successfully and without a lock.
+func (e *Execution) isConsistentRead(table *syntax.Table) bool {
+	return e.Kind == syntax.KindData && e.Failure == nil && table.Lock == syntax.LockNone && !slices.ContainsFunc(e.Tables, isModified)
+}
+
+// bypassesSnapshot reports whether the transaction has no snapshot, and the access takes none. InnoDB takes it at the first row access.
+func (a *access) bypassesSnapshot() bool {
+	return a.Dialect.IsMySQL && !a.hasSnapshot && !a.execution.mayReadInnoDBRow(a.table, a.Database)
+}
+
+// mayReadInnoDBRow returns false for a system table, and if the optimizer finds that no row of table can be in the result.
+func (e *Execution) mayReadInnoDBRow(table *syntax.Table, database string) bool {
+	isFalse := func(comparison syntax.ConstantComparison) bool {
+		left, isLeftInteger := e.evaluateInteger(comparison.Left)
+		right, isRightInteger := e.evaluateInteger(comparison.Right)
+		return isLeftInteger && isRightInteger && (left == right) != comparison.IsEquality
+	}
+	isImpossible := func(condition syntax.Condition) bool { // a primary key is never NULL
+		return condition.Column == "id" && (condition.Operator == syntax.OperatorIsNull || len(condition.Operands) == 1 && e.evaluateOperand(condition.Operands[0]).Class == ClassNull)
+	}
+	return !slices.Contains([]string{"information_schema", "performance_schema", "mysql", "sys"}, cmp.Or(table.Schema, database)) &&
+		!slices.ContainsFunc(table.ConstantComparisons, isFalse) && !slices.ContainsFunc(table.Conditions, isImpossible)
+}
+
+func (e *Execution) evaluateInteger(operand syntax.Operand) (number int64, isInteger bool) {
+	if operand.Kind == syntax.OperandNumber {
+		return parseInteger(operand.Text)
+	}
+	return parseInteger(e.evaluateOperand(operand).Text)
+}

@@ -31,13 +31,13 @@ type Server struct {
 	Protocol *protocol.Protocol
 }
 
-// StartServer starts a server of the protocol, and stops it at the end of the test.
-func StartServer(t *testing.T, protocolName string) *Server {
+// StartServer starts a server of the protocol, and stops it at the end of the test. mariadbOptions are further arguments of MariaDB.
+func StartServer(t *testing.T, protocolName string, mariadbOptions ...string) *Server {
 	t.Helper()
 	program := services.Program{Name: "mariadb", GetCommands: func(port string) (server, probe []string) {
 		const start = `exec /usr/sbin/mariadbd --no-defaults --datadir="$PWD" --tmpdir="$PWD" --socket="$PWD/socket" --bind-address=127.0.0.1 --port="$0"` +
-			` --skip-grant-tables --innodb-flush-log-at-trx-commit=0 --innodb-log-file-size=16M --gdb` // --gdb lets SIGINT end it, and a server that starts empties its tmpdir
-		return []string{"sh", "-c", start, port}, []string{"mariadb", "--no-defaults", "-h", "127.0.0.1", "-P", port, "-e", "CREATE DATABASE fleet"}
+			` --skip-grant-tables --innodb-flush-log-at-trx-commit=0 --innodb-log-file-size=16M --gdb "$@"` // --gdb lets SIGINT end it, and a server that starts empties its tmpdir
+		return append([]string{"sh", "-c", start, port}, mariadbOptions...), []string{"mariadb", "--no-defaults", "-h", "127.0.0.1", "-P", port, "-e", "CREATE DATABASE fleet"}
 	}}
 	if protocolName == PostgreSQL {
 		directories, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
@@ -75,6 +75,7 @@ type Exchange struct {
 	Summary     string
 	ErrorClass  protocol.ErrorClass
 	Operations  []protocol.Operation
+	Transaction protocol.Transaction
 	IsFailed    bool
 }
 
@@ -103,7 +104,7 @@ func (s *Server) Connect(t *testing.T) *Client {
 			return
 		}
 		client.current.Reply = slices.Clone(request.Reply.Bytes)
-		client.current.ErrorClass = request.ErrorClass
+		client.current.ErrorClass, client.current.Transaction = request.ErrorClass, request.Transaction
 		client.current.Summary, client.current.IsFailed = request.GetSummary(), request.Outcome == protocol.OutcomeFailed
 		for index := range request.Operations {
 			client.current.Operations = append(client.current.Operations, request.Operations[index].Clone())

@@ -222,7 +222,8 @@ func (p *parser) parseTableCommand(keyword string, t tokens) {
 			p.addTable(&t, ActionAlter)
 		}
 	case "drop":
-		if p.Kind = KindDefinition; t.acceptWords("table") || t.acceptWords("temporary", "table") {
+		p.Kind, p.DropsTemporaryTables = KindDefinition, t.acceptWords("temporary")
+		if t.acceptWords("table") || t.acceptWords("tables") {
 			p.addTables(t, ActionDrop)
 		}
 	case "truncate":

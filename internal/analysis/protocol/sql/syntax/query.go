@@ -25,6 +25,8 @@ type scope struct {
 	limit        *Operand
 	hasOuterJoin bool
 	isFiltered   bool
+	// countsAllRows means that the server reads the rows beyond limit too.
+	countsAllRows bool
 	// firstTableIndex and endTableIndex delimit the sources and their subqueries in Statement.Tables.
 	firstTableIndex, endTableIndex int
 }
@@ -135,7 +137,7 @@ func startsClause(t tokens, index int) bool {
 }
 
 func (p *parser) parseSelect(t tokens, isOutermost bool) {
-	current := &scope{}
+	current := &scope{countsAllRows: t.hasWords("sql_calc_found_rows")}
 	t.skipWords("all", "high_priority", "straight_join", "sql_no_cache", "sql_cache", "sql_calc_found_rows", "sql_small_result", "sql_big_result", "sql_buffer_result")
 	if current.isFiltered = t.acceptWords("distinct") || t.acceptWords("distinctrow"); current.isFiltered && t.acceptWords("on") {
 		p.scanExpression(tokens{t.takeToken()})
@@ -284,6 +286,47 @@ func (p *parser) resolveConditions(current *scope) {
 			element.table.IsFiltered, element.table.Limit = isFiltered, current.limit
 		}
 	}
+	if p.isMySQL && current.firstTableIndex < current.endTableIndex {
+		p.addConstantComparisons(current)
+	}
+}
+
+// addConstantComparisons gives the sources of a query, and those of its derived tables, their ConstantComparisons.
+func (p *parser) addConstantComparisons(current *scope) {
+	const maxComparisonCount = 8
+	var comparisons []ConstantComparison
+	if current.limit != nil && !current.countsAllRows {
+		comparisons = append(comparisons, newNonzeroComparison(*current.limit))
+	}
+	for _, predicate := range current.predicates {
+		comparisons = appendConstantComparisons(comparisons, predicate)
+	}
+	for _, table := range p.Tables[current.firstTableIndex:current.endTableIndex] {
+		table.ConstantComparisons = append(table.ConstantComparisons, comparisons[:min(len(comparisons), maxComparisonCount)]...)
+	}
+}
+
+func newNonzeroComparison(operand Operand) ConstantComparison {
+	return ConstantComparison{Left: operand, Right: Operand{Kind: OperandNumber, Text: "0"}}
+}
+
+// appendConstantComparisons appends those that the MySQL predicate t implies.
+func appendConstantComparisons(comparisons []ConstantComparison, t tokens) []ConstantComparison {
+	if slices.ContainsFunc(t, func(current token) bool { return current.isWord("or", "||", "xor", ":=", "between") }) {
+		return comparisons
+	}
+	for _, term := range t.splitAt("and") {
+		switch first := term.getAt(0); {
+		case len(term) == 1 && first.isParenthesized() && !startsQuery(first.children):
+			comparisons = appendConstantComparisons(comparisons, first.children)
+		case len(term) == 0 || parseOperand(term[:1]).Kind == OperandUnknown:
+		case len(term) == 1:
+			comparisons = append(comparisons, newNonzeroComparison(parseOperand(term)))
+		case len(term) == 3 && term[1].isWord("=", "!=", "<>"):
+			comparisons = append(comparisons, ConstantComparison{parseOperand(term[:1]), parseOperand(term[2:]), term[1].isWord("=")})
+		}
+	}
+	return comparisons
 }
 
 func startsJoin(t tokens, index int) bool {

@@ -64,6 +64,7 @@ type Statement struct {
 
 	CallsUnknownFunction bool
 	IsDroppedOnCommit    bool // of TemporaryTable
+	DropsTemporaryTables bool // DROP TEMPORARY
 	IsChained            bool // AND CHAIN
 	TakesSnapshot        bool // WITH CONSISTENT SNAPSHOT
 	// IsCompound marks a MySQL statement that may contain others. It extends to the end of the text.
@@ -111,6 +112,8 @@ type Table struct {
 	Schema, Name string
 	// Conditions hold for every row that the statement uses or changes.
 	Conditions []Condition
+	// ConstantComparisons, which only MySQL statements have, must all hold for the statement to use any row, as in WHERE 1 = 0 and LIMIT 0.
+	ConstantComparisons []ConstantComparison
 	// Assignments are those of UPDATE, or of ConflictUpdate.
 	Assignments []Assignment
 	// Columns and Rows are those of INSERT ... VALUES. Either may be missing.
@@ -147,6 +150,12 @@ type Condition struct {
 	Column   string
 	Operator Operator
 	Operands []Operand
+}
+
+// ConstantComparison is `Left = Right` or, without IsEquality, `Left <> Right`.
+type ConstantComparison struct {
+	Left, Right Operand
+	IsEquality  bool
 }
 
 // OperandKind is the type of an Operand.
