@@ -70,11 +70,16 @@ func testLineBreakpoints(t *testing.T, cluster *testcluster.Cluster) {
 }
 
 func testEdgeHoldsASteppedProcess(t *testing.T, cluster *testcluster.Cluster) {
-	// The fleet first passes the connect of restore, which could hold drain by its time alone.
-	outputs := runPrompt(t, cluster, "drain-tuesday", "break payload ^set in restore", "continue", "process drain", "step 50", "waiting", "next 1000")[2:]
+	stepFromBreakpoint := func(condition string) (hasStopped bool, outputs []string) {
+		outputs = runPrompt(t, cluster, "drain-tuesday", "break "+condition, "continue", "process drain", "step 50", "waiting", "next 1000")
+		return strings.Contains(outputs[1], "Breakpoint 1"), outputs[2:]
+	}
+	// The breakpoints pass the results at which the times alone would hold drain.
+	hasStopped, outputs := stepFromBreakpoint("payload ^set in restore and payload device:link in drain")
 	expectedHold := "link-CHG-4713.state"
-	if strings.Contains(outputs[1], `"ok 1\n"`) { // restore sent its command before the device answered drain's
-		expectedHold = " earlier" // by an edge or by the times
+	if !hasStopped { // restore sent its command before the device answered drain's
+		_, outputs = stepFromBreakpoint("payload ^set in restore")
+		expectedHold = "sent earlier"
 	}
 	requireContains(t, outputs[1], expectedHold, "cannot step alone")
 	requireContains(t, outputs[2], "waits for restore:", "(inferred")
