@@ -52,9 +52,9 @@ type plannedProcess struct {
 	hasStopped                 bool
 }
 
-// OrdersAccesses reports whether the accesses of several scripts have to take effect in the order of their recorded times.
+// OrdersAccesses reports whether the accesses of several processes have to take effect in the order of their recorded times.
 func (o *Options) OrdersAccesses() bool {
-	return o.KeepsTimeOrder && (o.Observe != nil || o.Control != nil) && len(groupByScript(o.Log.ListProcesses(), o.Selected)) > 1
+	return o.KeepsTimeOrder && (o.Observe != nil || o.Control != nil) && len(o.Selected) > 1
 }
 
 // StreamTimeGates is options.StreamGates with gates for the order of the recorded times. They hold every event after until, which may be nil.

@@ -1,8 +1,11 @@
 package workers
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,7 +68,10 @@ func (f *fleet) requireWrites(writes []tracedAccess, exitStatus int, arguments .
 	f.t.Helper()
 	var expected strings.Builder
 	for _, write := range writes {
-		fmt.Fprintf(&expected, "[%s] %s", write.Process, write.Payload)
+		if !strings.Contains(write.Process, "/") { // the children are of a single script, whose output has no prefix
+			fmt.Fprintf(&expected, "[%s] ", write.Process)
+		}
+		expected.Write(write.Payload)
 	}
 	if result := f.RunCommand(arguments...); result.ExitStatus != exitStatus || result.Stdout != expected.String() {
 		f.t.Errorf("%q printed %q with status %d, expected %q with status %d:\n%s", arguments, result.Stdout, result.ExitStatus, expected.String(), exitStatus, result.Stderr)
@@ -128,6 +134,37 @@ func TestReplayKeepsOrderThroughChannelsWithoutEdges(t *testing.T) {
 		path := testcluster.GetRepositoryRoot(t) + "/test/workers/testdata/generated_channels.py"
 		f.requireWrites(writes, 0, "replay", run, "--source", path+"="+path)
 		f.requireTracedWrites(writes, 0, "replay", run, "--source", path+"="+path)
+	}
+}
+
+// The first child computes, prints, and asks a server to create the file for which the second waits.
+func TestReplayKeepsOrderOfTheChildrenOfOneScript(t *testing.T) {
+	f, path := startFixture(t).startFleet(t), filepath.Join(t.TempDir(), "applied")
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if err := os.WriteFile(path, nil, 0o644); err != nil {
+			t.Error(err)
+		}
+	}))
+	defer server.Close()
+	f.RequireSuccess("record", "--required", "--run", "job", "--name", "job", "/usr/bin/python3", "-I", "-S", "-c", `import os, socket, sys, time
+if os.fork() == 0:
+    sum(range(10_000_000)); os.write(1, b"step 0\n")
+    server = socket.create_connection(("127.0.0.1", int(sys.argv[2]))); server.sendall(b"POST / HTTP/1.0\r\n\r\n"); server.recv(1)
+elif os.fork() == 0:
+    while not os.path.exists(sys.argv[1]): time.sleep(0.05)
+    os.write(1, b"step 1\n")
+else:
+    os.wait(); os.wait()`, path, server.URL[strings.LastIndexByte(server.URL, ':')+1:])
+	writes := slices.DeleteFunc(parseAccesses(t, f.RequireSuccess("dump", "job", "--json")), func(access tracedAccess) bool {
+		return !strings.HasPrefix(string(access.Payload), "step ")
+	})
+	if slices.SortFunc(writes, func(first, second tracedAccess) int { return bytes.Compare(first.Payload, second.Payload) }); len(writes) != 2 {
+		t.Fatalf("the writes are %v, expected 2", writes)
+	}
+	for _, mode := range f.listReplayModes("job") {
+		f.requireTracedWrites(writes, 0, mode...)
+		f.requireWrites(writes[:1], 0, append(mode, "--until", writes[0].formatName())...)
+		f.requireWrites(writes, 0, append(mode, "--until", writes[1].formatName())...)
 	}
 }
 
