@@ -75,7 +75,9 @@ func (p *process) checkLiveness(interval time.Duration) error {
 		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil {
 			return err
 		}
-		if p.session.sandbox.HasKilledProcess() {
+		if err := p.session.sandbox.GetLimitError(); err != nil {
+			return err
+		} else if p.session.sandbox.HasKilledProcess() {
 			return fmt.Errorf("the machine has killed the replay of %s, probably for lack of memory", p.summary.Name)
 		} else if p.acceptFatalFault() {
 			return nil

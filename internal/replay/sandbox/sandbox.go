@@ -12,6 +12,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"os/exec"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -40,8 +42,9 @@ type Sandbox struct {
 	Arena *shm.Arena
 	Code  *CodeFile
 
-	command *exec.Cmd
-	exited  chan struct{}
+	command    *exec.Cmd
+	exited     chan struct{}
+	limitError atomic.Pointer[error]
 
 	mutex    sync.Mutex
 	template *shm.Channel
@@ -56,7 +59,9 @@ type Sandbox struct {
 const TemplateDoorbell = shm.DoorbellCount - 1
 
 // Start creates a sandbox.
-func Start() (_ *Sandbox, err error) {
+func Start() (*Sandbox, error) { return startWithLimits(getMachineLimits()) }
+
+func startWithLimits(limits resources) (_ *Sandbox, err error) {
 	sandbox := &Sandbox{exited: make(chan struct{})}
 	defer func() {
 		if err != nil {
@@ -78,6 +83,8 @@ func Start() (_ *Sandbox, err error) {
 	if err := <-started; err != nil {
 		return nil, err
 	}
+	setKernelLimits(sandbox.command.Process.Pid, limits)
+	go sandbox.runMonitor(limits)
 	return sandbox, sandbox.confineTemplate()
 }
 
@@ -185,7 +192,7 @@ func (s *Sandbox) StartProcess(process *shm.Channel) error {
 	defer s.mutex.Unlock()
 	s.template.Send(shm.CommandClone, nil, uint64(unix.SIGCHLD), process.GetAddress())
 	if err := s.awaitSuccess(); err != nil {
-		return fmt.Errorf("create a process in the replay sandbox: %w", err)
+		return fmt.Errorf("create a process in the replay sandbox: %w", cmp.Or(s.GetLimitError(), err))
 	}
 	return nil
 }
