@@ -8,7 +8,7 @@
 
 **Fix.** The automaton answers from the table of programs that also names scripts. A shell that opens a marked pipe and reads it in blocks of at least 128 bytes is excluded, with a gap. A filter between two pipes that reads the first 8 bytes of the script is excluded, and marks its output. So does `cat <FILE`.
 
-**Tests of the fix.** `read -N 32` stopped the recording, and `node -p` and `ruby -Ke` were recorded. Both are fixed.
+**Tests of the fix.** `read -N 32` stopped the recording, and the script was recorded under `node -p`, under `ruby -Ke` and after `perl -pe CODE FILE`. These are fixed.
 `source <(awk -f FILE)`, `(grep -q A <FILE && cat other.sh) | sh` and the shell behind a generator that imports an excluded module go unrecorded, as the replay says. Comparing the shell's input with the script's start, and marking no pipe at an import, kept two of them recorded.
 That was undone, because `source <(grep -v '^#' FILE)` and a Python script that prints the file then leaked it. Only the text could tell these apart, and a secret in the stores is the worse error.
 
