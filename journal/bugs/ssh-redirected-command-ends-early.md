@@ -1,7 +1,15 @@
-# Open: `ssh-redirected-command-ends-early`
+# An SSH command that closed its output counted as finished
 
-- **Found by:** an independent test of the clients and connectors.
-- **Symptom:** a remote script that starts with `exec >log 2>&1` counts as answered at once. A `likely` edge puts it before a read that it overlaps, and `history` shows it as `acknowledged` even if `ssh` was killed.
-- **Cause:** `endOutput` in `protocol/ssh/channel.go` takes the server's EOF for the end of the command.
-- **Not attempted.** The command should end at the later of the EOF and the exit status, or at the server's close. A client such as paramiko may disconnect between those two, which needs a rule that keeps its ordinary commands `acknowledged`.
-- **Test:** `TestKnownIssues/ssh-redirected-command-ends-early` is expected to fail.
+**Found by** an independent test of the clients and connectors.
+
+**Symptom.** A remote script that started with `exec >log 2>&1` counted as answered at once. A `likely` edge put it before a read that it overlapped, and `history` showed it as `acknowledged` even if `ssh` was killed.
+
+**Cause.** The server's EOF was taken for the end of the command.
+
+**Fix.** A command ends at the later of its EOF and its exit status, or when the server closes the channel first. Without either, its outcome is unknown if OpenSSH disconnected, or if another client kept reading for a second after the EOF.
+
+**Limit.** A client such as paramiko may disconnect at the EOF, before the status of an ordinary command arrives. A command that continues leaves the same recording in that case, so both end at the EOF.
+
+**Cost.** The reply of an ordinary command ends at its status, if that follows the EOF.
+
+**Test.** `TestRedirectedCommandOverlapsALaterCommand` and `TestCommandEndsWithItsExitStatus` in `internal/analysis/protocol/ssh`.

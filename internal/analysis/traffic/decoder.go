@@ -114,6 +114,8 @@ type Connection struct {
 	firstTransferTime, lastTransferTime int64
 	// lastReceiveTime and previousReceiveTime are those of the last two receives. The last may be the error that announces a close.
 	lastReceiveTime, previousReceiveTime int64
+	// lastTimeoutTime is the end of the last wait on the socket that returned no data.
+	lastTimeoutTime int64
 	// replyDeadline is the time until which an event loop would have waited for the first reply, or 0.
 	replyDeadline int64
 
@@ -262,7 +264,9 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 			d.flushDeferredChunks(ctx, d.pendingSends[0].description)
 		}
 		for _, connection := range d.listConnections() {
-			connection.decoder.MarkGap()
+			if connection.decoder.MarkGap(); connection.tls != nil {
+				connection.tls.mayMissRecords = true
+			}
 		}
 	}
 	return nil
@@ -289,7 +293,7 @@ func (d *Decoder) disconnectSocket(connection *Connection, lastEntry *event.Even
 		return
 	}
 	closing := protocol.Tag{Access: lastEntry.Access, Time: max(lastEntry.Time, connection.lastTransferTime+1), Process: int32(d.processIndex), Thread: lastEntry.Thread}
-	connection.flushUnclaimedSends()
+	d.flushTLSWrites(connection)
 	if connection.decoder.Disconnect(closing); connection.ssh != nil {
 		for _, channel := range sortConnections(slices.Collect(maps.Values(connection.ssh.channels))) {
 			channel.decoder.Disconnect(closing)
@@ -394,10 +398,18 @@ func isEndOfStream(made *access.Access) bool {
 		(made.IsReceive() && !made.IsEmptyReceive() || made.Entry.Call == unix.SYS_SPLICE && made.Entry.Arguments[4] != 0 && made.Description.IsSocket())
 }
 
+// findConnection returns the Connection of a connected socket, or nil.
+func (d *Decoder) findConnection(description *descriptor.Description) *Connection {
+	if owner := d.sockets[description.ID]; owner != nil {
+		return owner.connections[description.Remote]
+	}
+	return nil
+}
+
 // markConnection applies mark to the decoder of a connected socket, if it has one.
 func (d *Decoder) markConnection(description *descriptor.Description, mark func(*decode.Connection)) {
-	if owner := d.sockets[description.ID]; owner != nil && owner.connections[description.Remote] != nil {
-		mark(owner.connections[description.Remote].decoder)
+	if connection := d.findConnection(description); connection != nil {
+		mark(connection.decoder)
 	}
 }
 

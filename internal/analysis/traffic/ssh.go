@@ -2,8 +2,10 @@ package traffic
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
@@ -41,13 +43,39 @@ func (d *Decoder) addSSHCiphertext(connection *Connection, added chunk) {
 // endSSH closes the channels, and leaves the connection to the opaque decoder.
 func (d *Decoder) endSSH(connection *Connection) {
 	state := connection.ssh
+	isAborted := state.socket.err != nil || state.socket.session.AwaitsExitStatus() && connection.GetEnding() != decode.EndingPeerClose
+	outputEnds := map[*Connection]*protocol.Tag{}
+	for channel, decoded := range state.channels {
+		if !isAborted && connection.hasEndedWithOutput(channel) {
+			outputEnds[decoded] = channel.OutputEnd
+		}
+	}
 	for _, channel := range sortConnections(slices.Collect(maps.Values(state.channels))) {
+		if tag := outputEnds[channel]; tag != nil {
+			channel.endCommand(*tag)
+		}
 		d.closeChannel(channel)
 	}
 	for _, held := range state.held {
 		connection.addChunk(held)
 	}
 	state.channels, state.held = nil, nil
+}
+
+// maxExitStatusDelay bounds the time from the EOF of a command that has exited to its exit status.
+const maxExitStatusDelay = int64(time.Second)
+
+// hasEndedWithOutput reports whether the EOF counts as the end of a command that has no exit status. It does
+// if the client stopped reading before the status was due, as paramiko may after it has read the output.
+func (c *Connection) hasEndedWithOutput(channel *ssh.Channel) bool {
+	lastReadTime := max(c.lastReceiveTime, c.lastTimeoutTime)
+	return channel.OutputEnd != nil && min(lastReadTime, cmp.Or(channel.ClientCloseTime, lastReadTime))-channel.OutputEnd.Time < maxExitStatusDelay
+}
+
+// endCommand completes the reply of an exec channel, even if its output is empty.
+func (c *Connection) endCommand(tag protocol.Tag) {
+	c.addChunk(chunk{[]byte("\n"), tag, false})
+	c.decoder.MarkEndOfStream()
 }
 
 // closeSSH sets the statistics of the socket's own Connection.
@@ -87,8 +115,10 @@ func (d *Decoder) emitSSHFailure(connection *Connection, failure *ssh.Failure) {
 func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ssh.Message) {
 	parent := d.sockets[description.ID].connections[description.Remote]
 	if message.Kind == ssh.KindFailure {
-		d.emitSSHFailure(parent, message.Failure)
-		return
+		defer d.emitSSHFailure(parent, message.Failure)
+		if message.Channel.OutputEnd == nil {
+			return
+		}
 	}
 	if d.queueNestedMessage(parent, message) {
 		return
@@ -106,10 +136,10 @@ func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ss
 	case message.Kind == ssh.KindData:
 		connection.addChunk(chunk{message.Content, message.Tag, message.IsSent})
 		return
-	case message.Kind == ssh.KindEnd && message.Channel.Program == "exec":
-		// A command has run when its output ends, even if that is empty.
-		connection.addChunk(chunk{[]byte("\n"), message.Tag, false})
-		connection.decoder.MarkEndOfStream()
+	case message.Kind != ssh.KindClose && message.Channel.Program == "exec":
+		connection.endCommand(message.Tag)
+	case parent.hasEndedWithOutput(message.Channel):
+		connection.endCommand(*message.Channel.OutputEnd)
 	}
 	d.closeChannel(connection)
 	parent.ssh.channels[message.Channel] = nil

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -52,6 +51,9 @@ func (d *Decoder) markTimeouts(made *access.Access, table *descriptor.Table) {
 		d.killTime = d.lastTime
 	}
 	for _, description := range awaited {
-		d.markConnection(description, (*decode.Connection).MarkTimeout)
+		if connection := d.findConnection(description); connection != nil {
+			connection.lastTimeoutTime = d.lastTime
+			connection.decoder.MarkTimeout()
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -34,8 +35,13 @@ type tlsState struct {
 	lastSend, lastReceive protocol.Tag
 	// unclaimedSize is the ciphertext sent since the last plaintext or receive.
 	unclaimedSize int
-	// unsent is plaintext that was written to a memory BIO, or by Go, and awaits the next send.
-	unsent [][]byte
+	// unsent is plaintext that was written to a memory BIO, or by Go, and awaits the sends of its records.
+	unsent  [][]byte
+	scanner recordScanner
+	// hasPartialWrite says that the last send left some of unsent.
+	hasPartialWrite bool
+	// mayMissRecords says that the records of unsent may precede it or be in a gap, so that the next send takes all of it.
+	mayMissRecords bool
 	// unclaimed stays empty if hasEarlyPlaintext, which says that some plaintext has been in unsent.
 	unclaimed                              unclaimedSends
 	hasEarlyPlaintext, hasInterruptedWrite bool
@@ -143,16 +149,18 @@ func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
 		}
 		d.attributeWrites(connection, added.content)
 	}
+	capacity := math.MaxInt
+	if added.isSent && !state.mayMissRecords {
+		capacity = state.scanner.measureCapacity(added.content)
+	}
 	switch {
 	case !added.isSent:
 		if state.lastReceive, state.unclaimedSize = added.tag, 0; !connection.IsTLS {
 			state.unclaimed.clearSends()
 		}
 	case len(state.unsent) > 0:
-		for _, plaintext := range state.unsent {
-			d.addDecryptedChunk(connection, chunk{plaintext, added.tag, true})
-		}
-		state.lastSend, state.unsent = added.tag, state.unsent[:0]
+		state.lastSend = added.tag
+		d.addUnsentPlaintext(connection, capacity)
 	case connection.IsTLS || state.unclaimedSize > 0 || measureFirstData(added.content) > 0:
 		state.lastSend = added.tag
 		if state.unclaimedSize += len(added.content); !state.hasEarlyPlaintext && (connection.IsTLS || !state.isOpaque) {
@@ -197,10 +205,10 @@ func (d *Decoder) addPlaintext(input *event.Event, table *descriptor.Table) {
 // measureFirstData returns the size of the first record of application data that a client sent in ciphertext, or 0.
 // In TLS 1.3, the record of that type which directly follows a ChangeCipherSpec ends the handshake.
 func measureFirstData(ciphertext []byte) int {
-	const headerSize, typeChangeCipherSpec, typeData = 5, 20, 23
+	const headerSize, typeChangeCipherSpec = recordHeaderSize, 20
 	for previousType := byte(0); len(ciphertext) >= headerSize; {
 		size := min(int(binary.BigEndian.Uint16(ciphertext[3:])), len(ciphertext)-headerSize)
-		if ciphertext[0] == typeData && previousType != typeChangeCipherSpec {
+		if ciphertext[0] == recordTypeData && previousType != typeChangeCipherSpec {
 			return size
 		}
 		previousType, ciphertext = ciphertext[0], ciphertext[headerSize+size:]
@@ -238,8 +246,9 @@ func (d *Decoder) addSessionPlaintext(connection *Connection, input *event.Event
 		d.addDecryptedChunk(connection, chunk{plaintext, state.lastReceive, false})
 	case !event.PrecedesCiphertext(input) && (hasDescriptor || state.unclaimedSize > len(plaintext)):
 		d.addWrittenPlaintext(connection, plaintext)
-		state.unclaimedSize = 0
+		state.unclaimedSize, state.mayMissRecords = 0, true
 	default:
+		state.mayMissRecords = state.mayMissRecords || !event.PrecedesCiphertext(input) && state.unclaimed.size > len(plaintext)
 		state.unsent, state.hasEarlyPlaintext = append(state.unsent, bytes.Clone(plaintext)), true
 		state.unclaimed.clearSends()
 	}
@@ -272,7 +281,7 @@ func (d *Decoder) findSession(input *event.Event, table *descriptor.Table) *Conn
 }
 
 func (d *Decoder) closeSession(connection *Connection) {
-	connection.flushUnclaimedSends()
+	d.flushTLSWrites(connection)
 	if inner := connection.tls.inner; inner != nil {
 		d.nestedMessages = append(d.nestedMessages, nestedMessage{inner, chunk{tag: protocol.Tag{Access: d.lastAccess, Time: d.lastTime, Thread: d.thread}}})
 	}

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -62,4 +63,33 @@ func TestInterruptedTLSWriteIsAnUndecodedRequest(t *testing.T) {
 	client := addTLSClient(log).AddInput(event.CallTLSWrite, 1, eventtest.NewBuffers(event.RolePayload, "*1\r\n$4\r\nQUIT\r\n"), 0x1000, event.NoTLSDescriptor)
 	client.SendPayload(storeSocket, smallRecord).SendPayload(storeSocket, smallRecord)
 	requireEqual(t, describeRequests(t, log, nil, describeRequest), "false 14", "false 14")
+}
+
+// asyncio and Go record the plaintext of a write before its ciphertext.
+func TestEarlyPlaintextHasTheSendsThatCompletedItsRecords(t *testing.T) {
+	const ping, lastRecord = "*1\r\n$4\r\nPING\r\n", "\x17\x03\x03\x00\x1f" + "0123456789012345678901234567890"
+	largeCommand := "*2\r\n$4\r\nECHO\r\n$32730\r\n" + strings.Repeat("v", 32730) + "\r\n" // ends with the second record
+	for name, test := range map[string]struct{ sends, expected []string }{
+		"one record per send": {[]string{fullTLSRecord, fullTLSRecord, lastRecord}, []string{"1", "2", "3"}},
+		"split records":       {[]string{fullTLSRecord[:100], fullTLSRecord[100:] + fullTLSRecord[:2], fullTLSRecord[2:] + lastRecord[:9], lastRecord[9:]}, []string{"2", "3", "4"}},
+		"interrupted":         {[]string{fullTLSRecord, fullTLSRecord[:100]}, []string{"1", "2", "2"}},
+		"invalid framing":     {[]string{"plaintext", "plaintext"}, []string{"1", "1", "1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hello := "\x16\x03\x01\x00\x26\x01\x00\x00\x22\x03\x03" + strings.Repeat("r", 32)
+			helloID, _ := event.GetHelloID([]byte(hello))
+			log := eventtest.NewLog()
+			client := addClient(log, "client").SendPayload(storeSocket, hello)
+			_, helloAccess, _ := strings.Cut(client.FormatLastAccess(), ":")
+			firstAccess, err := strconv.ParseUint(helloAccess, 10, 64)
+			if err != nil {
+				t.Fatal(err)
+			}
+			client.AddInput(event.CallTLSWrite, 1, eventtest.NewBuffers(event.RolePayload, ping+largeCommand+ping), 0x1000, int(helloID))
+			for _, ciphertext := range test.sends {
+				client.SendPayload(storeSocket, ciphertext)
+			}
+			requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return fmt.Sprint(request.GetAccess() - firstAccess) }), test.expected...)
+		})
+	}
 }

@@ -19,6 +19,10 @@ type Channel struct {
 	Subsystem string
 	// Target is the HOST:PORT to which the client has asked the server to connect the channel, or empty.
 	Target string
+	// OutputEnd is the server's EOF of an exec if that preceded the exit status, and otherwise nil. The command may have continued.
+	OutputEnd *protocol.Tag
+	// ClientCloseTime is the time at which the client closed the channel, or 0.
+	ClientCloseTime int64
 
 	// command and commandTag are those of an exec.
 	command    string
@@ -27,6 +31,8 @@ type Channel struct {
 	isHidden bool
 	// isOutputUnreliable is set once the end of the output no longer shows that the program has run.
 	isOutputUnreliable bool
+	// hasExited is set by the exit status or signal of an exec.
+	hasExited bool
 }
 
 // MessageKind is the type of a Message.
@@ -35,11 +41,11 @@ type MessageKind uint8
 const (
 	// KindData carries bytes, also those of standard error. The first of an exec channel are its command and a newline.
 	KindData MessageKind = iota
-	// KindEnd says that the program has ended its output.
+	// KindEnd says that the program has ended its output and, for an exec, has exited or had its channel closed by the server.
 	KindEnd
 	// KindClose is the last message of a channel that has no KindEnd.
 	KindClose
-	// KindFailure says that the command of an exec has failed. It may follow KindEnd.
+	// KindFailure says that the command of an exec has failed. After Channel.OutputEnd, it also stands for KindEnd.
 	KindFailure
 )
 
@@ -97,15 +103,22 @@ func (t *channelTable) applyMessage(sender side, payload []byte, tag protocol.Ta
 			t.message.Content = channel.startProgram(&reader, tag)
 		} else if t.message.Failure = channel.parseExit(&reader, tag); t.message.Failure != nil {
 			t.message.Kind = KindFailure
+		} else if channel.hasExited && channel.OutputEnd != nil {
+			t.message.Kind = KindEnd
 		}
 	case messageChannelFailure:
 		channel.isOutputUnreliable = channel.isOutputUnreliable || sender == server && channel.Program == "exec"
 	case messageChannelClose:
 		delete(t.byNumber[1-sender], number)
-		channel.isOutputUnreliable = channel.isOutputUnreliable || sender == client
+		if sender == client {
+			channel.isOutputUnreliable, channel.ClientCloseTime = true, tag.Time
+		}
 		t.message.Kind = channel.endOutput(sender)
 	case messageChannelEOF:
-		t.message.Kind = channel.endOutput(sender)
+		if t.message.Kind = channel.endOutput(sender); t.message.Kind == KindEnd && channel.Program == "exec" && !channel.hasExited {
+			channel.OutputEnd = new(tag)
+			return nil
+		}
 	}
 	if channel.isHidden || t.message.Kind == KindData && len(t.message.Content) == 0 {
 		return nil

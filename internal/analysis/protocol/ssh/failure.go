@@ -73,6 +73,11 @@ func classifyDisconnect(reason int) protocol.ErrorClass {
 // GetFinalFailure returns the refused login or the server's disconnect with which the connection has ended so far, or nil.
 func (s *Session) GetFinalFailure() *Failure { return s.login.failure }
 
+// AwaitsExitStatus reports whether the client is OpenSSH, which stays connected until each command has exited.
+func (s *Session) AwaitsExitStatus() bool {
+	return strings.HasPrefix(string(s.versions[client]), "SSH-2.0-OpenSSH")
+}
+
 // parseExit returns the Failure that a channel request of the server reports for the command of c, or nil.
 func (c *Channel) parseExit(request *fieldReader, tag protocol.Tag) *Failure {
 	kind, failure := string(request.readString()), Failure{Request: "exec " + c.command, RequestTag: c.commandTag, ReplyTag: tag}
@@ -80,6 +85,7 @@ func (c *Channel) parseExit(request *fieldReader, tag protocol.Tag) *Failure {
 	if request.readBytes(1); c.Program != "exec" {
 		return nil
 	}
+	c.hasExited = c.hasExited || kind == "exit-signal" || kind == "exit-status"
 	if kind == "exit-signal" {
 		failure.Reply = "killed by SIG" + string(request.readString())
 	} else if status := request.readNumber(); kind == "exit-status" && status != 0 {

@@ -1,4 +1,4 @@
-"""Usage: clients.py CLIENT PORT [ALGORITHM...]. Each client but ncclient shows two interfaces."""
+"""Usage: clients.py CLIENT PORT [ALGORITHM...]. Each client but ncclient and paramiko_exec shows two interfaces."""
 import sys
 
 client, port, algorithms = sys.argv[1], int(sys.argv[2]), sys.argv[3:]
@@ -29,6 +29,16 @@ def run_paramiko_jump():
                 channel = device.open_session()
                 channel.exec_command(command)
                 channel.makefile().read()
+
+
+def run_paramiko_exec(key_path, command, wait_seconds):
+    import getpass, paramiko
+    with paramiko.Transport(('127.0.0.1', port)) as transport:
+        transport.connect(username=getpass.getuser(), pkey=paramiko.Ed25519Key.from_private_key_file(key_path))
+        channel = transport.open_session()
+        channel.exec_command(command)
+        channel.makefile().read()
+        channel.status_event.wait(float(wait_seconds))
 
 
 def run_asyncssh(cipher):
