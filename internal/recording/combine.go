@@ -213,13 +213,13 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		coverage := slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { // each group has a copy
 			return listed.Kind != object.KindRecord || !strings.HasPrefix(listed.Name, getCoveragePrefix(named.Name))
 		})
-		return c.client.RemoveObjects(ctx, slices.Concat(objects, coverage, pins))
+		return c.client.RemoveSharedObjects(ctx, slices.Concat(objects, coverage, pins))
 	})
 	if err != nil {
 		return err
 	}
 	// It removes only what was listed, since a run may have been recorded under the name meanwhile.
-	return c.client.RemoveObjects(ctx, slices.DeleteFunc(named.ListObjects(), func(listed quorum.Object) bool { return len(named.Streams) > 0 && !isAliasRecord(listed) }))
+	return c.client.RemoveSharedObjects(ctx, slices.DeleteFunc(named.ListObjects(), func(listed quorum.Object) bool { return len(named.Streams) > 0 && !isAliasRecord(listed) }))
 }
 
 // listMemberNames returns the sorted names of the runs of aliases.

@@ -315,21 +315,15 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 			return false, err
 		}
 	}
-	garbage, err := m.planGarbage(ctx, current, run)
-	if err == nil {
-		garbage, err = m.excludeRestoredGarbage(ctx, current, look, garbage)
-	}
-	var remainders []quorum.Object
-	var isPending bool
-	if err == nil && len(garbage) == 0 {
-		remainders, isPending, err = m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name))
-	}
+	garbage, remainders, isPending, err := m.planCollection(ctx, current, look.next, run)
 	if err == nil && len(garbage)+len(remainders) == 0 {
 		remainders, err = m.planRevivedExpiry(ctx, look.next, run)
 	}
 	switch {
 	case err != nil || look.rank != 0 && len(garbage)+len(remainders) > 0:
 		return false, err
+	case len(garbage) > 0 && (isAlias || len(look.next.Status.Combinations) > 0):
+		return false, m.classifyError(notes, m.client.RemoveSharedGarbage(ctx, run.Name, garbage))
 	case len(garbage) > 0:
 		return false, m.classifyError(notes, m.client.RemoveGarbage(ctx, run.Name, garbage))
 	case len(remainders) > 0:

@@ -1,12 +1,17 @@
 package retention
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"testing"
+	"time"
 
+	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
@@ -142,4 +147,91 @@ func TestLossAffectsNoLaterStartOfARunThatIsNeverSealed(t *testing.T) {
 		isClean[start.StreamNames[0]] = start.IsClean()
 	}
 	requireEqual(t, "whether each start may expire", isClean, map[string]bool{"first": false, "second": true, "third": true})
+}
+
+// requireNoDeletionAfterRestore restores the second group to its state before removeRuns. Its objects must wait for
+// the restore of the first group, but only until the deadline.
+func (f *fixture) requireNoDeletionAfterRestore(removeRuns func(), isChecked func(object.Key) bool) {
+	f.t.Helper()
+	f.runMaintenance()
+	backups := f.backUpSecondGroup()
+	f.replaceSecondGroup(backups)
+	removeRuns()
+	f.runMaintenance()
+	f.replaceSecondGroup(backups)
+	restored := slices.DeleteFunc(slices.Collect(maps.Keys(f.listObjectKeys())), func(key object.Key) bool { return !isChecked(key) })
+	listDeleted := func() []object.Key {
+		actual := f.listObjectKeys()
+		return slices.DeleteFunc(slices.Clone(restored), func(key object.Key) bool { return actual[key] })
+	}
+	f.advanceClocks(lossDelay)
+	f.runMaintenance()
+	requireEqual(f.t, "deleted objects", listDeleted(), []object.Key{})
+	for _, maintainer := range f.maintainers {
+		maintainer.getTime = func() time.Time { return time.Now().Add(maxRestoreDuration) }
+	}
+	f.runMaintenance()
+	requireEqual(f.t, "whether objects are deleted after the deadline", len(listDeleted()) > 0, true)
+}
+
+func TestRestoredStreamIsNotTakenForARemainder(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		script := eventtest.NewLog().AddScript("job", "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", "10.0.0.9:6379") // it has no end
+		f.SaveStream(fmt.Sprint("run", index), recordingtest.NewStream("first", script))
+	}
+	f.advanceClocks(lossDelay)
+	f.requireNoDeletionAfterRestore(func() {
+		for index := range lossRunCount {
+			requireNoError(t, f.newCatalog().RemoveRun(f.ctx, fmt.Sprint("run", index), false))
+		}
+	}, func(key object.Key) bool { return key.Kind == object.KindStream })
+}
+
+func TestRestoredCombinationWaitsForItsRuns(t *testing.T) {
+	for name, removedFormats := range map[string][]string{
+		"removed with a run": {"incident%d", "job%d-failed"},
+		"failed run removed": {"job%d-failed"},
+		"passed run removed": {"job%d-passed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startGroups(t, 2, disableArchive)
+			for index := range lossRunCount {
+				f.saveStartAsAgent(f.client, fmt.Sprintf("job%d-passed", index), "first", 0, 0, false)
+				f.saveStartAsAgent(f.client, fmt.Sprintf("job%d-failed", index), "first", 1, 0, false)
+				f.combineRuns(fmt.Sprint("incident", index), fmt.Sprintf("job%d-*", index))
+			}
+			f.requireNoDeletionAfterRestore(func() {
+				for index := range lossRunCount {
+					for _, format := range removedFormats {
+						requireNoError(t, f.newCatalog().RemoveRun(f.ctx, fmt.Sprintf(format, index), false))
+					}
+				}
+			}, func(object.Key) bool { return true })
+		})
+	}
+}
+
+func TestRevivedRunExpiresAfterTheMergeOfALaterBackup(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 0, 0, true)
+	}
+	f.runMaintenance()
+	earlier := f.backUpSecondGroup()
+	f.replaceSecondGroup(earlier)
+	f.expireRuns()
+	later := f.backUpSecondGroup()
+	f.replaceSecondGroup(earlier)
+	f.WaitUntilReplicated()
+	f.EraseStore(quorum.GroupSize)
+	directory := f.GetDirectory(quorum.GroupSize)
+	requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(later[0]))))
+	f.StartStore(quorum.GroupSize)
+	f.WaitUntilCaughtUp()
+	f.expireRuns()
+	isCopy := func(key object.Key) bool { return key.Kind == object.KindStream && key.Generation > 0 }
+	requireEqual(t, "whether a copied stream waits for the restore of the other group", slices.ContainsFunc(slices.Collect(maps.Keys(f.listObjectKeys())), isCopy), true)
+	f.expireRevivedStarts()
+	f.requireRuns()
 }

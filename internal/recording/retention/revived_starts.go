@@ -38,35 +38,50 @@ func (m *Maintainer) planRevivedExpiry(ctx context.Context, known *entry, run *q
 // maxRestoreDuration is how long the restore of one group may precede that of the next.
 const maxRestoreDuration = 24 * time.Hour
 
-// excludeRestoredGarbage returns garbage without the objects that have a tombstone in another group, until the RestoreDeadline that
-// it maintains in look.next. A backup has brought those back, and the streams that need them may return with the next group.
-func (m *Maintainer) excludeRestoredGarbage(ctx context.Context, current *index, look runLook, garbage []quorum.Object) ([]quorum.Object, error) {
+// planCollection returns the garbage of run, or else the results of recording.Catalog.SelectRemainders. It omits what a backup has
+// brought back until the RestoreDeadline, which it maintains in known: the tombstones that justify the removal may go with the restore of the next group.
+func (m *Maintainer) planCollection(ctx context.Context, current *index, known *entry, run *quorum.Run) (garbage, remainders []quorum.Object, isPending bool, err error) {
+	if garbage, err = m.planGarbage(ctx, current, run); err != nil {
+		return nil, nil, false, err
+	}
+	isRestored, err := m.findRestoredKeys(ctx, garbage)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	hasRestored, isPostponed := len(isRestored) > 0, known.RestoreDeadline.IsZero() || m.awaitsRestore(known)
+	if garbage = slices.DeleteFunc(garbage, func(listed quorum.Object) bool { return isPostponed && isRestored[listed.Key] }); len(garbage) == 0 {
+		if remainders, isPending, err = m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name)); err == nil {
+			isRestored, err = m.findRestoredKeys(ctx, slices.DeleteFunc(slices.Clone(remainders), func(listed quorum.Object) bool { return listed.Kind != object.KindStream }))
+		}
+		if hasRestored = hasRestored || len(isRestored) > 0; isPostponed && len(isRestored) > 0 { // the streams need the other objects
+			remainders = nil
+		}
+	}
+	if previous := *known; hasRestored && known.RestoreDeadline.IsZero() {
+		known.RestoreDeadline = m.getTime().Add(min(cmp.Or(m.retention, maxRestoreDuration), maxRestoreDuration))
+		current.replaceEntry(run.Name, &previous, known)
+	} else if !hasRestored && err == nil && !known.RestoreDeadline.IsZero() {
+		known.RestoreDeadline = time.Time{}
+		current.replaceEntry(run.Name, &previous, known)
+	}
+	return garbage, remainders, isPending, err
+}
+
+// findRestoredKeys returns the keys of the listed objects that have a tombstone in another group.
+func (m *Maintainer) findRestoredKeys(ctx context.Context, objects []quorum.Object) (map[object.Key]bool, error) {
 	if len(m.client.GetGroups()) == 1 {
-		return garbage, nil
+		return nil, nil
 	}
 	candidates := map[object.Key]object.Info{} // SelectRemoved would count the copy in each group
-	for _, listed := range garbage {
+	for _, listed := range objects {
 		candidates[listed.Key] = listed.Info
 	}
 	restored, err := m.client.SelectRemoved(ctx, slices.Collect(maps.Values(candidates)))
-	if err != nil {
-		return nil, err
-	}
-	previous := *look.next
-	look.next.RestoreDeadline = cmp.Or(previous.RestoreDeadline, m.getTime().Add(min(cmp.Or(m.retention, maxRestoreDuration), maxRestoreDuration)))
-	if len(restored) == 0 {
-		look.next.RestoreDeadline = time.Time{}
-	}
-	if !previous.RestoreDeadline.Equal(look.next.RestoreDeadline) {
-		current.replaceEntry(look.run.Name, &previous, look.next)
-	}
-	if !m.awaitsRestore(look.next) {
-		return garbage, nil
-	}
+	isRestored := map[object.Key]bool{}
 	for _, info := range restored {
-		delete(candidates, info.Key)
+		isRestored[info.Key] = true
 	}
-	return slices.DeleteFunc(garbage, func(listed quorum.Object) bool { return candidates[listed.Key].Size == 0 }), nil
+	return isRestored, err
 }
 
 func (m *Maintainer) awaitsRestore(known *entry) bool {

@@ -65,10 +65,19 @@ func (c *Client) approveRemoval(ctx context.Context, run string, objects []Objec
 // RemoveGarbage removes objects of run that no pin can protect, because nothing can read them any longer.
 // It fails with ErrNotApproved unless another store agrees.
 func (c *Client) RemoveGarbage(ctx context.Context, run string, objects []Object) error {
+	return c.removeWithApproval(ctx, run, objects, listGroupsOf)
+}
+
+// RemoveSharedGarbage is RemoveGarbage with a tombstone in every group, as in RemoveSharedObjects.
+func (c *Client) RemoveSharedGarbage(ctx context.Context, run string, objects []Object) error {
+	return c.removeWithApproval(ctx, run, objects, c.listGroupsEndingWithHolders)
+}
+
+func (c *Client) removeWithApproval(ctx context.Context, run string, objects []Object, selectGroups func([]Object) []*group) error {
 	for batch := range slices.Chunk(objects, maxRemovalCount) {
 		data, err := c.approveRemoval(ctx, run, batch)
 		if err == nil {
-			err = c.saveTombstone(ctx, listGroupsOf(batch), data, object.Key{})
+			err = c.saveTombstone(ctx, selectGroups(batch), data, object.Key{})
 		}
 		if err != nil {
 			return err

@@ -145,14 +145,27 @@ func (c *Client) findRemoved(ctx context.Context, member *member, candidates []b
 // RemoveObjects saves tombstones for listed objects, with the client's own signature. Each store frees their space
 // when it receives the tombstone. A store's signature is enough only for intents and derived objects.
 func (c *Client) RemoveObjects(ctx context.Context, objects []Object) error {
-	return c.removeInBatches(ctx, objects, nil)
+	return c.removeInBatches(ctx, objects, nil, listGroupsOf)
 }
 
-// removeInBatches names repeated in each tombstone.
-func (c *Client) removeInBatches(ctx context.Context, objects, repeated []Object) error {
+// RemoveSharedObjects is RemoveObjects for objects that are garbage without other runs, such as those of a combination. It saves the
+// tombstone in every group. After a restore of the group of such an object, any group that has the removal of those runs then shows that it is restored.
+func (c *Client) RemoveSharedObjects(ctx context.Context, objects []Object) error {
+	return c.removeInBatches(ctx, objects, nil, c.listGroupsEndingWithHolders)
+}
+
+// listGroupsEndingWithHolders returns the groups in use. Those that hold objects are last, so a removal that fails can be repeated.
+func (c *Client) listGroupsEndingWithHolders(objects []Object) []*group {
+	holders := listGroupsOf(objects)
+	others := slices.DeleteFunc(slices.Clone(*c.groupSet.writable.Load()), func(other *group) bool { return slices.Contains(holders, other) })
+	return append(others, holders...)
+}
+
+// removeInBatches names repeated in each tombstone, and saves that in the groups that selectGroups returns for its objects.
+func (c *Client) removeInBatches(ctx context.Context, objects, repeated []Object, selectGroups func([]Object) []*group) error {
 	for batch := range slices.Chunk(objects, maxRemovalCount) {
 		batch = slices.Concat(batch, repeated)
-		if err := c.saveTombstone(ctx, listGroupsOf(batch), c.newTombstone(batch).Encode(), object.Key{}); err != nil {
+		if err := c.saveTombstone(ctx, selectGroups(batch), c.newTombstone(batch).Encode(), object.Key{}); err != nil {
 			return err
 		}
 	}

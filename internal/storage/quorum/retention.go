@@ -210,7 +210,7 @@ func (c *Client) RemoveWithRecords(ctx context.Context, name string, recordNames
 	for index := range removed {
 		removed[index].Length = math.MaxUint64 // also what a stream has gained since the listing
 	}
-	return c.removeInBatches(ctx, removed, c.newRecordObjects(name, recordNames))
+	return c.removeInBatches(ctx, removed, c.newRecordObjects(name, recordNames), listGroupsOf)
 }
 
 func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, namePrefix string, data []byte) (Object, error) {

@@ -1,0 +1,13 @@
+# Expired runs stayed lost after the merge of a later backup
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** One of two groups was restored, and one of its stores then got a later backup. 9 of 16 runs that had expired between the backups were `lost`, and never expired.
+
+**Cause.** The merge copies the restored streams to their next generation. [Revived starts](restored-group-lists-expired-runs-as-lost.md) were recognized only by a tombstone of the listed generation.
+
+**Fix.** A tombstone of an earlier generation counts too, if it has exactly the stream's length, as that of an expiry has. That of `rm` does not, since an agent may save new events in the next generation.
+
+**Cost.** None.
+
+**Test.** `TestRevivedRunExpiresAfterTheMergeOfALaterBackup`.
