@@ -127,7 +127,7 @@ func (c *Catalog) findLoss(ctx context.Context, scanner *runScanner, run *quorum
 		return runLoss{}, err
 	}
 	// A writer that raced with a removal or an expiry leaves a witness of streams that are gone for a reason.
-	if orphanLabels, err = c.listLostStreams(ctx, run.Name, selectOfAbsentAgents(current, orphanLabels)); err != nil {
+	if orphanLabels, err = c.listLostStreams(ctx, current, selectOfAbsentAgents(current, orphanLabels)); err != nil {
 		return runLoss{}, err
 	}
 	lengths, err := c.listExpectedLengths(ctx, current, &scanner.sealed, witnessed)
@@ -154,7 +154,7 @@ func (c *Catalog) listExpectedLengths(
 			maps.Copy(lengths, sealed.lengths)
 		}
 	}
-	lost, err := c.listLostStreams(ctx, run.Name, witnessed)
+	lost, err := c.listLostStreams(ctx, run, witnessed)
 	for _, name := range lost {
 		lengths[name] = max(lengths[name], 1)
 	}
@@ -273,6 +273,6 @@ func (c *Catalog) needsLossRecord(ctx context.Context, run *quorum.Run) (bool, e
 	if len(lengths) == 0 {
 		return false, nil
 	}
-	lost, err := c.listLostStreams(ctx, run.Name, slices.Collect(maps.Keys(computeLoss(run, lengths, nil, codeLoss{}).missing)))
+	lost, err := c.listLostStreams(ctx, run, slices.Collect(maps.Keys(computeLoss(run, lengths, nil, codeLoss{}).missing)))
 	return err == nil && len(lost) > 0, err
 }

@@ -20,34 +20,38 @@ import (
 
 func (c *Catalog) hasSeveralGroups() bool { return len(c.client.GetGroups()) > 1 }
 
-// listLostStreams returns those of names, which are absent streams of the run runName, that have no tombstone.
-func (c *Catalog) listLostStreams(ctx context.Context, runName string, names []string) ([]string, error) {
+// listLostStreams returns those of names, which are absent streams of run, that have no tombstone, or only that of a generation before their copy.
+func (c *Catalog) listLostStreams(ctx context.Context, run *quorum.Run, names []string) ([]string, error) {
 	var streams []object.Info
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) { // SelectRemoved would count a repeated one twice
-		streams = append(streams, object.Info{Key: object.Key{Run: runName, Kind: object.KindStream, Name: name}})
+		streams = append(streams, object.Info{Key: object.Key{Run: run.Name, Kind: object.KindStream, Name: name}})
 	}
 	removed, err := c.client.SelectRemoved(ctx, streams)
+	isLostCopy, copyErr := c.client.FindLostCopies(ctx, run, names)
 	isRemoved := map[string]bool{}
 	for _, stream := range removed {
-		isRemoved[stream.Name] = true
+		isRemoved[stream.Name] = !isLostCopy[stream.Name]
 	}
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isRemoved[name] }), err
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isRemoved[name] }), cmp.Or(err, copyErr)
 }
 
-// isLostFrom reports whether the recording id has streams of the run runName, which now has none, and none of them was removed.
+// isLostFrom reports whether the recording id has streams of run, which now has none, and none of them was removed.
 // The error matches quorum.ErrNotFound if no store has the manifest.
-func (c *Catalog) isLostFrom(ctx context.Context, id Hash, runName string) (bool, error) {
+func (c *Catalog) isLostFrom(ctx context.Context, id Hash, run *quorum.Run) (bool, error) {
 	manifest, err := c.fetchManifest(ctx, event.Hash(id))
 	if err != nil {
 		return false, err
 	}
 	var names []string
 	for _, stream := range manifest.Streams {
-		if stream.Run == runName {
+		if stream.Run == run.Name {
 			names = append(names, stream.Name)
 		}
 	}
-	lost, err := c.listLostStreams(ctx, runName, names)
+	if isLostCopy, err := c.client.FindLostCopies(ctx, run, names); err != nil || len(isLostCopy) > 0 { // the others were copied too
+		return err == nil, err
+	}
+	lost, err := c.listLostStreams(ctx, run, names)
 	return len(names) > 0 && len(lost) == len(names), err
 }
 
@@ -73,7 +77,7 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 		return nil, nil
 	}
 	for _, summary := range listSummaries(run, summaryPrefix) {
-		if isLost, err := c.isLostFrom(ctx, summary.Recording, run.Name); isLost || err != nil && !errors.Is(err, quorum.ErrNotFound) {
+		if isLost, err := c.isLostFrom(ctx, summary.Recording, run); isLost || err != nil && !errors.Is(err, quorum.ErrNotFound) {
 			return run.ListObjects(), err
 		}
 	}
@@ -82,7 +86,7 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 	if err := c.client.AddCoverage(ctx, slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { return !isPinOrMark(listed) }), &coverage); err != nil {
 		return nil, err
 	}
-	lost, err := c.listLostStreams(ctx, run.Name, slices.Concat(listLinkLabels(run), listAbsentWitnessedStreams(run), coverage.ListStreams()))
+	lost, err := c.listLostStreams(ctx, run, slices.Concat(listLinkLabels(run), listAbsentWitnessedStreams(run), coverage.ListStreams()))
 	if err != nil || len(lost) == 0 {
 		return nil, err
 	}
@@ -124,7 +128,7 @@ func (c *Catalog) areMembersLost(ctx context.Context, alias *Summary) (bool, err
 		if len(run.Streams) > 0 {
 			continue
 		}
-		isLost, err := c.isLostFrom(ctx, alias.Recording, run.Name)
+		isLost, err := c.isLostFrom(ctx, alias.Recording, run)
 		if errors.Is(err, quorum.ErrNotFound) {
 			var isRemoved bool
 			isRemoved, err = c.isSummaryRemoved(ctx, alias.Recording, run.Name)
@@ -159,7 +163,7 @@ func (c *Catalog) excludeLostCheckpoints(ctx context.Context, run *quorum.Run, s
 			labels = append(labels, listed.GetLabel())
 		}
 	}
-	lost, err := c.listLostStreams(ctx, run.Name, labels)
+	lost, err := c.listLostStreams(ctx, run, labels)
 	if err != nil {
 		return nil, err
 	}
@@ -174,9 +178,21 @@ func (c *Catalog) SelectRevivedStarts(ctx context.Context, run *quorum.Run) ([]q
 	if !c.hasSeveralGroups() || len(ListHoldRecords(run)) > 0 {
 		return nil, nil
 	}
-	isRemoved, err := c.findRevivedStreams(ctx, run)
-	if err != nil || len(isRemoved) == 0 {
+	var streams []object.Info
+	for _, stream := range run.Streams {
+		for generation := range stream.Generation + 1 { // the merge of a later backup copies a stream to its next generation
+			info := stream.Info
+			info.Generation = generation
+			streams = append(streams, info)
+		}
+	}
+	removed, err := c.client.SelectRemoved(ctx, streams)
+	if err != nil || len(removed) == 0 {
 		return nil, err
+	}
+	isRemoved := map[string]bool{}
+	for _, stream := range removed {
+		isRemoved[stream.Name] = true
 	}
 	coverage, coverageErr := c.GetCoverage(ctx, run, func(*Summary) bool { return true })
 	starts, err := c.ScanStarts(ctx, run)
@@ -190,32 +206,6 @@ func (c *Catalog) SelectRevivedStarts(ctx context.Context, run *quorum.Run) ([]q
 	return c.SelectStarts(ctx, run, starts, slices.DeleteFunc(slices.Clone(starts), isKept), coverage)
 }
 
-// findRevivedStreams returns the names of the run's streams that have a tombstone, or are copies of an expired generation, as after the merge of
-// a later backup. An expiry names the exact length of a stream. A removal names any length, and an agent may continue in the next generation.
-func (c *Catalog) findRevivedStreams(ctx context.Context, run *quorum.Run) (map[string]bool, error) {
-	var candidates []object.Info
-	for _, stream := range run.Streams {
-		candidates = append(candidates, stream.Info)
-		for earlier := stream.Info; earlier.Generation > 0; {
-			earlier.Generation--
-			longer := earlier
-			longer.Length++
-			candidates = append(candidates, earlier, longer)
-		}
-	}
-	removed, err := c.client.SelectRemoved(ctx, candidates)
-	matchCounts, isRevived := map[object.Key]int{}, map[string]bool{}
-	for _, stream := range removed {
-		matchCounts[stream.Key]++
-	}
-	for key, matchCount := range matchCounts {
-		if matchCount == 1 { // 2 means that the tombstone also covers the longer candidate
-			isRevived[key.Name] = true
-		}
-	}
-	return isRevived, err
-}
-
 // MayBeUploading reports whether a run without streams has a link whose stream may still follow, since that has no tombstone.
 // With several groups, SelectGarbage keeps such a link anyway.
 func (c *Catalog) MayBeUploading(ctx context.Context, run *quorum.Run) (bool, error) {
@@ -226,6 +216,6 @@ func (c *Catalog) MayBeUploading(ctx context.Context, run *quorum.Run) (bool, er
 	if err != nil || len(removed) > 0 { // the link has raced with the removal of its script
 		return false, err
 	}
-	names, err := c.listLostStreams(ctx, run.Name, listLinkLabels(run))
+	names, err := c.listLostStreams(ctx, run, listLinkLabels(run))
 	return len(names) > 0, err
 }

@@ -114,11 +114,22 @@ func (c *Catalog) isRecordingRemoved(ctx context.Context, run *quorum.Run, id Ha
 	return c.isAnyGone(ctx, removed)
 }
 
-// isAnyGone reports whether one of removed, which have tombstones, is no stream of its run any longer.
+// isAnyGone reports whether one of removed, which have tombstones, is no stream of its run any longer, and has not been copied and then lost.
 func (c *Catalog) isAnyGone(ctx context.Context, removed []object.Info) (bool, error) {
+	namesByRun := map[string][]string{}
 	for _, part := range removed {
+		namesByRun[part.Run] = append(namesByRun[part.Run], part.Name)
+	}
+	for runName, names := range namesByRun {
+		current, err := c.client.GetRun(ctx, runName)
+		if err != nil {
+			return false, err
+		}
 		// A cancelled expiry leaves a tombstone for a stream that has been copied.
-		if current, err := c.client.GetRun(ctx, part.Run); err != nil || current.IsVerified && !hasStream(current, part.Name) {
+		if !current.IsVerified || !slices.ContainsFunc(names, func(name string) bool { return !hasStream(current, name) }) {
+			continue
+		}
+		if isLostCopy, err := c.client.FindLostCopies(ctx, current, names); err != nil || len(isLostCopy) == 0 {
 			return err == nil, err
 		}
 	}

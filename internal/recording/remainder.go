@@ -131,7 +131,7 @@ func (c *Catalog) findRestoredStreams(ctx context.Context, run *quorum.Run) (map
 	for index, stream := range run.Streams {
 		names[index], isRestored[stream.Name] = stream.Name, true
 	}
-	unnamed, err := c.listLostStreams(ctx, run.Name, names)
+	unnamed, err := c.listLostStreams(ctx, run, names)
 	for _, name := range unnamed {
 		delete(isRestored, name)
 	}
@@ -221,10 +221,10 @@ func (c *Catalog) selectStrayLinks(ctx context.Context, run *quorum.Run) (stray 
 		if _, isOfRecording := getRecordingID(link); !status.IsSealed || link.Kind != object.KindLink || isOfRecording || link.GetLabel() == "" || hasStream(run, link.GetLabel()) {
 			continue
 		}
-		removed, err := c.client.SelectRemoved(ctx, []object.Info{{Key: object.Key{Run: run.Name, Kind: object.KindStream, Name: link.GetLabel()}}})
+		lost, err := c.listLostStreams(ctx, run, []string{link.GetLabel()})
 		if err != nil {
 			return nil, err
-		} else if len(removed) == 0 {
+		} else if len(lost) > 0 {
 			continue
 		}
 		hashes, linkErr := c.client.ReadLink(ctx, link)

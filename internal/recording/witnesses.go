@@ -80,7 +80,7 @@ func (c *Catalog) selectStreamsOfKeptScripts(ctx context.Context, run *quorum.Ru
 // selectStrayWitnesses returns the witnesses whose stream has been removed on purpose.
 func (c *Catalog) selectStrayWitnesses(ctx context.Context, run *quorum.Run) ([]quorum.Object, error) {
 	absent := listAbsentWitnessedStreams(run)
-	lost, err := c.listLostStreams(ctx, run.Name, absent)
+	lost, err := c.listLostStreams(ctx, run, absent)
 	if err != nil || len(lost) == len(absent) {
 		return nil, err
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** The merge copies the restored streams to their next generation. [Revived starts](restored-group-lists-expired-runs-as-lost.md) were recognized only by a tombstone of the listed generation.
 
-**Fix.** A tombstone of an earlier generation counts too, if it has exactly the stream's length, as that of an expiry has. That of `rm` does not, since an agent may save new events in the next generation.
+**Fix.** A tombstone of an earlier generation counts too. An agent never writes a removed stream again, so a later generation is always a copy.
 
 **Cost.** None.
 

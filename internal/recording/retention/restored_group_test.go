@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -188,6 +189,17 @@ func TestRestoredStreamIsNotTakenForARemainder(t *testing.T) {
 	}, func(key object.Key) bool { return key.Kind == object.KindStream })
 }
 
+func TestRestoredCheckpointWaitsForItsStream(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		name := fmt.Sprint("run", index)
+		f.saveStartAsAgent(f.client, name, "first", 0, 0, false)
+		opened := f.openRecording(f.newCatalog(), name)
+		requireNoError(t, opened.SaveCheckpoint(f.ctx, opened.ListProcesses()[0].Script, "shim", 1, []byte("memory")))
+	}
+	f.requireNoDeletionAfterRestore(f.expireRuns, func(key object.Key) bool { return key.Kind == object.KindDerived })
+}
+
 func TestRestoredCombinationWaitsForItsRuns(t *testing.T) {
 	for name, removedFormats := range map[string][]string{
 		"removed with a run": {"incident%d", "job%d-failed"},
@@ -212,26 +224,93 @@ func TestRestoredCombinationWaitsForItsRuns(t *testing.T) {
 	}
 }
 
-func TestRevivedRunExpiresAfterTheMergeOfALaterBackup(t *testing.T) {
-	f := startGroups(t, 2, disableArchive)
+// restoreStores restarts the stores from firstIndex on with copies of the directories in backups.
+func (f *fixture) restoreStores(firstIndex int, backups []string) {
+	f.t.Helper()
+	f.WaitUntilReplicated()
+	for offset := range backups {
+		f.EraseStore(firstIndex + offset)
+	}
+	for offset, backup := range backups {
+		directory := f.GetDirectory(firstIndex + offset)
+		requireNoError(f.t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup))))
+		f.StartStore(firstIndex + offset)
+	}
+	f.WaitUntilCaughtUp()
+}
+
+func (f *fixture) backUpAllStores() (backups []string) {
+	f.t.Helper()
+	f.WaitUntilReplicated()
+	for index := range f.maintainers {
+		f.StopStore(index)
+	}
+	for index := range f.maintainers {
+		backups = append(backups, filepath.Join(f.t.TempDir(), "backup"))
+		requireNoError(f.t, os.CopyFS(backups[index], os.DirFS(f.GetDirectory(index))))
+		f.StartStore(index)
+	}
+	f.WaitUntilCaughtUp()
+	return backups
+}
+
+// backUpAroundExpiry saves passing runs, and returns the backups of all stores from before and after their expiry.
+func (f *fixture) backUpAroundExpiry() (earlier, later []string) {
+	f.t.Helper()
 	for index := range lossRunCount {
 		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 0, 0, true)
 	}
 	f.runMaintenance()
-	earlier := f.backUpSecondGroup()
-	f.replaceSecondGroup(earlier)
+	earlier = f.backUpAllStores()
 	f.expireRuns()
-	later := f.backUpSecondGroup()
-	f.replaceSecondGroup(earlier)
-	f.WaitUntilReplicated()
-	f.EraseStore(quorum.GroupSize)
-	directory := f.GetDirectory(quorum.GroupSize)
-	requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(later[0]))))
-	f.StartStore(quorum.GroupSize)
-	f.WaitUntilCaughtUp()
-	f.expireRuns()
-	isCopy := func(key object.Key) bool { return key.Kind == object.KindStream && key.Generation > 0 }
-	requireEqual(t, "whether a copied stream waits for the restore of the other group", slices.ContainsFunc(slices.Collect(maps.Keys(f.listObjectKeys())), isCopy), true)
-	f.expireRevivedStarts()
 	f.requireRuns()
+	return earlier, f.backUpAllStores()
+}
+
+func (f *fixture) requireCopiedStream() {
+	f.t.Helper()
+	isCopy := func(key object.Key) bool { return key.Kind == object.KindStream && key.Generation > 0 }
+	requireEqual(f.t, "whether a stream has a later generation", slices.ContainsFunc(slices.Collect(maps.Keys(f.listObjectKeys())), isCopy), true)
+}
+
+func TestRevivedRunExpiresAfterTheMergeOfALaterBackup(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	earlier, later := f.backUpAroundExpiry()
+	f.restoreStores(0, earlier[:quorum.GroupSize])
+	f.restoreStores(0, later[:1])
+	f.expireRuns()
+	f.requireCopiedStream()
+	f.expireRevivedStarts()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
+func TestMergedRunOutlastsTheLossOfAGroup(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	earlier, later := f.backUpAroundExpiry()
+	f.restoreStores(0, earlier)
+	f.restoreStores(0, later[:1])
+	f.restoreStores(quorum.GroupSize, later[quorum.GroupSize:][:1])
+	f.WaitUntilReplicated()
+	f.requireCopiedStream()
+	backups := f.backUpSecondGroup()
+	f.replaceSecondGroup(backups)
+	for index := range lossRunCount {
+		requireNoError(t, f.newCatalog().PinRun(f.ctx, fmt.Sprint("run", index)))
+	}
+	f.loseSecondGroup()
+	_ = f.runPasses(f.maintainers) // some manifests are lost
+	f.replaceSecondGroup(backups)
+	statuses, err := f.newCatalog().ListRuns(f.ctx, recording.Filter{})
+	requireNoError(t, err)
+	requireEqual(t, "run count", len(statuses), lossRunCount)
+	for _, status := range statuses {
+		if !status.IsPinned || status.GapCount > 0 {
+			t.Errorf("run %s has IsPinned %t and %d gaps", status.Name, status.IsPinned, status.GapCount)
+		}
+	}
+	for index := range lossRunCount {
+		requireNoError(t, f.newCatalog().UnpinRun(f.ctx, fmt.Sprint("run", index)))
+	}
+	f.expireRuns()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
 }

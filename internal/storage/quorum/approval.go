@@ -86,16 +86,15 @@ func (c *Client) removeWithApproval(ctx context.Context, run string, objects []O
 	return nil
 }
 
-// askEveryGroup returns the payloads of at least two stores of each group, and whether all stores have answered. It waits for
+// askGroups returns the payloads of at least two stores of each of groups, and whether all stores have answered. It waits for
 // graceTime for the third, unless needsMajority is set and the first two payloads differ: without the third it then fails.
-func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request, graceTime time.Duration, needsMajority bool) (payloads [][]byte, isComplete bool, err error) {
+func (c *Client) askGroups(ctx context.Context, groups []*group, request storerpc.Request, graceTime time.Duration, needsMajority bool) (payloads [][]byte, isComplete bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
 		response *storerpc.Response
 		err      error
 	}
-	groups := c.getGroups()
 	for _, group := range groups {
 		outcomes := make(chan outcome, GroupSize)
 		for _, member := range group.members {
@@ -147,7 +146,7 @@ func (c *Client) GetStreamAges(ctx context.Context, run *Run) (StreamAges, error
 
 // GetStreamAgesWithin is GetStreamAges that waits for graceTime for the third store of each group.
 func (c *Client) GetStreamAgesWithin(ctx context.Context, run *Run, graceTime time.Duration) (StreamAges, error) {
-	payloads, isComplete, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name}, graceTime, false)
+	payloads, isComplete, err := c.askGroups(ctx, c.getGroups(), storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name}, graceTime, false)
 	if err != nil {
 		return StreamAges{}, fmt.Errorf("get the age of run %q: %w", run.Name, err)
 	}
@@ -174,13 +173,17 @@ func (c *Client) GetStreamAgesWithin(ctx context.Context, run *Run, graceTime ti
 
 // SelectRemoved returns those of objects for which two stores have a tombstone. It fails if that depends on a store that does not answer.
 func (c *Client) SelectRemoved(ctx context.Context, objects []object.Info) ([]object.Info, error) {
+	return c.selectRemovedIn(ctx, c.getGroups(), objects)
+}
+
+func (c *Client) selectRemovedIn(ctx context.Context, groups []*group, objects []object.Info) ([]object.Info, error) {
 	witnessCounts := map[object.Removal]int{}
 	for batch := range slices.Chunk(objects, maxRemovalCount) {
 		var candidates []byte
 		for _, info := range batch {
 			candidates = object.AppendRemoval(candidates, object.NewRemoval(info))
 		}
-		payloads, _, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}}, hedgeDelay, true)
+		payloads, _, err := c.askGroups(ctx, groups, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}}, hedgeDelay, true)
 		if err != nil {
 			return nil, err
 		}

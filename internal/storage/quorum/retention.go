@@ -176,7 +176,11 @@ func (c *Client) removeUnderIntent(ctx context.Context, run *Run, selected []Obj
 	if err := c.saveTombstone(ctx, listGroupsOf(append([]Object{intent}, named...)), tombstone, fence); err != nil {
 		return err
 	}
-	return c.RemoveObjects(ctx, slices.Concat(derived, c.selectFinishedIntents(ctx, run.selectObjects(object.KindExpiry)), []Object{intent}))
+	selectGroups := listGroupsOf
+	if len(derived) > 0 { // after a restore of their group, those of the streams show that they are restored
+		selectGroups = func(batch []Object) []*group { return listGroupsOf(slices.Concat(batch, named)) }
+	}
+	return c.removeInBatches(ctx, slices.Concat(derived, c.selectFinishedIntents(ctx, run.selectObjects(object.KindExpiry)), []Object{intent}), nil, selectGroups)
 }
 
 func splitDerived(objects []Object) (others, derived []Object) {

@@ -1,9 +1,11 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -47,4 +49,42 @@ func (w *StreamWriter) SaveWitness(ctx context.Context) error {
 		return fmt.Errorf("save %s: %w in any other group", key, ErrNoQuorum)
 	}
 	return w.client.writeToQuorum(ctx, other, key, w.client.newEntryWriter(nil, object.Key{}))
+}
+
+// FindLostCopies returns those of names, which are absent streams of run, that were copied to a later generation and not removed since. The merge
+// of a backup copies a stream together with its links and its witness, and leaves a tombstone of the earlier generation in each group that has such a copy.
+func (c *Client) FindLostCopies(ctx context.Context, run *Run, names []string) (map[string]bool, error) {
+	generations, otherGroups := map[string]uint64{}, slices.Clone(c.getGroups())
+	if len(otherGroups) == 1 {
+		return nil, nil
+	}
+	for _, listed := range run.objects {
+		if listed.Generation == 0 {
+			continue
+		}
+		otherGroups = slices.DeleteFunc(otherGroups, func(other *group) bool { return other == listed.group })
+		if name := strings.TrimPrefix(listed.Name, storerpc.WitnessPrefix); isWitness(listed) {
+			generations[name] = max(generations[name], listed.Generation)
+		} else if listed.Kind == object.KindLink {
+			generations[listed.GetLabel()] = max(generations[listed.GetLabel()], listed.Generation)
+		}
+	}
+	for _, stream := range run.Streams {
+		delete(generations, stream.Name)
+	}
+	var originals, copies []object.Info
+	isLost := map[string]bool{}
+	for _, name := range names {
+		if key := (object.Key{Run: run.Name, Kind: object.KindStream, Name: name}); generations[name] > 0 && !isLost[name] {
+			originals, isLost[name] = append(originals, object.Info{Key: key}), true
+			key.Generation = generations[name]
+			copies = append(copies, object.Info{Key: key})
+		}
+	}
+	removedOriginals, originalErr := c.selectRemovedIn(ctx, otherGroups, originals)
+	removedCopies, err := c.SelectRemoved(ctx, copies)
+	for _, stream := range slices.Concat(removedOriginals, removedCopies) {
+		delete(isLost, stream.Name)
+	}
+	return isLost, cmp.Or(originalErr, err)
 }
