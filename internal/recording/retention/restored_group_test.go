@@ -201,6 +201,7 @@ func TestRestoredCheckpointWaitsForItsStream(t *testing.T) {
 }
 
 func TestRestoredCombinationWaitsForItsRuns(t *testing.T) {
+	const combinationCount = 7 // enough for a name in the second group with a run in the first
 	for name, removedFormats := range map[string][]string{
 		"removed with a run": {"incident%d", "job%d-failed"},
 		"failed run removed": {"job%d-failed"},
@@ -208,13 +209,13 @@ func TestRestoredCombinationWaitsForItsRuns(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startGroups(t, 2, disableArchive)
-			for index := range lossRunCount {
+			for index := range combinationCount {
 				f.saveStartAsAgent(f.client, fmt.Sprintf("job%d-passed", index), "first", 0, 0, false)
 				f.saveStartAsAgent(f.client, fmt.Sprintf("job%d-failed", index), "first", 1, 0, false)
 				f.combineRuns(fmt.Sprint("incident", index), fmt.Sprintf("job%d-*", index))
 			}
 			f.requireNoDeletionAfterRestore(func() {
-				for index := range lossRunCount {
+				for index := range combinationCount {
 					for _, format := range removedFormats {
 						requireNoError(t, f.newCatalog().RemoveRun(f.ctx, fmt.Sprintf(format, index), false))
 					}
