@@ -28,7 +28,7 @@ type StreamState int
 const (
 	StreamAbsent  StreamState = iota // a quorum of each group has neither the stream nor a tombstone
 	StreamPresent                    // some store has it
-	StreamRemoved                    // it has a tombstone
+	StreamRemoved                    // it has a tombstone, and no backup has restored it
 )
 
 // Epochs has the highest epoch that a store has reported, by the name of its group.
@@ -79,42 +79,56 @@ func (c *Client) getAnyStatus(ctx context.Context, g *group) (Status, error) {
 	return Status{}, fmt.Errorf("group %q: %w", g.name, ErrNoQuorum)
 }
 
-// IsStreamRemoved reports whether GetStreamState returns StreamRemoved.
+// IsStreamRemoved reports whether some group has a tombstone for the stream, even if a backup has restored it.
 func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, error) {
-	state, err := c.GetStreamState(ctx, run, name)
-	return state == StreamRemoved, err
+	hasTombstone, _, err := c.probeStream(ctx, run, name)
+	return hasTombstone, err
 }
 
 // GetStreamState looks for a stream of OpenUniqueStream in all groups. It only asks for confirmations, so a
 // role that cannot read may call it. A name without an owner's prefix gets the client's.
 func (c *Client) GetStreamState(ctx context.Context, run, name string) (StreamState, error) {
-	if storerpc.GetOwner(name) == "" {
-		name = c.ownerPrefix + name
-	}
-	key := object.Key{Run: run, Kind: object.KindStream, Name: name}
-	if err := key.Validate(); err != nil {
-		return StreamAbsent, err
-	}
-	var isPresent atomic.Bool
-	askStore := func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
-		response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}))
-		if errors.Is(err, storerpc.CodeBehind) { // the store has neither the stream nor a tombstone
-			return response, nil
-		}
-		if err == nil {
-			isPresent.Store(true)
-		}
-		return response, err
-	}
-	err := c.visitGroups(ctx, func(group *group) error { return c.writeToQuorum(ctx, group, key, askStore) })
-	switch {
-	case errors.Is(err, ErrRemoved):
-		return StreamRemoved, nil
-	case errors.Is(err, ErrDenied) && !strings.HasPrefix(name, c.ownerPrefix): // stores of earlier releases answer only the owner
-		return StreamAbsent, nil
-	case isPresent.Load():
+	switch hasTombstone, isPresent, err := c.probeStream(ctx, run, name); {
+	case isPresent:
 		return StreamPresent, err
+	case hasTombstone && err == nil:
+		return StreamRemoved, nil
 	default:
 		return StreamAbsent, err
 	}
+}
+
+// probeStream goes on after a tombstone: a backup may have restored the stream in another group, or a merge may have copied it to a later generation.
+func (c *Client) probeStream(ctx context.Context, run, name string) (hasTombstone, isPresent bool, err error) {
+	if storerpc.GetOwner(name) == "" {
+		name = c.ownerPrefix + name
+	}
+	firstKey := object.Key{Run: run, Kind: object.KindStream, Name: name}
+	if err := firstKey.Validate(); err != nil {
+		return false, false, err
+	}
+	err = c.visitGroups(ctx, func(group *group) error {
+		for key := firstKey; ; key.Generation++ {
+			var hasStream atomic.Bool
+			err := c.writeToQuorum(ctx, group, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+				response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}))
+				if errors.Is(err, storerpc.CodeBehind) { // the store has neither the stream nor a tombstone
+					return response, nil
+				}
+				if err == nil {
+					hasStream.Store(true)
+				}
+				return response, err
+			})
+			if !errors.Is(err, ErrRemoved) {
+				isPresent = isPresent || hasStream.Load()
+				return err
+			}
+			hasTombstone = true
+		}
+	})
+	if errors.Is(err, ErrDenied) && !strings.HasPrefix(name, c.ownerPrefix) { // stores of earlier releases answer only the owner
+		return hasTombstone, false, nil
+	}
+	return hasTombstone, isPresent, err
 }

@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -30,5 +31,58 @@ func TestOldSpoolLearnsThatARemovalMayBeForgotten(t *testing.T) {
 		if state, err := f.client.GetStreamState(t.Context(), run, "stream"); err != nil || (state == quorum.StreamPresent) != expected {
 			t.Errorf("the stream of run %s has the state %d and the error %v", run, state, err)
 		}
+	}
+}
+
+func requireStreamState(t *testing.T, client *quorum.Client, run string, expected quorum.StreamState) {
+	t.Helper()
+	if state, err := client.GetStreamState(t.Context(), run, "stream"); err != nil || state != expected {
+		t.Errorf("the stream of run %s has the state %d and the error %v, expected %d", run, state, err, expected)
+	}
+}
+
+func TestStreamIsPresentAfterItsCopyPastATombstone(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	saveSegments(t, f.client, "run", "stream", quorum.Position{}, generateSegments(1, 10))
+	f.saveRun("run")
+	earlier := f.createBackups()
+	requireSuccess(t, f.client.Remove(t.Context(), "run"))
+	f.WaitUntilReplicated()
+	later := f.createBackups()
+	f.restoreBackups(earlier)
+	f.restartGroup(time.Hour)
+	requireSuccess(t, f.client.Pin(t.Context(), "run"))
+	f.WaitUntilReplicated()
+	f.restoreBackups(later[:1])
+	f.restartGroup(time.Hour)
+	f.WaitUntilReplicated()
+	requireStreamState(t, f.client, "run", quorum.StreamPresent)
+	requireSuccess(t, f.client.Remove(t.Context(), "run"))
+	requireStreamState(t, f.client, "run", quorum.StreamRemoved)
+}
+
+func TestRestoredStreamIsPresentDespiteTheTombstoneOfAnotherGroup(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 2)
+	runs := strings.Split("abcdefghijklmnop", "")
+	for _, run := range runs {
+		saveSegments(t, f.client, run, "stream", quorum.Position{}, generateSegments(1, 10))
+		f.saveRun(run)
+	}
+	backups := f.createBackups()
+	for _, run := range runs {
+		requireSuccess(t, f.client.Remove(t.Context(), run))
+		requireStreamState(t, f.client, run, quorum.StreamRemoved)
+	}
+	f.WaitUntilReplicated()
+	f.restoreBackups(backups)
+	f.restartGroup(time.Hour)
+	for _, run := range runs {
+		expected := quorum.StreamRemoved
+		if len(getRun(t, f.client, run).Streams) > 0 {
+			expected = quorum.StreamPresent
+		}
+		requireStreamState(t, f.client, run, expected)
 	}
 }
