@@ -110,8 +110,9 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		p.skipEvent(owner, e)
 		return true, true, nil
 	case actualTolerance == edit.Optional && (recordedTolerance == edit.Required || !isMemoryCall(e)):
-		if recordedTolerance == edit.Optional && edit.IsQuery(actual) {
-			p.rememberNextQuery(actual)
+		if recordedTolerance == edit.Optional && edit.IsQuery(actual) && !p.rememberNextQuery(actual) {
+			p.alignment.stall = stallTimer{} // the script is waiting for the reference
+			return true, false, nil
 		}
 		return true, false, p.emulateCall(owner)
 	case recordedTolerance == edit.Optional:
@@ -189,7 +190,8 @@ func (p *process) compareTransfer(owner *thread, exit *event.Event) error {
 }
 
 // rememberNextQuery gives a query that the edited script makes early, because it has changed or left out some output, its recorded answer.
-func (p *process) rememberNextQuery(query *event.Event) {
+// It returns false until the reference has got far enough.
+func (p *process) rememberNextQuery(query *event.Event) (isDone bool) {
 	const maxExaminedCount = 64
 	if len(p.batch) < maxExaminedCount {
 		p.decodeWholeBlock()
@@ -198,19 +200,28 @@ func (p *process) rememberNextQuery(query *event.Event) {
 		p.alignment.answeredIndexes = map[[2]uint64]uint64{}
 	}
 	key := [2]uint64{uint64(query.Call), query.Arguments[0]}
+	clockTime := p.threads[query.Thread].recordedTime
 	for index := range p.batch[:min(len(p.batch), maxExaminedCount)] {
 		switch e := &p.batch[index]; {
 		case e.Thread != query.Thread:
-			return
+			return true
 		case e.Kind == event.KindExit || e.Call == event.CallMappedChange:
 		case e.Kind == event.KindInput && e.Index > p.alignment.answeredIndexes[key] && isEqualCall(e, query, true):
 			p.alignment.answeredIndexes[key] = e.Index
 			p.editor.Remember(e)
-			return
+			return true
 		case e.Kind != event.KindEntry && e.Kind != event.KindInput || p.classifyCall(e) == edit.Required:
-			return
+			return true
+		case isMonotonicRead(e):
+			clockTime = parseTimespec(e.Buffers)
+		case isFutexWait(e): // a time from after a long wait would shorten its timeout
+			encoded, isKnown := p.findSetting(e)
+			if timeout := p.decodeTimeout(e, encoded, clockTime, max(clockTime, p.recordedTime)); !isKnown || timeout > timeoutTolerance && timeout != noTimeout {
+				return isKnown
+			}
 		}
 	}
+	return true
 }
 
 // parseTimespec returns the nanoseconds of the RoleStruct in buffers, or 0.

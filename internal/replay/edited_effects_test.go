@@ -160,6 +160,12 @@ func TestEditOfRenamedOrLinkedFileIsRun(t *testing.T) {
 		{"echo echo data >../new; mv ../new lib.sh; . ./lib.sh", "", "data\n"},
 		{"echo echo data >../new; " + exchange + "; . ../new; . ./lib.sh", "", "edited\ndata\n"},
 		{"echo data >new; exec 3<new; mv lib.sh new; exec 4<new; rm new; cat <&3; cat <&4", "", "data\necho edited\n"},
+		{"echo echo data >../new; ln -f ../new lib.sh; . ./lib.sh", "", "data\n"},
+		{"echo echo data >../new; ln -sf ../new lib.sh; . $PWD/lib.sh", "", "data\n"},
+		{"mkdir ../new; echo echo data >../new/x; mv ../new/x ../new/lib.sh; mv ../new sub; . sub/lib.sh", "mkdir sub; cp lib.sh sub", "data\n"},
+		{"ln -s main.sh new; ln -sf lib.sh new; . ./new", "cp main.sh new", "edited\n"},
+		{"mv ../app ../old; mkdir ../app; echo : >../app/lib.sh; . ./lib.sh", "", "edited\n"},
+		{"ln lib.sh ../first; . ./lib.sh; mv lib.sh ../second; cd ..; . ./first; . ./second", "", "edited\nedited\nedited\n"},
 		{"mv lib.sh new; . ./new", "mv lib.sh new", "edited\n"},
 		{"mv lib.sh new; . ./new", "cp -p ../app/new new", "original\n"},
 		{"ln lib.sh new; . ./new", "echo echo other >new", "differ; name the edited files"},
@@ -177,5 +183,19 @@ func TestEditOfRenamedOrLinkedFileIsRun(t *testing.T) {
 			!strings.HasSuffix(expected, "\n") && (replayed.ExitStatus == 0 || !strings.Contains(replayed.Stderr, expected)) {
 			t.Errorf("with %q the replay is %+v, expected %q", testCase[:2], replayed, expected)
 		}
+	}
+}
+
+// The changed output makes the replay skip the recorded open of the second file.
+func TestEditedOutputBetweenTwoRenamedFiles(t *testing.T) {
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	for name, first := range map[string]string{"/app": "first", "/edited": "edited"} {
+		writeFile(t, directory+name+"/main.sh", "cd ${0%/*}/..; mv app/first.sh app/second.sh .\n. ./first.sh\n. ./second.sh\n")
+		writeFile(t, directory+name+"/first.sh", "echo "+first+"\n")
+		writeFile(t, directory+name+"/second.sh", "echo second\n")
+	}
+	cluster.RequireSuccess("record", "--required", "--run", "job", "bash", directory+"/app/main.sh")
+	if output := cluster.RequireSuccess("replay", "job", "--source", directory+"/app="+directory+"/edited"); output != "edited\nsecond\n" {
+		t.Errorf("the output is %q, expected that of both files", output)
 	}
 }

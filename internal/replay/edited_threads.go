@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -145,6 +146,62 @@ func (p *process) feedThreadWait(owner *thread, e *event.Event) (isHandled, isFe
 		divergence.Reason = fmt.Sprintf("the call differs: it has a timeout of %v", editedTimeout.Round(time.Millisecond))
 	}
 	return true, false, divergence
+}
+
+// readUnfinishedWaits returns the encoded timeout of each thread that is in a futex wait, by its number.
+func (p *process) readUnfinishedWaits() (timeouts map[uint32][]byte, err error) {
+	timeouts = map[uint32][]byte{}
+	for _, current := range p.threads {
+		if isFutexWait(&current.call) && (current != p.thread || !p.needsResume) && !p.channel.HasEnded() { // a stack overflow ends it
+			if timeouts[current.number], err = p.readSetting(current, edit.ReadFutexTimeout); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return timeouts, nil
+}
+
+// compareUnfinishedWaits reports whether e may be fed. A wait that an exit, a kill or an exec ends has no event,
+// and is a divergence if only its edited timeout would have expired by then.
+func (p *process) compareUnfinishedWaits(e *event.Event) (isCompared bool, err error) {
+	if p.session.reference == nil || len(p.threads) < 2 || p.channel == nil || p.isLoading || p.isExitSent ||
+		e.Kind != event.KindEnd && (e.Kind != event.KindEntry || !e.Call.IsExec()) {
+		return true, nil
+	}
+	if !p.checks.isEmpty() {
+		return false, nil
+	}
+	timeouts, err := p.readUnfinishedWaits()
+	if err != nil {
+		return false, err
+	}
+	if p.editor == nil {
+		encoded, err := json.Marshal(timeouts)
+		p.publishValue(e, valueWaits, encoded)
+		return err == nil, err
+	}
+	encoded, isKnown := p.findValue(e, valueWaits)
+	var recordedTimeouts map[uint32][]byte
+	if !isKnown {
+		return false, nil
+	} else if err := json.Unmarshal(encoded, &recordedTimeouts); err != nil {
+		return false, err
+	}
+	for _, current := range p.threads {
+		actual := timeouts[current.number]
+		expected, isWaiting := recordedTimeouts[current.number]
+		if !isWaiting || isEquivalentTimeout(current, &current.call, actual, expected) {
+			continue
+		}
+		startTime := max(current.recordedTime, current.fedEntry.Time)
+		timeout, duration := p.decodeTimeout(&current.call, actual, current.answeredTime, startTime), time.Duration(e.Time-startTime)
+		if timeout > timeoutTolerance && timeout < duration && (expected == nil || decodeTimespec(actual) < decodeTimespec(expected)) {
+			divergence := p.newDivergence(nil, nil, fmt.Sprintf("the call differs: it has a timeout of %v", timeout.Round(time.Millisecond)))
+			divergence.ExpectedText = fmt.Sprintf("a futex wait of up to %v", duration.Round(time.Millisecond))
+			return false, divergence
+		}
+	}
+	return true, nil
 }
 
 // wakeThread makes one attempt to end a wait of the owner that the recording lacks, and reports

@@ -50,6 +50,9 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	} else if isGap {
 		p.passGap(gap)
 	}
+	if isCompared, err := p.compareUnfinishedWaits(e); !isCompared {
+		return false, err
+	}
 	switch e.Kind {
 	case event.KindStart:
 		return true, nil

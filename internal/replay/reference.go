@@ -43,6 +43,7 @@ const (
 	valueSetting       valueKind = iota
 	valueStoreDigest             // see compareStores
 	valuePreviousBytes           // see feedForeignBytes
+	valueWaits                   // see compareUnfinishedWaits
 )
 
 // startReference needs no gates, since what a process computes depends only on its own log.

@@ -201,6 +201,10 @@ func TestEditedTimeoutOfProcessWithThreadsDiverges(t *testing.T) {
     time.sleep(0.5); event.set()
 threading.Thread(target=set_event).start()
 `
+	const watchdog = `threading.Thread(target=event.wait, args=[900], daemon=True).start()
+while not event._cond._waiters: time.sleep(0.01)
+time.sleep(0.25); time.sleep(0.25)
+`
 	for name, texts := range map[string][3]string{
 		"longer":           {"event.wait(0.1)", "0.1", "900"},
 		"shorter":          {"event.wait(0.1)", "0.1", "0.001"},
@@ -210,6 +214,9 @@ threading.Thread(target=set_event).start()
 		"lock":             {"lock = threading.Lock(); lock.acquire(); lock.acquire(timeout=0.1)", "0.1", "900"},
 		"in a thread":      {"threading.Thread(target=event.wait, args=[0.1]).start()", "0.1", "900"},
 		"before the event": {setLater + "event.wait(900)", "900", ".02"},
+		"at the exit":      {watchdog, "900", ".02"},
+		"at an exec":       {watchdog + "os.execv('/bin/true', ['true'])", "900", ".02"},
+		"at a kill":        {watchdog + "os.kill(os.getpid(), 9)", "900", ".02"},
 		"added timeout":    {setLater + "event.wait(None)", "None", "0.02"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -220,6 +227,14 @@ threading.Thread(target=set_event).start()
 		})
 	}
 	replayEdit(t, preamble+setLater+"event.wait(900)", "900", "800").requireStatus(t, replay.StatusReproduced) // neither timeout expires
+}
+
+func TestAddedClockReadKeepsTheDeadlineOfAWait(t *testing.T) {
+	const script = `import time; thread = threading.Thread(target=int); thread.start(); thread.join()
+deadline = time.time() + 0.5
+pass
+threading.Event().wait(deadline - time.time()); print(time.time())`
+	replayEdit(t, script, "pass", "time.time(); time.time()").requireStatus(t, replay.StatusReproduced)
 }
 
 func TestEditedOutputBesideRecordedRedirection(t *testing.T) {

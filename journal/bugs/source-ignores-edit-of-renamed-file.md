@@ -11,7 +11,13 @@ Whether the script has written a file is kept by origin too, and a descriptor ke
 
 **Rejected.** Always preferring the origin drops an edit of the new name in a copy from after the run, which has both names.
 
-**Cost.** Reading such a file is an error if both local files exist and differ, unless the recorded status tells them apart.
+**Regressions.** An independent test of the fix found three, and one missed case:
+- A file that `ln -f` had replaced with data was still served. Written files are now noted wherever they are, which also covers a directory that is moved in.
+- A switched symbolic link was refused if the local copy had a regular file of its name. A link that replaces a name now decides.
+- A recorded open that the edit had shifted left its descriptor without an origin. It is now found by its path (`TestEditedOutputBetweenTwoRenamedFiles`).
+- After a rename of the working directory, a relative path led to the wrong file. The kernel's path of the open is now preferred.
+
+**Cost.** The replay keeps the path of each file that the script opens. Reading such a file is an error if both local files exist and differ, unless the recorded status tells them apart.
 
 **Not covered.** A name that another script has changed.
 

@@ -17,6 +17,7 @@ type nameEntry struct {
 	origin
 	isLink     bool // the file may still have its other name
 	isSymbolic bool // path is the target of the link
+	isSwitched bool // it is a link, and has taken the name of an earlier file
 }
 
 // fileNames has the changes that a script has made to the names of served files. It is safe for concurrent use.
@@ -68,6 +69,18 @@ func (n *fileNames) findEntry(path string, followsLink bool) nameEntry {
 		}
 	}
 	return nameEntry{origin: origin{path: resolved}, isLink: resolved != path}
+}
+
+// passesSwitchedLink reports whether path or one of its directories has isSwitched.
+func (n *fileNames) passesSwitchedLink(path string) bool {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	for ; len(path) > 1; path = filepath.Dir(path) {
+		if n.entries[n.resolveParent(path)].isSwitched {
+			return true
+		}
+	}
+	return false
 }
 
 // removeTree removes the entries at and below path, and returns them by the rest of their paths.

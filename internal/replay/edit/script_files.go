@@ -2,6 +2,7 @@ package edit
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,7 +21,7 @@ type scriptFiles struct {
 	// These sets have the keys of the files whose whole content the script has replaced, and of those in which it has changed a part.
 	writtenFiles, modifiedFiles sync.Map
 	names                       fileNames
-	openedOrigins               sync.Map // inode to origin, for the files that were last opened by a changed name
+	openedOrigins               sync.Map // inode to the openedName of its last open that both sides made
 	openedCount                 atomic.Int32
 }
 
@@ -32,6 +33,11 @@ func (f *scriptFiles) getOffset(id descriptor.ID) (offset int64, isServed bool) 
 }
 
 type inode struct{ device, number uint64 }
+
+type openedName struct {
+	path   string
+	origin origin
+}
 
 // servedFile is the local file that replaces a recorded one. Its source is nil if there is none.
 type servedFile struct {
@@ -45,10 +51,13 @@ type servedFile struct {
 func (p *Process) findFile(target target) servedFile {
 	localPath, source := p.findLocalPath(target.path)
 	file := servedFile{localPath, source, origin{path: target.path}, source != nil && localPath == source.localPath}
-	if opened := target.description; opened == nil || opened.ID.Process == editedFileOwner {
+	var opened openedName
+	if description := target.description; description != nil && description.ID.Process != editedFileOwner {
+		stored, _ := p.files.openedOrigins.Load(inode{description.Device, description.Inode})
+		opened, _ = stored.(openedName)
+	}
+	if file.key = opened.origin; opened.path != target.path {
 		file.key = p.files.names.findEntry(target.path, true).origin
-	} else if stored, isStored := p.files.openedOrigins.Load(inode{opened.Device, opened.Inode}); isStored {
-		file.key, _ = stored.(origin)
 	}
 	if file.key.path != target.path {
 		localPath, source = p.findLocalPath(file.key.path)
@@ -98,7 +107,7 @@ func MayChangeServedFile(call event.Call) bool {
 // It returns an error if the access opens a file whose edited content is unknown.
 func (p *Process) ApplyFileCall(entry, exit *event.Event, table *descriptor.Table) error {
 	addKey := func(set *sync.Map) {
-		if file := p.findFile(p.findTarget(entry, table)); !file.isNamed && (file.source != nil || p.isRelated(file.key.path)) {
+		if file := p.findFile(p.findTarget(entry, table)); !file.isNamed { // also if it is not served, since it may be moved below a served directory
 			set.Store(file.key, true)
 		}
 	}
@@ -110,13 +119,13 @@ func (p *Process) ApplyFileCall(entry, exit *event.Event, table *descriptor.Tabl
 	case effects.Paths[0] == event.FileLink:
 		linked := p.files.names.findEntry(paths[0], entry.Arguments[4]&unix.AT_SYMLINK_FOLLOW != 0) // link has no such argument, so it is 0
 		linked.isLink = true
-		p.addName(paths[1], map[string]nameEntry{"": linked})
+		p.addName(paths[1], map[string]nameEntry{"": linked}, false)
 	case effects.Paths[1] == event.FileCreate:
 		linked := string(entry.Buffers.Find(event.RolePath))
 		if !filepath.IsAbs(linked) {
 			linked = filepath.Join(filepath.Dir(paths[1]), linked)
 		}
-		p.addName(paths[1], map[string]nameEntry{"": {origin: origin{path: filepath.Clean(linked)}, isSymbolic: true}})
+		p.addName(paths[1], map[string]nameEntry{"": {origin: origin{path: filepath.Clean(linked)}, isSymbolic: true}}, false)
 	case effects.Paths[0] == event.FileRemove:
 		p.removeName(paths[0])
 	case (entry.Call == unix.SYS_TRUNCATE || entry.Call == unix.SYS_FTRUNCATE) && entry.Arguments[1] == 0:
@@ -124,33 +133,28 @@ func (p *Process) ApplyFileCall(entry, exit *event.Event, table *descriptor.Tabl
 	case effects.File == event.FileWrite || effects.Paths[0] == event.FileWrite:
 		addKey(&p.files.modifiedFiles)
 	case entry.Call.IsOpen():
+		// The kernel's path is right also after a rename of the working directory.
+		resolvedPath := cmp.Or(string(exit.Buffers.Find(event.RoleFilePath)), paths[0])
+		path := resolvedPath
+		if p.files.names.findEntry(path, true).origin == (origin{path: path}) && p.files.names.findEntry(paths[0], true).origin != (origin{path: paths[0]}) {
+			path = paths[0]
+		}
 		var err error
 		if !entry.IsWritingOpen() {
 			err = p.checkOpenedFile(paths[0], status)
 		} else if hasStatus && status.Size == 0 {
 			addKey(&p.files.writtenFiles)
 		}
-		p.rememberOrigin(status, paths[0], string(exit.Buffers.Find(event.RoleFilePath)))
+		p.files.openedOrigins.Store(inode{status.Device, status.Inode}, openedName{resolvedPath, p.files.names.findEntry(path, true).origin})
 		return err
 	}
 	return nil
 }
 
-// rememberOrigin binds the descriptors of an opened file to its origin, which a later change of its paths does not affect.
-func (p *Process) rememberOrigin(status event.FileStatus, paths ...string) {
-	for _, path := range paths {
-		if found := p.files.names.findEntry(path, true).origin; found != (origin{path: path}) {
-			p.files.openedOrigins.Store(inode{status.Device, status.Inode}, found)
-			return
-		}
-	}
-	p.files.openedOrigins.Delete(inode{status.Device, status.Inode})
-}
-
 func (p *Process) renameFile(oldPath, newPath string, isExchange bool) {
 	moved, replaced := p.removeName(oldPath), p.removeName(newPath)
-	if p.addName(newPath, moved); isExchange {
-		p.addName(oldPath, replaced)
+	if p.addName(newPath, moved, true); isExchange {
+		p.addName(oldPath, replaced, true)
 	}
 }
 
@@ -168,17 +172,22 @@ func (p *Process) removeName(path string) map[string]nameEntry {
 }
 
 // addName takes a result of removeName.
-func (p *Process) addName(path string, tree map[string]nameEntry) {
+func (p *Process) addName(path string, tree map[string]nameEntry, isRename bool) {
 	entry := tree[""]
 	isRelated := p.isRelated(entry.path) || entry.isSymbolic && p.isRelated(p.files.names.findEntry(entry.path, true).path)
 	if !isRelated && !p.isRelated(path) && len(tree) == 1 {
+		if _, isWritten := p.files.writtenFiles.Load(entry.origin); isWritten {
+			p.files.writtenFiles.Store(origin{path: path}, true)
+		}
 		return
 	}
+	entry.isSwitched = (entry.isLink || entry.isSymbolic) && p.files.names.findEntry(path, false).generation > 0
+	tree[""] = entry
 	p.files.names.setEntry(path, entry) // first, since it can replace a symbolic link
 	for rest, below := range tree {
 		p.files.names.setEntry(path+rest, below)
 	}
-	if file := p.findFile(target{path: path}); !entry.isLink && !entry.isSymbolic && file.source != nil && file.key.path != file.localPath &&
+	if file := p.findFile(target{path: path}); isRename && file.source != nil && file.key.path != file.localPath &&
 		(!isRelated || hasKey(&p.files.modifiedFiles, file)) { // the script has replaced a served file with data
 		p.files.writtenFiles.Store(file.key, true)
 	}
@@ -191,7 +200,7 @@ func (p *Process) checkOpenedFile(path string, status event.FileStatus) error {
 		return nil
 	}
 	file := p.findFile(target{path: path})
-	if otherPath, source := p.findLocalPath(path); source != nil && otherPath != file.localPath && !passesLink(source.localPath, otherPath) &&
+	if otherPath, source := p.findLocalPath(path); source != nil && otherPath != file.localPath && !p.files.names.passesSwitchedLink(path) && !passesLink(source.localPath, otherPath) &&
 		!bytes.Equal(p.sources.readFile(otherPath), p.sources.readFile(file.localPath)) {
 		// The local directory may be a copy from before or after the run.
 		switch isLink := p.files.names.findEntry(path, true).isLink; {
