@@ -3,7 +3,6 @@ package traffic
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -44,7 +43,7 @@ type Channel struct {
 	// DeviceID is the ID of port 22 of the same address if the channel is the port of NETCONF, and otherwise 0.
 	DeviceID uint64
 	// Name is the unescaped address or the configured name. In a recording of several
-	// hosts, a name that is local to one has @HOST. A loopback address outside the host's first network namespace ends in " in net:[INODE]".
+	// hosts, a name that is local to one ends in @HOST.
 	Name string
 	// IsFile is true for the file system and the kernel of a host, whose requests are system calls.
 	IsFile bool
@@ -89,7 +88,6 @@ type Resolver struct {
 	hasSeveralHosts bool
 	scripts         scriptTable
 	channels        sync.Map // identity string to *Channel
-	firstNamespaces sync.Map // host to inode
 }
 
 // NewResolver returns the Resolver for one recording.
@@ -100,8 +98,8 @@ func NewResolver(source *access.Source, services []Service) *Resolver {
 }
 
 // ResolveEndpoint returns the channel that script reaches at endpoint. Streams and datagrams to one address reach one server, as in DNS.
-// zone is the result of descriptor.ParseZone, and network the namespace of the socket.
-func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint, zone uint32, network descriptor.NetworkNamespace) *Channel {
+// zone is the result of descriptor.ParseZone.
+func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint, zone uint32) *Channel {
 	channel := Channel{Name: endpoint.Address.String()}
 	if address := endpoint.Address.IP; zone != 0 {
 		channel.Name = netip.AddrPortFrom(address.Addr().WithZone(strconv.Itoa(int(zone))), address.Port()).String()
@@ -109,12 +107,6 @@ func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint, zone
 	identity := GetLocalHost(script, endpoint) + " " + channel.Name
 	if endpoint.Scope != "" && r.hasSeveralHosts {
 		channel.Name += "@" + script.Host
-	}
-	if inode := network.GetInode(script); inode != 0 && endpoint.Scope != "" && endpoint.Address.IP.IsValid() {
-		suffix := fmt.Sprintf(" in net:[%d]", inode)
-		if identity = suffix + identity; inode != r.getFirstNamespace(script.Host) {
-			channel.Name += suffix
-		}
 	}
 	if index := slices.IndexFunc(r.services, func(service Service) bool { return service.matchAddress(script, endpoint.Address) }); index >= 0 {
 		service := &r.services[index]
@@ -127,20 +119,6 @@ func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint, zone
 		channel.DeviceID = hashIdentity(host + sshPort)
 	}
 	return r.internChannel(identity, channel)
-}
-
-// getFirstNamespace returns the network namespace of the first script of a host, which the names of channels omit.
-func (r *Resolver) getFirstNamespace(host string) uint32 {
-	cached, isKnown := r.firstNamespaces.Load(host)
-	if !isKnown {
-		processes := r.source.ListProcesses()
-		index := slices.IndexFunc(processes, func(process event.Process) bool {
-			return process.Script.Host == host && process.Script.NetworkNamespace != 0
-		})
-		cached, _ = r.firstNamespaces.LoadOrStore(host, processes[index].Script.NetworkNamespace)
-	}
-	inode, _ := cached.(uint32)
-	return inode
 }
 
 func hashIdentity(identity string) uint64 {

@@ -100,7 +100,7 @@ func (d *Decoder) newConnection(description *descriptor.Description, peer descri
 		return &Connection{Number: d.connectionCount, Channel: d.resolver.resolveTunnel(d.script, peer.Path), Endpoint: Endpoint{Address: peer}}
 	}
 	return &Connection{
-		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint, description.RemoteZone, description.Network), Endpoint: endpoint, Local: description.Local,
+		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint, description.RemoteZone), Endpoint: endpoint, Local: description.Local,
 	}
 }
 

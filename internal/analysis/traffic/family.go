@@ -122,7 +122,7 @@ func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 		// A child has a higher index than the creator, and has inherited the description.
 		if description := users[len(users)-1].description; !description.IsSocket() {
 			f.lastHolders[id] = findLastHolder(users)
-		} else if shared := decodeShared(users, resolver.ResolveEndpoint(script, NewEndpoint(script, description.Remote, false), description.RemoteZone, description.Network), findScript); shared != nil {
+		} else if shared := decodeShared(users, resolver.ResolveEndpoint(script, NewEndpoint(script, description.Remote, false), description.RemoteZone), findScript); shared != nil {
 			f.connections[id] = shared
 		} else {
 			f.isUndecoded[id] = true

@@ -38,7 +38,7 @@ func (r *Resolver) resolveTunnel(script *event.Script, name string) *Channel {
 	})
 	if index >= 0 && address.IsValid() && !address.Addr().IsLoopback() {
 		if r.services[index].Name != "" {
-			return r.ResolveEndpoint(script, Endpoint{Address: descriptor.Address{IP: address}}, 0, descriptor.NetworkNamespace{})
+			return r.ResolveEndpoint(script, Endpoint{Address: descriptor.Address{IP: address}}, 0)
 		}
 		channel.protocol = r.services[index].Protocol
 	}

@@ -17,16 +17,6 @@ type NetworkNamespace struct {
 	// IsExact is false if the namespace must also count as the script's: it was entered through /proc/PID, and so
 	// may be one that unshare created, or a thread entered it without the others.
 	IsExact bool
-	// isOfThread says that a thread other than the first entered it, so that it may not be that of a given socket.
-	isOfThread bool
-}
-
-// GetInode returns the namespace that n most likely is, or 0 if that is unknown.
-func (n NetworkNamespace) GetInode(script *event.Script) uint32 {
-	if n.Inode == 0 || n.isOfThread || script.NetworkNamespace == 0 {
-		return script.NetworkNamespace
-	}
-	return n.Inode
 }
 
 // ListInodes returns the one or two namespaces that n may be, in the terms of event.Script.NetworkNamespace.
@@ -53,6 +43,6 @@ func (t *Table) applyNamespaceChange(input *event.Event) {
 	isNamed := strings.Contains(entered.Path, "/netns/")
 	isNetwork := isNamed || strings.HasSuffix(entered.Path, "/ns/net") || input.Arguments[1]&unix.CLONE_NEWNET != 0
 	if isNetwork {
-		t.network = NetworkNamespace{Inode: uint32(entered.Inode), IsExact: isNamed && input.Thread == 0, isOfThread: input.Thread != 0}
+		t.network = NetworkNamespace{Inode: uint32(entered.Inode), IsExact: isNamed && input.Thread == 0}
 	}
 }

@@ -240,10 +240,6 @@ func findComponent(components []causal.Component, name string) (*causal.Componen
 	matches := slices.DeleteFunc(slices.Clone(components), func(component causal.Component) bool {
 		return len(component.Addresses) == 0 || component.Name != name && !slices.Contains(component.Addresses, name)
 	})
-	// The name of a loopback peer in the first network namespace is also the address of those in others.
-	if index := slices.IndexFunc(matches, func(component causal.Component) bool { return component.Name == name }); index >= 0 {
-		matches = matches[index : index+1]
-	}
 	switch {
 	case len(matches) == 0:
 		return nil, newRefusal("the recording has no hidden component %q; 'reprise peers' lists them", name)

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"reprise/internal/analysis/causal"
 	"reprise/internal/model/event"
 )
 
@@ -77,16 +76,6 @@ func TestUnsuitableRecordingsAreRefused(t *testing.T) {
 		_, err := Prepare(t.Context(), options)
 		if refusal, isRefused := errors.AsType[*RefusalError](err); !isRefused || !strings.Contains(refusal.Reason, test.expected) {
 			t.Errorf("error %v, expected a refusal with %q", err, test.expected)
-		}
-	}
-}
-
-func TestPeerOfEachNetworkNamespaceIsSelectedByItsName(t *testing.T) {
-	addresses := []string{"127.0.0.1:6379"}
-	components := []causal.Component{{Name: addresses[0] + " in net:[200]", Addresses: addresses}, {Name: addresses[0], Addresses: addresses}}
-	for _, expected := range components {
-		if found, err := findComponent(components, expected.Name); err != nil || found.Name != expected.Name {
-			t.Errorf("%s selects %+v with the error %v", expected.Name, found, err)
 		}
 	}
 }

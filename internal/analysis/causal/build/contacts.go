@@ -160,7 +160,7 @@ func (s *scanner) addConnectContact(connect *access.Access) {
 		return
 	}
 	endpoint := traffic.NewEndpoint(s.script, address, false)
-	channel := s.resolver.ResolveEndpoint(s.script, endpoint, descriptor.ParseZone(connect.Entry.Buffers.Find(event.RolePeerAddress)), connect.Description.Network)
+	channel := s.resolver.ResolveEndpoint(s.script, endpoint, descriptor.ParseZone(connect.Entry.Buffers.Find(event.RolePeerAddress)))
 	socket := &clientSocket{peer: s.getContactPeer(channel, endpoint), connect: s.newEntryTag(connect.Entry)}
 	isRefused := errno != 0 && errno != unix.EINPROGRESS
 	if s.addContact(socket.peer, socket.connect, isRefused, false); !isRefused {
