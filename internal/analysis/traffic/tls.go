@@ -20,6 +20,8 @@ import (
 // plaintext. Past it, the TLS library is assumed not to be interposed.
 const maxHandshakeChunkCount = 64
 
+const recordTypeChangeCipherSpec = 20
+
 // minPartSize separates the sends of one large write from a series of small writes.
 const minPartSize = 1 << 10
 
@@ -38,6 +40,7 @@ type tlsState struct {
 	// unsent is plaintext that was written to a memory BIO, or by Go, and awaits the sends of its records.
 	unsent  [][]byte
 	scanner recordScanner
+	padding handshakePadding
 	// hasPartialWrite says that the last send left some of unsent.
 	hasPartialWrite bool
 	// mayMissRecords says that the records of unsent may precede it or be in a gap, so that the next send takes all of it.
@@ -147,6 +150,7 @@ func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
 		if id, isHello := event.GetHelloID(added.content); isHello && state.helloID == 0 {
 			state.helloID, d.sessions.byHello[id] = id, connection
 		}
+		state.padding.addSend(added.content)
 		d.attributeWrites(connection, added.content)
 	}
 	capacity := math.MaxInt
@@ -205,10 +209,10 @@ func (d *Decoder) addPlaintext(input *event.Event, table *descriptor.Table) {
 // measureFirstData returns the size of the first record of application data that a client sent in ciphertext, or 0.
 // In TLS 1.3, the record of that type which directly follows a ChangeCipherSpec ends the handshake.
 func measureFirstData(ciphertext []byte) int {
-	const headerSize, typeChangeCipherSpec = recordHeaderSize, 20
+	const headerSize = recordHeaderSize
 	for previousType := byte(0); len(ciphertext) >= headerSize; {
 		size := min(int(binary.BigEndian.Uint16(ciphertext[3:])), len(ciphertext)-headerSize)
-		if ciphertext[0] == recordTypeData && previousType != typeChangeCipherSpec {
+		if ciphertext[0] == recordTypeData && previousType != recordTypeChangeCipherSpec {
 			return size
 		}
 		previousType, ciphertext = ciphertext[0], ciphertext[headerSize+size:]

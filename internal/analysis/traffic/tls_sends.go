@@ -66,7 +66,7 @@ func (d *Decoder) addWrittenPlaintext(connection *Connection, plaintext []byte) 
 // flushUnclaimedSends makes an undecoded request of a write that the end of its connection has interrupted.
 func (c *Connection) flushUnclaimedSends() {
 	state := c.tls
-	if state == nil || !c.IsTLS || state.isDecrypted || state.unclaimed.size == 0 {
+	if state == nil || !c.IsTLS || state.isDecrypted || state.unclaimed.size == 0 || state.padding.mayBeControlRecords(state.unclaimed.content) {
 		return
 	}
 	c.decoder.StopDecoding(errInterruptedWrite)

@@ -93,3 +93,45 @@ func TestEarlyPlaintextHasTheSendsThatCompletedItsRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestPaddedTLSAlertIsNoRequest(t *testing.T) {
+	const changeCipherSpec = "\x14\x03\x03\x00\x01\x01"
+	encodeRecord := func(paddedSize int) string {
+		size := paddedSize + 16
+		return string([]byte{recordTypeData, 3, 3, byte(size >> 8), byte(size)}) + strings.Repeat("x", size)
+	}
+	paddedFinished := changeCipherSpec + encodeRecord(512)
+	for _, testCase := range []struct {
+		name                  string
+		handshakeSends        []string
+		lastSend              string
+		expectedUndecodedSend bool
+	}{
+		{"alert", []string{paddedFinished}, encodeRecord(512), false},
+		{"key update and alert", []string{paddedFinished}, encodeRecord(512) + encodeRecord(512), false},
+		{"block below the size of Finished", []string{changeCipherSpec + encodeRecord(64)}, encodeRecord(16), false},
+		{"client certificate", []string{changeCipherSpec + encodeRecord(1536) + encodeRecord(512) + encodeRecord(512)}, encodeRecord(512), false},
+		{"second hello", []string{changeCipherSpec + clientHelloRecord, encodeRecord(512)}, encodeRecord(512), false},
+		{"write of two blocks", []string{paddedFinished}, encodeRecord(1024), true},
+		{"write after a key update", []string{paddedFinished}, encodeRecord(512) + fullTLSRecord, true},
+		{"incomplete record", []string{paddedFinished}, fullTLSRecord[:len(encodeRecord(512))], true},
+		{"no padding", []string{changeCipherSpec + encodeRecord(53)}, encodeRecord(53), true},
+		{"client certificate without padding", []string{changeCipherSpec + encodeRecord(800) + encodeRecord(53)}, encodeRecord(100), true},
+		{"TLS 1.2", []string{changeCipherSpec + "\x16\x03\x03\x00\x01x", encodeRecord(64)}, encodeRecord(64), true},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			log := eventtest.NewLog()
+			client := addClient(log, "client").SendPayload(storeSocket, clientHelloRecord)
+			for _, ciphertext := range testCase.handshakeSends {
+				client.SendPayload(storeSocket, ciphertext)
+			}
+			addHookedExchange(client, "*1\r\n$4\r\nPING\r\n", "+PONG\r\n")
+			client.SendPayload(storeSocket, testCase.lastSend)
+			expected := []string{"false"}
+			if testCase.expectedUndecodedSend {
+				expected = append(expected, "true")
+			}
+			requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return fmt.Sprint(request.IsOpaque) }), expected...)
+		})
+	}
+}
