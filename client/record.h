@@ -52,6 +52,7 @@ struct process {
   int kept_descriptor;                 // the first of them, or 0; see record_isolation.c
   bool catches_termination; // whether the shim handles the TERMINATION_SIGNALS that kill the script
   bool has_changed_directory;
+  bool has_unshared_descriptors; // its threads may have different ones, which are not cached
   bool is_excluded;             // see check_opened_script
   uint32_t opened_pipe;         // the inode of what a shell last opened, if that is a pipe
   int changed_descriptor_limit; // exceeds each descriptor with DESCRIPTOR_CHANGED

@@ -180,6 +180,7 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, struct call *call) 
     thread->child_number = 0;
     STORE(chunk->state, CHUNK_CLOSED);
   } else if (!is_error(result) && flags & CLONE_THREAD) {
+    thread->process->has_unshared_descriptors |= !(flags & CLONE_FILES);
     thread->process->last_thread_number++;
     thread->process->thread_count++;
   } else if (!is_error(result) && !is_counted) {

@@ -4,6 +4,7 @@
 // have their default action from such a call on, until one that waits for something else. Other
 // threads take the run lock from a file query that lasts for the ring's preempt_after.
 #include "record.h"
+#include <linux/close_range.h>
 
 // Sets the device, inode, size and mode of status without a request to a server. Returns
 // DESCRIPTOR_LOCAL, DESCRIPTOR_REMOTE, or 0 on failure. Under a seccomp filter, which may forbid
@@ -43,7 +44,7 @@ static OUT_OF_LINE int classify_descriptor(int descriptor) {
 int get_descriptor_flags(struct process *process, int descriptor) {
   if (descriptor < 0)
     return 0;
-  if (descriptor >= CACHED_DESCRIPTOR_COUNT)
+  if (descriptor >= CACHED_DESCRIPTOR_COUNT || process->has_unshared_descriptors)
     return classify_descriptor(descriptor);
   if (!(process->descriptor_flags[descriptor] & DESCRIPTOR_KNOWN))
     process->descriptor_flags[descriptor] |= classify_descriptor(descriptor);
@@ -95,6 +96,10 @@ void classify_call(struct record_thread *thread, const struct call *call) {
     flags |= get_descriptor_flags(process, call->arguments[call->number == SYS_sendfile]) &
              DESCRIPTOR_REMOTE;
   thread->descriptor_flags = flags;
+  if (process->thread_count > 1 &&
+      ((call->number == SYS_unshare && call->arguments[0] & CLONE_FILES) ||
+       (call->number == SYS_close_range && call->arguments[2] & CLOSE_RANGE_UNSHARE)))
+    process->has_unshared_descriptors = true;
   if (process->thread_count > 1 && call->spec->effects & (EFFECT_REPLACES | EFFECT_CLOSES_ARGUMENT))
     wait_for_writers(process, call);
   forget_descriptors(process, call);

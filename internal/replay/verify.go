@@ -163,6 +163,7 @@ func (p *process) acceptEvent(verified *check) error {
 	if e.Call == event.CallRelayedOutput {
 		return nil // beginRelayedOutput has read it
 	}
+	p.table.SelectThread(e.Thread)
 	var result *outcome
 	switch e.Kind {
 	case event.KindEntry:

@@ -115,6 +115,7 @@ func (r *Reader) allocateAccess() *Access {
 func (r *Reader) applyEntry(entry *event.Event) *Access {
 	entered := r.allocateAccess()
 	*entered = Access{Entry: entry, process: r.process}
+	r.table.SelectThread(entry.Thread)
 	if hasDescriptorArgument(entry.Call) {
 		entered.Description = r.table.Get(int(entry.Arguments[0]))
 	}

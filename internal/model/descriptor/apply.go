@@ -14,12 +14,16 @@ import (
 // ApplyEntry updates the table for an Entry. The kernel frees a descriptor when close
 // starts, so another thread may receive the same number before the Exit of the close.
 func (t *Table) ApplyEntry(entry *event.Event) {
+	t.SelectThread(entry.Thread)
 	switch entry.Call.GetEffects().Descriptor {
 	case event.DescriptorClose:
 		t.closeDescriptor(int(entry.Arguments[0]))
 	case event.DescriptorCloseRange:
 		if entry.Arguments[2]&^(unix.CLOSE_RANGE_CLOEXEC|unix.CLOSE_RANGE_UNSHARE) != 0 {
 			return // EINVAL
+		}
+		if entry.Arguments[2]&unix.CLOSE_RANGE_UNSHARE != 0 && uint32(entry.Arguments[0]) <= uint32(entry.Arguments[1]) {
+			t.unshareDescriptors(entry.Thread)
 		}
 		first, last := int(uint32(entry.Arguments[0])), min(int(uint32(entry.Arguments[1])), len(t.slots)-1)
 		for number := first; number <= last; number++ {
@@ -35,6 +39,8 @@ func (t *Table) ApplyEntry(entry *event.Event) {
 
 // ApplyInput updates the table for an input.
 func (t *Table) ApplyInput(input *event.Event) {
+	t.SelectThread(input.Thread)
+	t.applyThreadInput(input)
 	number := int(input.Arguments[0])
 	switch request := uint32(input.Arguments[1]); {
 	case input.Call == event.CallImage:
@@ -67,6 +73,7 @@ func (t *Table) ApplyInput(input *event.Event) {
 
 // ApplyExit updates the table for a completed access.
 func (t *Table) ApplyExit(entry, exit *event.Event) {
+	t.SelectThread(entry.Thread)
 	number, result, effects := int(entry.Arguments[0]), int(exit.Result), entry.GetEffects()
 	if effects.Descriptor == event.DescriptorConnect || IsFastOpen(entry, t.Get(number)) {
 		t.applyConnect(entry, exit)
@@ -125,6 +132,8 @@ func (t *Table) applyUse(entry, exit *event.Event) {
 		t.update(number, func(d *Description) {
 			d.IsLocked = entry.Arguments[1]&unix.LOCK_UN == 0 && d.ID.Process == t.processIndex
 		})
+	case entry.Call == unix.SYS_CLONE && entry.Arguments[0]&unix.CLONE_THREAD != 0:
+		t.addThread(entry.Arguments[0])
 	case entry.Call.IsExec():
 		t.closeOnExec()
 	}
@@ -144,6 +153,7 @@ func describeOther(entry *event.Event) Description {
 }
 
 func (t *Table) closeOnExec() {
+	t.removeOtherThreads()
 	t.semaphoreFiles = nil
 	for number, current := range t.slots {
 		if current.isCloseOnExec {

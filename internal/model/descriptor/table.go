@@ -39,7 +39,8 @@ type Table struct {
 	processIndex     int32
 	pid              uint32
 	workingDirectory string
-	slots            []slot
+	slots            []slot // of the selected thread
+	threads          threadTables
 	outputs          []*Description // the standard output and error that the script inherited
 
 	semaphoreFiles      map[uint64]*Description // by address
@@ -85,22 +86,32 @@ func NewTable(processIndex int, script *event.Script) *Table {
 
 // Fork returns the table of a child. Call it at the Entry of the fork.
 func (t *Table) Fork(childIndex int, childPID uint32) *Table {
-	child := &Table{processIndex: int32(childIndex), pid: childPID, workingDirectory: t.workingDirectory, slots: make([]slot, len(t.slots)), outputs: t.outputs}
+	return t.copySelected(childIndex, childPID, map[*handle]*handle{})
+}
+
+func (t *Table) copySelected(processIndex int, pid uint32, clones map[*handle]*handle) *Table {
+	child := &Table{processIndex: int32(processIndex), pid: pid, workingDirectory: t.workingDirectory, slots: cloneSlots(t.slots, clones), outputs: t.outputs}
 	child.controllingTerminal, child.semaphoreFiles = t.controllingTerminal, maps.Clone(t.semaphoreFiles)
 	child.network, child.clockOffset = t.network, t.clockOffset
-	clones := map[*handle]*handle{}
-	for number, parentSlot := range t.slots {
-		if parentSlot.handle == nil {
+	return child
+}
+
+// cloneSlots returns slots with the handles in clones, to which it adds any that are missing.
+func cloneSlots(slots []slot, clones map[*handle]*handle) []slot {
+	cloned := make([]slot, len(slots))
+	for number, original := range slots {
+		if original.handle == nil {
 			continue
 		}
-		if clones[parentSlot.handle] == nil {
-			clone := *parentSlot.handle
-			clone.interests = clone.interests.clone()
-			clones[parentSlot.handle] = &clone
+		clone := clones[original.handle]
+		if clone == nil {
+			clone = &handle{description: original.handle.description, interests: original.handle.interests.clone()}
+			clones[original.handle] = clone
 		}
-		child.slots[number] = slot{clones[parentSlot.handle], parentSlot.isCloseOnExec}
+		clone.descriptorCount++
+		cloned[number] = slot{clone, original.isCloseOnExec}
 	}
-	return child
+	return cloned
 }
 
 // IsEquivalent reports whether Fork returns equal tables for t and for other, a table of the same script.
@@ -115,8 +126,13 @@ func (t *Table) IsEquivalent(other *Table) bool {
 
 // Clone returns an independent table of the same process, without OnRelease.
 func (t *Table) Clone() *Table {
-	clone := t.Fork(int(t.processIndex), t.pid)
-	clone.isSessionLeader = t.isSessionLeader
+	clones := map[*handle]*handle{}
+	clone := t.copySelected(int(t.processIndex), t.pid, clones)
+	clone.isSessionLeader, clone.threads = t.isSessionLeader, t.threads
+	clone.threads.tableIDs, clone.threads.inactive = maps.Clone(t.threads.tableIDs), maps.Clone(t.threads.inactive)
+	for id, slots := range t.threads.inactive {
+		clone.threads.inactive[id] = cloneSlots(slots, clones)
+	}
 	return clone
 }
 
@@ -185,9 +201,8 @@ func (t *Table) mapSemaphore(address uint64, file *Description) {
 
 // CloseAll closes every descriptor, as the end of the process does.
 func (t *Table) CloseAll() {
-	for number := range t.slots {
-		t.closeDescriptor(number)
-	}
+	t.removeOtherThreads()
+	t.closeActiveTable()
 }
 
 func (t *Table) getHandle(number int) *handle {

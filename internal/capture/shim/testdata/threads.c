@@ -1,6 +1,8 @@
 // Prints what the semantics of threads and of the loader decide. argv[1] selects the case.
 #include "cases.h"
 
+#include <fcntl.h>
+#include <linux/close_range.h>
 #include <poll.h>
 #include <pthread.h>
 #include <stdatomic.h>
@@ -166,4 +168,34 @@ CASE(preemption_with_full_signal_queue) {
   pthread_create(&thread, 0, set_flag, (void *)&flag);
   while (!flag) {}
   printf("%d\n", pthread_join(thread, 0));
+}
+
+// Moves the standard output to descriptor 9, and takes turns with the main thread, which still has it as descriptor 1.
+static void *redirect_own_output(void *uses_close_range) {
+  if (uses_close_range) syscall(SYS_close_range, 100, 100, CLOSE_RANGE_UNSHARE);
+  else unshare(CLONE_FILES);
+  dup2(1, 9);
+  dup2(open("/dev/null", O_WRONLY), 1);
+  write(1, "discarded\n", 10);
+  pthread_barrier_wait(&barrier);
+  pthread_barrier_wait(&barrier);
+  if (!fork()) _exit(write(1, "discarded\n", 10) + write(9, "child\n", 6));
+  wait(NULL);
+  write(9, "thread\n", 7);
+  return 0;
+}
+
+CASE(thread_with_own_descriptors) {
+  int source = fileno(tmpfile());
+  write(source, "sent\n", 5);
+  pthread_barrier_init(&barrier, 0, 2);
+  for (long uses_close_range = 0; uses_close_range < 2; uses_close_range++) {
+    pthread_t thread;
+    pthread_create(&thread, 0, redirect_own_output, (void *)uses_close_range);
+    pthread_barrier_wait(&barrier);
+    syscall(SYS_sendfile, 1, source, &(off_t){0}, 5);
+    pthread_barrier_wait(&barrier);
+    pthread_join(thread, 0);
+    puts("main");
+  }
 }
