@@ -11,6 +11,9 @@
 #define TIMESPEC(nanoseconds)                                                                      \
   ((struct timespec){(nanoseconds) / NANOSECONDS, (nanoseconds) % NANOSECONDS})
 #define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
+// The processor can also read such pages, but /proc/PID/maps does not say so. A script that tests
+// or scans its readable memory therefore omits that of the shim, which a replay lacks.
+#define OWN_PROTECTION PROT_WRITE
 #define SELF_EXECUTABLE "/proc/self/exe"
 #define MAPPED_FILES "/proc/self/map_files/"
 
@@ -53,9 +56,9 @@ struct process {
   bool catches_termination; // whether the shim handles the TERMINATION_SIGNALS that kill the script
   bool has_changed_directory;
   bool has_unshared_descriptors; // its threads may have different ones, which are not cached
-  bool is_excluded;             // see check_opened_script
-  uint32_t opened_pipe;         // the inode of what a shell last opened, if that is a pipe
-  int changed_descriptor_limit; // exceeds each descriptor with DESCRIPTOR_CHANGED
+  bool is_excluded;              // see check_opened_script
+  uint32_t opened_pipe;          // the inode of what a shell last opened, if that is a pipe
+  int changed_descriptor_limit;  // exceeds each descriptor with DESCRIPTOR_CHANGED
   uint16_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
 };
 
@@ -225,6 +228,7 @@ bool send_mapped_file(struct process *process, int descriptor, struct stat statu
 // record_mappings.c
 extern int mapping_count;
 extern bool has_polled_view, has_sqlite_lock;
+void protect_shadows(int protection);
 void count_wal_open(const char *path);
 bool request_view_refresh(void);
 void refresh_polled_views(struct record_thread *thread, const struct call *call);
@@ -255,6 +259,7 @@ void protect_program(int program);
 const char *get_shim_path(void);
 long open_shim(void);
 void protect_segment(uint64_t address, size_t size, int protection);
+void protect_variables(int protection);
 void initialize_identity(int program, uint64_t *stack, const char *parameters);
 void replace_auxiliary_vector(void);
 bool has_new_pid_namespace(void);

@@ -18,8 +18,15 @@ static void lend_memory(struct record_thread *running) {
   INVOKE(SYS_arch_prctl, ARCH_GET_FS, &running->saved.context.thread_pointer);
   save_floating_point(running, running->process);
   first->next = allocated_threads;
+  // A hardened kernel lets the agent read only the pages with PROT_READ.
+  protect_variables(PROT_READ | PROT_WRITE);
+  protect_shadows(PROT_READ | PROT_WRITE);
   for (struct record_thread *thread = first; thread; thread = thread->next) {
     struct recorded_thread *saved = &thread->saved;
+    INVOKE(SYS_mprotect, thread->scratch, thread->scratch_size, PROT_READ | PROT_WRITE);
+    if (thread != first)
+      INVOKE(SYS_mprotect, (char *)thread - STACK_SIZE, STACK_SIZE + sizeof *thread,
+             PROT_READ | PROT_WRITE);
     saved->next = thread->next ? (uint64_t)&thread->next->saved : 0;
     saved->access = thread->access;
     saved->exit_futex = (uint64_t)thread->exit_futex;

@@ -9,7 +9,7 @@ static struct record_thread *allocate_thread(void) {
   while (thread && thread->is_in_use)
     thread = thread->next;
   if (!thread) {
-    char *memory = (char *)INVOKE(SYS_mmap, 0, STACK_SIZE + sizeof *thread, PROT_READ | PROT_WRITE,
+    char *memory = (char *)INVOKE(SYS_mmap, 0, STACK_SIZE + sizeof *thread, OWN_PROTECTION,
                                   MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (is_error((long)memory))
       return NULL;

@@ -177,7 +177,7 @@ bool reserve_scratch(struct record_thread *thread, size_t size) {
   if (thread->scratch_size)
     INVOKE(SYS_munmap, thread->scratch, thread->scratch_size);
   thread->scratch =
-      (char *)INVOKE(SYS_mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      (char *)INVOKE(SYS_mmap, 0, size, OWN_PROTECTION, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   thread->scratch_size = is_error((long)thread->scratch) ? 0 : ROUND_UP(size, PAGE_SIZE);
   return thread->scratch_size;
 }

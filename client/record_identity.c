@@ -21,6 +21,10 @@ bool is_link_replaced;
 // The only page of the second segment that the file backs. Nothing reads its dynamic section.
 #define SPARE_PAGE (__ehdr_start + ROUND_DOWN(SEGMENTS[1].p_vaddr, PAGE_SIZE))
 
+void protect_variables(int protection) {
+  INVOKE(SYS_mprotect, SPARE_PAGE + PAGE_SIZE, _end - SPARE_PAGE - PAGE_SIZE, protection);
+}
+
 // Returns NULL if no path leads to the shim.
 const char *get_shim_path(void) {
   static char mapped_path[64];

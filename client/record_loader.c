@@ -184,6 +184,7 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   uint32_t ring_descriptor = parameters.ring_descriptor, program = parameters.program;
   mapped_chunk_count = parameters.mapped_chunk_count;
   persistent_denials = parameters.denials;
+  protect_variables(OWN_PROTECTION);
   initial_stack = stack;
   parameter_variable = *slot;
   if (program != NO_PROGRAM) // while few pages of the shim are mapped

@@ -114,7 +114,7 @@ static bool is_small(const struct mapping *mapping) {
 static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
   if (mapping_count == WATCHED_MAPPING_COUNT || start >= end)
     return false;
-  model.shadow = (char *)INVOKE(SYS_mmap, 0, model.shadow_size, PROT_READ | PROT_WRITE,
+  model.shadow = (char *)INVOKE(SYS_mmap, 0, model.shadow_size, OWN_PROTECTION,
                                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (is_error((long)model.shadow))
     model.shadow_size = 0;
@@ -122,6 +122,11 @@ static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
   model.size = ROUND_UP(end - start, PAGE_SIZE);
   mappings[mapping_count++] = model;
   return model.shadow_size;
+}
+
+void protect_shadows(int protection) {
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
+    INVOKE(SYS_mprotect, mapping->shadow, mapping->shadow_size, protection);
 }
 
 static __attribute__((no_caller_saved_registers)) void observe_mutex(void);

@@ -2,6 +2,7 @@
 #include "cases.h"
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/mman.h>
 
 enum { PAGE = 4096, LARGE_SIZE = 2 << 20, READ_WRITE = PROT_READ | PROT_WRITE, MAP_TYPE_DROPPABLE = 8, ADVICE_DONTNEED_LOCKED = 24 };
@@ -166,4 +167,27 @@ CASE(library_of_hooked_function) {
   Dl_info info = {0};
   dladdr(dlsym(RTLD_DEFAULT, "getenv"), &info);
   puts(info.dli_fname ?: "none");
+}
+
+// As the crash report of redis-server does, inverts every word of each readable and writable anonymous mapping twice.
+static void test_anonymous_memory(void) {
+  unsigned long ranges[256][2], count = 0;
+  char line[4096];
+  for (FILE *list = fopen("/proc/self/maps", "r"); fgets(line, sizeof line, list) && count < 256;)
+    if (strstr(line, " rw") && strstr(line, " 00:00 ") && !strstr(line, "[stack]"))
+      sscanf(line, "%lx-%lx", &ranges[count][0], &ranges[count][1]), count++;
+  for (unsigned long index = 0; index < count; index++)
+    for (int pass = 0; pass < 2; pass++)
+      for (volatile long *word = (long *)ranges[index][0]; word < (long *)ranges[index][1]; word++) *word = ~*word;
+}
+
+static void *return_at_once(void *unused) { return NULL; }
+
+CASE(test_of_all_anonymous_memory) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, return_at_once, NULL);
+  pthread_join(thread, NULL);
+  map_file(PAGE, PAGE, PROT_READ, MAP_SHARED);
+  test_anonymous_memory();
+  puts("passed");
 }
