@@ -332,4 +332,5 @@ struct program {
 bool read_program(int descriptor, struct program *program);
 int find_obstacle(int descriptor, struct program *program);
 bool reserve_scratch(struct record_thread *thread, size_t size);
+long invoke_unrecorded_exec(struct record_thread *thread, long number, const uint64_t *arguments);
 long execute_exec(struct record_thread *thread, const struct call *call);

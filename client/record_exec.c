@@ -272,8 +272,9 @@ static void execute_launcher(struct record_thread *thread, const char *path,
   size_t size = (count_strings((const char **)arguments[1]) + 1) * sizeof path;
   if (reserve_scratch(thread, sizeof prefix + size) &&
       copy_checked(thread->scratch + sizeof prefix, (void *)arguments[1], size) >= 0)
-    invoke_exec(thread, SYS_execve,
-                ARGUMENTS(*prefix, memcpy(thread->scratch, prefix, sizeof prefix), arguments[2]));
+    invoke_unrecorded_exec(
+        thread, SYS_execve,
+        ARGUMENTS(*prefix, memcpy(thread->scratch, prefix, sizeof prefix), arguments[2]));
 }
 
 // Returns whether the file of descriptor has a path. It may be deleted, hidden or have no name.
@@ -332,5 +333,5 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
   if (plan.is_linkable && IS_PERMITTED(HELPERS) && !has_foreign_root && is_launcher_current())
     execute_launcher(thread, path, arguments);
-  return invoke_exec(thread, call->number, call->arguments);
+  return invoke_unrecorded_exec(thread, call->number, call->arguments);
 }

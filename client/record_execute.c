@@ -103,11 +103,17 @@ long execute_with_path(struct record_thread *thread, struct call *call) {
   return result;
 }
 
+#define RESERVED_SIZE (RING_MAPPING_SIZE + (1 << 20))
+
+static uint64_t get_script_limit(uint64_t limit) {
+  return limit != RLIM_INFINITY && limit & 1 && limit > RESERVED_SIZE ? limit - RESERVED_SIZE - 1
+                                                                      : limit;
+}
+
 // The kernel counts the shim's mappings against RLIMIT_AS, so its limit is higher than the
 // script's if the hard limit allows that. A limit that was raised is odd.
 OUT_OF_LINE long exchange_address_space_limit(UNUSED struct record_thread *thread,
                                               uint64_t new_limit, uint64_t old_limit) {
-  const uint64_t reserved_size = RING_MAPPING_SIZE + (1 << 20);
   uint64_t limits[2] = {0}, raised[2], previous[2];
   if (new_limit && copy_checked(limits, (void *)new_limit, sizeof limits) < 0)
     return -EFAULT;
@@ -115,15 +121,28 @@ OUT_OF_LINE long exchange_address_space_limit(UNUSED struct record_thread *threa
     return -EINVAL;
   INVOKE(SYS_prlimit64, 0, RLIMIT_AS, 0, previous);
   for (int index = 0; index < 2; index++) {
-    raised[index] = (limits[index] + MIN(reserved_size, RLIM_INFINITY - limits[index])) | 1;
+    raised[index] = (limits[index] + MIN(RESERVED_SIZE, RLIM_INFINITY - limits[index])) | 1;
     if (limits[index] <= previous[1] && raised[index] > previous[1] && !(previous[1] & 1))
       raised[index] = limits[index];
   }
   long result = new_limit ? INVOKE(SYS_prlimit64, 0, RLIMIT_AS, raised, 0) : 0;
   for (int index = 0; index < 2; index++)
-    if (previous[index] != RLIM_INFINITY && previous[index] & 1 && previous[index] > reserved_size)
-      previous[index] -= reserved_size + 1;
+    previous[index] = get_script_limit(previous[index]);
   return result ?: copy_result(old_limit, previous, sizeof previous);
+}
+
+// Makes an exec after which the shim is not mapped, with the script's own soft RLIMIT_AS. The hard
+// limit stays, as it could not be raised again if the exec failed.
+long invoke_unrecorded_exec(struct record_thread *thread, long number, const uint64_t *arguments) {
+  uint64_t raised[2];
+  bool is_lowered =
+      IS_PERMITTED(LIMITS) && IS_PERMITTED(UNFILTERED) &&
+      !INVOKE(SYS_prlimit64, 0, RLIMIT_AS, 0, raised) && get_script_limit(raised[0]) != raised[0] &&
+      !INVOKE(SYS_prlimit64, 0, RLIMIT_AS, ARGUMENTS(get_script_limit(raised[0]), raised[1]), 0);
+  long result = invoke_exec(thread, number, arguments);
+  if (is_lowered)
+    INVOKE(SYS_prlimit64, 0, RLIMIT_AS, raised, 0);
+  return result;
 }
 
 // Makes a getrlimit or setrlimit of RLIMIT_AS, or such a prlimit64 with a process ID.

@@ -195,8 +195,12 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
     text += parameters.ring_path_size;
   }
   struct rlimit limit;
-  if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit))
+  if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit) &&
+      exchange_address_space_limit(NULL, (uint64_t)&limit, 0)) {
+    // The shim of an enclosing script has raised the hard limit already.
+    exchange_address_space_limit(NULL, 0, (uint64_t)&limit);
     exchange_address_space_limit(NULL, (uint64_t)&limit, 0);
+  }
 
   // Remove the parameters from the environment by moving its terminator and the auxiliary vector
   // down.

@@ -94,3 +94,25 @@ func TestNestedScriptReplaysBetweenExecAndWait(t *testing.T) {
 		t.Errorf("recorded %q and replayed %q, expected the numbers 1 to 7 in order", recorded, replayed)
 	}
 }
+
+// recordWithLinkedSudo returns the output of script, which root runs as the run "case".
+func recordWithLinkedSudo(t *testing.T, script string) (output, replayed string) {
+	t.Helper()
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skipf("a private sudoers file needs root and a mount namespace: %v", err)
+	}
+	home := startSharedCluster(t, "[recording]\nlink_sudo = true\n")
+	command := home.NewProgramCommand("unshare", "--mount", "--propagation", "private", "sh", "-ec", setUpScript+privateSudoScript)
+	command.Env = append(command.Env, "REPRISE="+home.Binary, "CALLER=root", "RULES=ALL", "SCRIPT="+script)
+	output = testcluster.RequireOutput(t, command)
+	return output, home.RequireSuccess("replay", "case")
+}
+
+// A command line with a variable is not linked.
+func TestCommandOfSudoGetsTheAddressSpaceLimit(t *testing.T) {
+	const script = `ulimit -v 400000; for options in "-u root" "-u daemon" A=1; do sudo $options sh -c 'ulimit -v'; done; ulimit -v`
+	output, replayed := recordWithLinkedSudo(t, script)
+	if output != strings.Repeat("400000\n", 4) || strings.Count(replayed, "400000") != 3 {
+		t.Errorf("recorded %q and replayed %q, expected the limit 400000 four times, and three times in the replay", output, replayed)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/knownissue"
 )
@@ -48,4 +49,15 @@ os.kill(agent, signal.SIGCONT)`, strconv.Itoa(cluster.GetNode("agent").PID), clu
 		err = fmt.Errorf("the script allocated %d MiB of its limit of 64 MiB for the ring", mebibyteCount)
 	}
 	knownissue.ExpectFailure(t, "ring-counts-against-memory-limit", "the script allocated", err)
+}
+
+// The kernel itself executes an execveat that is relative to a directory.
+func TestFailedUnrecordedExecLeavesTheAddressSpaceLimit(t *testing.T) {
+	const script = `
+import ctypes, mmap, resource
+resource.setrlimit(resource.RLIMIT_AS, (128 << 20, 128 << 20))
+print(ctypes.CDLL(None).syscall(322, 1, b"absent", None, None, 0), len(mmap.mmap(-1, 32 << 20, mmap.MAP_PRIVATE)) >> 20)`
+	if _, outcome := shimtest.Record(t, python, "-c", script); outcome.Stdout != "-1 32\n" {
+		t.Errorf("the outcome is %+v, expected a failed exec and a mapping of 32 MiB", outcome)
+	}
 }
