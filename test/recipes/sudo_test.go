@@ -1,12 +1,14 @@
 package recipes
 
 import (
+	"fmt"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // privateSudoScript gives the mount namespace its own /etc, in which $RULES is the policy for the user nobody.
@@ -115,4 +117,13 @@ func TestCommandOfSudoGetsTheAddressSpaceLimit(t *testing.T) {
 	if output != strings.Repeat("400000\n", 4) || strings.Count(replayed, "400000") != 3 {
 		t.Errorf("recorded %q and replayed %q, expected the limit 400000 four times, and three times in the replay", output, replayed)
 	}
+}
+
+func TestLinkedSudoKeepsItsCommandLine(t *testing.T) {
+	const script = `sudo sh -c 'xargs -0 echo </proc/$PPID/cmdline'; true`
+	var err error
+	if output, _ := recordWithLinkedSudo(t, script); !strings.HasPrefix(output, "sudo sh -c") {
+		err = fmt.Errorf("the command line is %q, expected that of the script", output)
+	}
+	knownissue.ExpectFailure(t, "linked-sudo-changes-command-line", "record --run case", err)
 }
