@@ -32,40 +32,6 @@ LABEL(issue_pseudo_call)
   mov $FRAME_PENDING, %r11d
   jmp save_frame
 
-// Zeroes location if it holds an address in the shim. r10 is the size of that range.
-.macro clear_shim_address location
-  lea _end(%rip), %r11
-  sub \location, %r11
-  cmp %r10, %r11
-  jae 9f
-  movq $0, \location
-9:
-.endm
-
-// long leave_hook(result): the tail call of a hook that has used the script's stack. The shim is
-// elsewhere at replay, so its addresses must not reach the script's uninitialized variables.
-#define HOOK_STACK_SIZE 768
-LABEL(leave_hook)
-LABEL(leave_int_hook)
-  .cfi_startproc
-  mov %rdi, %rax
-  lea _end(%rip), %r10
-  lea __ehdr_start(%rip), %r11
-  sub %r11, %r10
-  lea -HOOK_STACK_SIZE(%rsp), %rdi
-1:
-  clear_shim_address (%rdi)
-  add $8, %rdi
-  cmp %rsp, %rdi
-  jb 1b
-  .irp register, rcx, rdx, rsi, r8, r9 // lazy binding saves them on the stack
-  clear_shim_address %\register
-  .endr
-  xor %r10d, %r10d
-  xor %r11d, %r11d
-  ret
-  .cfi_endproc
-
 // The registers are those of a syscall instruction, which may clobber rcx and r11.
 // rcx holds the return address.
 LABEL(enter_shim)

@@ -113,6 +113,7 @@
 #define FEATURE_EXTENDED_STATE 0x2000
 #define FEATURE_COPY_CALLS 0x4000
 #define FEATURE_CHECKED_COPIES 0x400000
+#define FEATURE_HIDDEN_FRAMES 0x2000000
 #define FEATURE_AES_KEYS 0x200000
 #define FEATURE_SERIAL_BLAS 0x8000
 #define PSEUDO_CALL_BIT 0x20
@@ -2069,6 +2070,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(LOOKUP, mmap, "mmap", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, copy_file_range, "copy_file_range", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, _dl_find_object, "_dl_find_object", true && HAS_FEATURE(0x800000), ) \
+  X(LOOKUP, munmap, "munmap", true && HAS_FEATURE(0x2000000), ) \
   X(CUSTOM, backtrace, "backtrace", true && HAS_FEATURE(0x2000000), ) \
   X(ARGUMENT, dladdr, "dladdr", true && HAS_FEATURE(0x1000000), resolve_hook_stub(a), b, c, d, e) \
   X(ARGUMENT, dladdr1, "dladdr1", true && HAS_FEATURE(0x1000000), resolve_hook_stub(a), b, c, d, e) \

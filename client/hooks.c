@@ -64,8 +64,24 @@ void *find_address(char *image, size_t size, const char *name) {
 
 typedef long function(long, long, long, long);
 
-long leave_hook(long result);
-int leave_int_hook(int result); // the same code in entry.S, as a conversion prevents a tail call
+// The shim is at another address at replay, so its addresses must not reach the script's
+// uninitialized variables. These macros must follow a call in the same function. They write only
+// the word that this call wrote, and keep the frame's contents, on which earlier recordings depend.
+// `inline` keeps the compiler from counting the instructions, which would change its inlining.
+#define CLEAR_AFTER(value, instructions, ...)                                                      \
+  ({                                                                                               \
+    __auto_type kept_value = (value);                                                              \
+    __asm__ volatile inline("testl %1, %0; jz 1f; movq $0, -8(%%rsp);" instructions "1:"           \
+                            :                                                                      \
+                            : "m"(features), "i"(FEATURE_HIDDEN_FRAMES)                            \
+                            : __VA_ARGS__);                                                        \
+    kept_value;                                                                                    \
+  })
+#define CLEAR_RETURN_ADDRESS(value) CLEAR_AFTER(value, "", "cc")
+// Also zeroes the registers that lazy binding saves on the stack.
+#define CLEAR_CALL_RESIDUE(value)                                                                  \
+  CLEAR_AFTER(value, ".irp name, rcx, rdx, rsi, rdi, r8, r9; xor %%\\name, %%\\name; .endr;",      \
+              "rcx", "rdx", "rsi", "rdi", "r8", "r9")
 
 // Issues a pseudo-call after a function has succeeded. The random generator thus also runs
 // during replay, where it allocates the same memory, and its output is then replaced.
@@ -74,18 +90,20 @@ int leave_int_hook(int result); // the same code in entry.S, as a conversion pre
     int result = original_##name(a, b, c, d);                                                      \
     if (result > 0)                                                                                \
       issue_pseudo_call(__VA_ARGS__);                                                              \
-    return leave_int_hook(result);                                                                 \
+    return CLEAR_CALL_RESIDUE(result);                                                             \
   }
 
 // Returns the descriptor argument of CALL_TLS_READ and CALL_TLS_WRITE; see event.GetHelloID.
 static __attribute__((noinline)) int identify_connection(long session, function *get_descriptor,
                                                          function *is_server,
                                                          function *get_random) {
-  int descriptor = get_descriptor(session, 0, 0, 0), random_bits = 0;
+  int descriptor = CLEAR_RETURN_ADDRESS(get_descriptor(session, 0, 0, 0)), random_bits = 0;
   if (descriptor >= 0 || !is_server || !get_random)
     return descriptor;
   get_random(session, (long)&random_bits, sizeof random_bits, 0);
-  return (int)is_server(session, 0, 0, 0) ? -2 : -3 - (int)(random_bits & HELLO_ID_MASK);
+  return (int)CLEAR_RETURN_ADDRESS(is_server(session, 0, 0, 0))
+             ? -2
+             : -3 - (int)(random_bits & HELLO_ID_MASK);
 }
 
 // Other threads run during a long function that allocates nothing and touches only its arguments.
@@ -94,23 +112,23 @@ static __attribute__((noinline)) int identify_connection(long session, function 
     if (secret_size)                                                                               \
       issue_pseudo_call(b, secret_size, 0, 0, CALL_CIPHER_KEY);                                    \
     if ((size_t)(input_size) < MIN_PARALLEL_SIZE)                                                  \
-      return leave_int_hook(original_##name(a, b, c, 0));                                          \
+      return CLEAR_CALL_RESIDUE(original_##name(a, b, c, 0));                                      \
     issue_pseudo_call(PARALLEL_FUNCTION, 0, 0, 0, CALL_PARALLEL);                                  \
     int result = original_##name(a, b, c, 0);                                                      \
     issue_pseudo_call(PARALLEL_NONE, 0, 0, 0, CALL_PARALLEL);                                      \
-    return leave_int_hook(result);                                                                 \
+    return CLEAR_CALL_RESIDUE(result);                                                             \
   }
 
 // Some libraries set the key again for each packet, so recent keys are not reported.
 static void report_key(long context, long key, long iv, function *size_key, function *size_iv) {
   static uint64_t recent_keys[8], key_count;
-  int key_size = key && size_key ? size_key(context, 0, 0, 0) : 0;
+  int key_size = key && size_key ? CLEAR_RETURN_ADDRESS(size_key(context, 0, 0, 0)) : 0;
   for (int index = 0; key_size >= 8 && index < 8; index++)
     if (recent_keys[index] == *(uint64_t *)key)
       return;
   if (key_size >= 8)
     recent_keys[key_count++ % 8] = *(uint64_t *)key;
-  int iv_size = iv && size_iv ? size_iv(context, 0, 0, 0) : 0;
+  int iv_size = iv && size_iv ? CLEAR_RETURN_ADDRESS(size_iv(context, 0, 0, 0)) : 0;
   issue_pseudo_call(key, MAX(key_size, 0), iv, MAX(iv_size, 0), CALL_CIPHER_KEY);
 }
 #define DEFINE_CIPHER_HOOK(name, is_reported, ...)                                                 \
@@ -118,7 +136,7 @@ static void report_key(long context, long key, long iv, function *size_key, func
     int result = ((typeof(hook_##name) *)(void *)original_##name)(a, b, c, d, e, f);               \
     if (result > 0 && (is_reported))                                                               \
       report_key(a, __VA_ARGS__);                                                                  \
-    return leave_int_hook(result);                                                                 \
+    return CLEAR_CALL_RESIDUE(result);                                                             \
   }
 
 // The third word of glibc's sem_t is nonzero if other processes may use it.
@@ -130,11 +148,11 @@ static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; 
       return original_##name(a, b, c, 0);                                                          \
     long result = issue_pseudo_call(a, clock, deadline, 0, call);                                  \
     if (!result)                                                                                   \
-      return leave_hook(0);                                                                        \
+      return CLEAR_CALL_RESIDUE(0);                                                                \
     if (result == -ECANCELED) /* a tail call, which needs no unwind tables */                      \
       return original_pthread_testcancel(0, 0, 0, 0);                                              \
     *(int *)original___errno_location(0, 0, 0, 0) = -result;                                       \
-    return leave_hook(-1);                                                                         \
+    return CLEAR_CALL_RESIDUE(-1);                                                                 \
   }
 
 // A call of a few frequent functions is a step, at which a thread can be preempted so that replay
@@ -173,25 +191,43 @@ void (*mutex_observer)(void);
   DEFINE_##kind##_HOOK(name, __VA_ARGS__)
 HOOKED_FUNCTIONS(DEFINE_HOOK)
 
-static long hook_sem_getvalue(long semaphore, int *value) {
+static int hook_sem_getvalue(long semaphore, int *value) {
   if (!is_shared_semaphore(semaphore))
     return original_sem_getvalue(semaphore, (long)value, 0, 0);
   *value = issue_pseudo_call(semaphore, 0, 0, 0, CALL_SEMAPHORE_VALUE);
-  return leave_hook(0);
+  return CLEAR_CALL_RESIDUE(0);
 }
 
 // Gives defaults to variables that libraries read. The script's environment does not change.
 #define MATCH_VARIABLE(variable, value, bit) HAS_FEATURE(bit) && is_equal(name, variable) ? value:
-static long hook_getenv(const char *name) {
+static __attribute__((noipa)) const char *get_variable(const char *name) {
   // OpenBLAS's threads spin for each other, so it gets one even if the script asks for more. It
   // reads these two variables in this order, and other callers get the real value.
   static bool is_called_by_openblas;
   is_called_by_openblas |=
       is_equal(name, "OPENBLAS_THREAD_TIMEOUT") && HAS_FEATURE(FEATURE_SERIAL_BLAS);
   if (is_equal(name, "OPENBLAS_NUM_THREADS") && EXCHANGE(is_called_by_openblas, false))
-    return leave_hook((long)"1");
-  return leave_hook(original_getenv((long)name, 0, 0, 0)
-                        ?: (long)(DEFAULT_VARIABLES(MATCH_VARIABLE) NULL));
+    return "1";
+  return (char *)original_getenv((long)name, 0, 0, 0) ?: DEFAULT_VARIABLES(MATCH_VARIABLE) NULL;
+}
+
+// Compares with immediate operands, so it needs no stack and no address of the shim.
+static inline __attribute__((always_inline)) bool has_prefix_literal(const char *name,
+                                                                     const char *prefix) {
+#pragma GCC unroll 32
+  for (size_t index = 0; index < __builtin_strlen(prefix); index++)
+    if (name[index] != prefix[index])
+      return false;
+  return true;
+}
+
+// Makes only tail calls, so most names leave the stack as it is without recording.
+#define HAS_VARIABLE_PREFIX(variable, ...) || has_prefix_literal(name, variable)
+static const char *hook_getenv(const char *name) {
+  if (!HAS_FEATURE(FEATURE_HIDDEN_FRAMES) || has_prefix_literal(name, "OPENBLAS_")
+                                                 DEFAULT_VARIABLES(HAS_VARIABLE_PREFIX))
+    return get_variable(name);
+  return (char *)original_getenv((long)name, 0, 0, 0);
 }
 
 // The unwinder of libgcc gets the tables for an address from this function of glibc 2.35.
@@ -222,14 +258,14 @@ static long hook_backtrace(uint64_t *frames, int max_count) {
     for (uint64_t *frame = (uint64_t *)buffer; found_count-- > 0 && count < max_count; frame++)
       if (!is_shim_address(*frame))
         frames[count++] = *frame;
-    issue_pseudo_call(buffer, size, 0, 0, SYS_munmap);
+    original_munmap(buffer, size, 0, 0); // a pseudo-call is unsafe after stop_recording
   }
-  return count ? leave_hook(count) : original_backtrace((long)frames, max_count, 0, 0);
+  return count ? CLEAR_CALL_RESIDUE(count) : original_backtrace((long)frames, max_count, 0, 0);
 }
 
 static long set_errno(long result) {
   if (result < 0)
-    *(int *)original___errno_location(0, 0, 0, 0) = -result;
+    *(int *)CLEAR_CALL_RESIDUE(original___errno_location(0, 0, 0, 0)) = -result;
   return result < 0 ? -1 : result;
 }
 
@@ -266,9 +302,8 @@ static long copy_bytes(int source, long *source_offset, int target, long *target
 size_t recorded_copy_size;
 
 // The system call is disabled, since no event would have its bytes. The pseudo-call copies none.
-static inline __attribute__((always_inline)) long copy_range(int source, long *source_offset,
-                                                             int target, long *target_offset,
-                                                             size_t size, unsigned flags) {
+static long hook_copy_file_range(int source, long *source_offset, int target, long *target_offset,
+                                 size_t size, unsigned flags) {
   struct stat from, to;
   if (issue_pseudo_call(source, (long)&from, 0, 0, SYS_fstat) ||
       issue_pseudo_call(target, (long)&to, 0, 0, SYS_fstat))
@@ -293,20 +328,16 @@ static inline __attribute__((always_inline)) long copy_range(int source, long *s
   if (issue_pseudo_call(target, F_GETFL, 0, 0, SYS_fcntl) & O_APPEND)
     return set_errno(-EBADF);
   limit = MIN(limit, MAX(remaining_size, recorded_copy_size));
-  return set_errno(copy_bytes(source, source_offset, target, target_offset, MIN(size, limit)));
-}
-
-static long hook_copy_file_range(int source, long *source_offset, int target, long *target_offset,
-                                 size_t size, unsigned flags) {
-  return leave_hook(copy_range(source, source_offset, target, target_offset, size, flags));
+  return CLEAR_CALL_RESIDUE(
+      set_errno(copy_bytes(source, source_offset, target, target_offset, MIN(size, limit))));
 }
 
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
 DEFINE_HOOK(STEP, copy, , )
 static function *copy_stub;
-static long hook_memcpy(void) {
+static function *hook_memcpy(void) {
   original_copy = (function *)original_memcpy(0, 0, 0, 0);
-  return leave_hook((long)copy_stub);
+  return CLEAR_CALL_RESIDUE(copy_stub);
 }
 
 // Each hook takes the first library that defines its function. A null hook only looks that up.

@@ -8,7 +8,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
 	"reprise/testbed/knownissue"
 )
@@ -88,4 +90,31 @@ func TestUnwinderSeesNoShimAddress(t *testing.T) {
 		err = result.Divergence
 	}
 	knownissue.ExpectFailure(t, "unwinder-sees-hook-frames", "the call differs", err)
+}
+
+func compileHookSafety(t *testing.T) string {
+	t.Helper()
+	return runCompiler(t, `gcc -O0 -w -pthread -Wl,-z,now -o "$0" testdata/hook_safety.c`)
+}
+
+func TestHookDoesNotCrashTheProgram(t *testing.T) {
+	t.Parallel()
+	program := compileHookSafety(t)
+	for _, name := range []string{"guard_page", "traced_threads"} {
+		if _, outcome := shimtest.Record(t, program, name); outcome.WaitStatus != 0 {
+			t.Errorf("the wait status of %s is %#x, expected 0", name, outcome.WaitStatus)
+		}
+	}
+}
+
+// An earlier recording holds these words if the program wrote uninitialized bytes.
+func TestGetenvKeepsItsFrameWithEarlierFeatures(t *testing.T) {
+	t.Parallel()
+	options := shimtest.Options{Ring: ring.DefaultParameters}
+	options.Ring.Features = event.FeatureHiddenFrames - 1
+	log, outcome := shimtest.RecordWith(t, options, compileHookSafety(t), "getenv_frame")
+	if expected := "1 2 0\n"; outcome.Stdout != expected {
+		t.Errorf("the frame holds %q, expected %q", outcome.Stdout, expected)
+	}
+	requireReproduced(t, log, outcome)
 }

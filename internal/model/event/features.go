@@ -63,7 +63,7 @@ const (
 	FeatureUnwindTables
 	// FeatureResolvedStubs says that dladdr finds the library of a hooked function.
 	FeatureResolvedStubs
-	// FeatureHiddenFrames says that backtrace omits the frames of hooks.
+	// FeatureHiddenFrames says that backtrace omits the frames of hooks, and that hooks zero their return addresses.
 	FeatureHiddenFrames
 
 	// AllFeatures are those of this release.

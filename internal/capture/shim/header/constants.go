@@ -130,6 +130,7 @@ var constants = []constant{
 	{"FEATURE_EXTENDED_STATE", uint64(event.FeatureExtendedState)},
 	{"FEATURE_COPY_CALLS", uint64(event.FeatureCopyCalls)},
 	{"FEATURE_CHECKED_COPIES", uint64(event.FeatureCheckedCopies)},
+	{"FEATURE_HIDDEN_FRAMES", uint64(event.FeatureHiddenFrames)},
 	{"FEATURE_AES_KEYS", uint64(event.FeatureAESKeys)},
 	{"FEATURE_SERIAL_BLAS", uint64(event.FeatureSerialBLAS)},
 	{"PSEUDO_CALL_BIT", shm.PseudoCallBit},

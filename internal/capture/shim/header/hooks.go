@@ -92,6 +92,7 @@ var libcFunctions = []hookedFunction{
 	{"LOOKUP", "mmap", "", event.FeatureCopyCalls},
 	{"CUSTOM", "copy_file_range", "", event.FeatureCopyCalls},
 	{"CUSTOM", "_dl_find_object", "", event.FeatureUnwindTables},
+	{"LOOKUP", "munmap", "", event.FeatureHiddenFrames},
 	{"CUSTOM", "backtrace", "", event.FeatureHiddenFrames},
 	{"ARGUMENT", "dladdr", "resolve_hook_stub(a), b, c, d, e", event.FeatureResolvedStubs},
 	{"ARGUMENT", "dladdr1", "resolve_hook_stub(a), b, c, d, e", event.FeatureResolvedStubs},
