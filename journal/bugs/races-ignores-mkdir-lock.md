@@ -1,13 +1,11 @@
-# `races` listed the requests under a `mkdir` lock
+# Open: `races-ignores-mkdir-lock`
 
 **Found by** an independent test of the fixes.
 
-**Symptom.** Each key under the lock had an "overwritten write", and the directory a "lost update". Under `flock` the first was reported too.
+**Symptom.** Each key under a `mkdir` or `O_EXCL` lock is listed as a race. Under `flock` an "overwritten write" was reported too.
 
-**Cause.** Only decoded locks had intervals. Anomalies were listed without a check for a common lock.
+**Cause.** Only decoded locks have intervals. Anomalies were listed without a check for a common lock.
 
-**Fix.** An exclusive creation takes a lock if another actor creates that path too, and the creator removes it itself. It overwrites nothing. A write that the next holder of a lock replaces is no anomaly.
+**Fix.** The `flock` case is fixed, and an exclusive creation is no lost update. An attempt to take each shared exclusive creation for a lock [hid real races](races-takes-mkdir-p-for-a-lock.md), and was undone. A fix needs evidence that `EEXIST` stops the script.
 
-**Cost.** `why` does not use these intervals to name a broken lock, since a work directory that another script removes leaves the same recording. Where a [limit](../../docs/why.md#limits) drops the calls on the path, the lock is not seen.
-
-**Test.** `TestExclusiveCreationIsALock`.
+**Test.** `TestExclusiveCreationIsALock` is expected to fail.

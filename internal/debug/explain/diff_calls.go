@@ -76,11 +76,11 @@ func (e *Explainer) readCallOutcomes(ctx context.Context, processIndex int) (*ca
 				attempts[description.ID] = newConnectOperation(record)
 				outcomes.connects = append(outcomes.connects, attempts[description.ID])
 			}
-			if attempt := attempts[description.ID]; attempt != nil && errno != 0 && record.IsError() &&
+			if attempt := attempts[description.ID]; isConnectionEstablished(record) {
+				delete(attempts, description.ID)
+			} else if attempt != nil && errno != 0 && record.IsError() &&
 				(call == unix.SYS_CONNECT || call == unix.SYS_GETSOCKOPT || errno == unix.ECONNREFUSED) {
 				attempt.Outcome, attempt.Errno = protocol.OutcomeFailed, errno
-			} else if record.Access != nil && errno == 0 && (record.Access.IsSend() || record.Access.IsReceive()) {
-				delete(attempts, description.ID)
 			}
 		case record.Access == nil && errno == 0 && call == unix.SYS_GETDENTS64:
 			hasEntry[description.ID] = hasEntry[description.ID] || hasDirectoryEntry(record.Event.Buffers.Find(event.RoleStruct))
@@ -89,6 +89,16 @@ func (e *Explainer) readCallOutcomes(ctx context.Context, processIndex int) (*ca
 		}
 		return true, nil
 	})
+}
+
+// isConnectionEstablished reports whether the result of record, a call on a stream socket, shows that its connect had succeeded.
+func isConnectionEstablished(record *inspect.Record) bool {
+	errno := record.GetErrno()
+	if errno == 0 {
+		return record.Access != nil && (record.GetCall() == unix.SYS_CONNECT || record.Access.IsSend() || record.Access.IsReceive())
+	}
+	// A reset during the handshake gives ECONNREFUSED.
+	return errno == unix.EISCONN || record.GetCall() == unix.SYS_GETSOCKOPT && (errno == unix.ECONNRESET || errno == unix.EPIPE)
 }
 
 func newConnectOperation(record *inspect.Record) *graph.Operation {

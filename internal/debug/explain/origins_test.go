@@ -3,6 +3,7 @@ package explain
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/replay/counterfactual"
+	"reprise/testbed/knownissue"
 )
 
 func TestExpressionThatDiscardsTheStoredValueLosesAWrite(t *testing.T) {
@@ -40,6 +42,10 @@ func TestExpressionThatDiscardsTheStoredValueLosesAWrite(t *testing.T) {
 		{setCount, "name = jsonb_set(jsonb_set(name, '{count}', to_jsonb(1), true), '{site}', '2')", true},
 		{setCount, "name = jsonb_set(name, '{site}', '1')", false},
 		{setCount, "name = jsonb_set(name, '{count}', to_jsonb((name->>'count')::int + 1))", false},
+		{"name = jsonb_set(name, '{999999}', '2')", "name = jsonb_set(name, '{999999}', '1')", false},
+		{"name = jsonb_set(name, '{hosts, -99}', '2')", "name = jsonb_set(name, '{hosts, -99}', '1')", false},
+		{"name = json_set(name, '$.hosts[99]', 2)", "name = json_set(name, '$.hosts[99]', 1)", false},
+		{"name = jsonb_set(name, '{0,eth0}', '2')", "name = jsonb_set(name, '{0,eth0}', '1')", true},
 		{"name[1] = 'y'", "name[1] = 'x'", true},
 		{"name[1] = 'y'", "name[2] = 'x'", false},
 		{"name[1] = 'y'", "name[1] = name[1] || 'x'", false},
@@ -79,6 +85,14 @@ func TestOnlyASignalOfTheScriptIsATimeout(t *testing.T) {
 		"sent by the parent":      {addSupervisor(false, true), `cause: timeout \(confirmed`, "no recorded call"},
 		"forwarded by the parent": {addSupervisor(true, true), killed, "time[ds] out"},
 		"sent to the child":       {addSupervisor(false, false), killed, "time[ds] out"},
+		"sent to another child": {func(a, _, _ script) {
+			child := script{a.setSecond(0.9).ForkChild()}
+			grandchild := script{child.ForkChild()}
+			addWait(a)
+			child.setSecond(4.9).SendSignal(grandchild.Process, unix.SIGTERM).ExitProcess(0)
+			grandchild.setSecond(4.91).EndProcess(int64(unix.SIGTERM))
+			a.setSecond(5).EndProcess(int64(unix.SIGTERM))
+		}, killed, "time[ds] out"},
 		"handled": {func(a, _, _ script) {
 			addWait(a).setSecond(5).ExitAccess(-int(unix.EINTR), nil).HandleSignal(unix.SIGTERM, &eventtest.Process{}).ExitProcess(1)
 		}, killed, "time[ds] out"},
@@ -134,6 +148,7 @@ func TestExclusiveCreationIsALock(t *testing.T) {
 			}
 		}
 	}
+	var lockError error
 	for name, test := range map[string]struct {
 		createPath            func(script, unix.Errno)
 		removal               event.Call
@@ -159,8 +174,91 @@ func TestExclusiveCreationIsALock(t *testing.T) {
 		for _, race := range list.Races {
 			keys = append(keys, fmt.Sprint(race.Key, " ", race.Anomaly, " ", race.First.Text, " ", race.Second.Text))
 		}
-		if test.isProtected && (len(keys) > 0 || list.ProtectedCount != 1) || !test.isProtected && !strings.Contains(fmt.Sprint(keys), "count") {
-			t.Errorf("%s: the races are on %q and ProtectedCount is %d, expected isProtected = %t", name, keys, list.ProtectedCount, test.isProtected)
+		if test.isProtected && (len(keys) > 0 || list.ProtectedCount != 1) {
+			lockError = fmt.Errorf("%s: the races are on %q and ProtectedCount is %d, expected no race", name, keys, list.ProtectedCount)
+		} else if !test.isProtected && !strings.Contains(fmt.Sprint(keys), "count") {
+			t.Errorf("%s: the races are on %q, expected one on count", name, keys)
+		}
+	}
+	knownissue.ExpectFailure(t, "races-ignores-mkdir-lock", "expected no race", lockError)
+}
+
+func TestSharedScratchDirectoryHidesNoRace(t *testing.T) {
+	log := eventtest.NewLog()
+	for index, name := range []string{"a", "b"} {
+		client := inspecttest.AddClient(log, name)
+		path := eventtest.NewBuffers(event.RolePath, "/work/scratch")
+		script{client.Process}.setSecond(float64(index+1)).EnterAccess(unix.SYS_MKDIR, path).ExitAccess(0, nil)
+		client.ReadKey("count", fmt.Sprint(index))
+		client.WriteKey("count", fmt.Sprint(index+1))
+		client.EnterAccess(unix.SYS_RMDIR, path).ExitAccess(0, nil)
+	}
+	list := inspecttest.RequireValue(newTestExplainer(t, log).ListRaces(t.Context(), nil, 0))
+	if list.ProtectedCount != 0 || !slices.ContainsFunc(list.Races, func(race Race) bool { return race.Key == "count" }) {
+		t.Errorf("the result is %+v, expected a race on count and no protected conflict", list)
+	}
+}
+
+func TestAppendBeforeTheOnlyReadIsNoStaleRead(t *testing.T) {
+	for _, hasEarlierRead := range []bool{false, true} {
+		log := eventtest.NewLog()
+		a, b, c := addScript(log, "a"), addScript(log, "b"), addScript(log, "c")
+		a.Argv = []string{"python3", "/work/a.py"}
+		a.setSecond(0.5).OpenFile(3, "/work", unix.O_RDONLY|unix.O_DIRECTORY).AddInput(unix.SYS_GETDENTS64, 0, nil, 3).CloseDescriptor(3)
+		forbidden := "was working with it|old state"
+		if hasEarlierRead {
+			a.OpenFile(3, "/work/data/hosts", unix.O_RDONLY).ReadPayload(3, "first\n").CloseDescriptor(3)
+			forbidden = "acts on the old state"
+		}
+		b.setSecond(1).OpenFile(4, "/work/data/hosts", unix.O_WRONLY|unix.O_APPEND).WritePayload(4, "second\n")
+		c.setSecond(2).OpenFile(4, "/work/data/hosts", unix.O_WRONLY|unix.O_APPEND).WritePayload(4, "third\n")
+		a.setSecond(3).OpenFile(5, "/work/data/hosts", unix.O_RDONLY).ReadPayload(5, "first\nsecond\nthird\n").ExitProcess(1)
+		explainer := newTestExplainer(t, log)
+		explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
+			return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
+				isRemoved := len(trial.Files) > 0 && string(trial.Files[0].Content) == "first\nthird\n"
+				return counterfactual.Result{HasExited: true, ExitCode: map[bool]int{false: 1}[isRemoved], AppliedCount: 1}
+			})
+		}
+		requireStatements(t, explainer, " b (wrote|changed)", forbidden)
+	}
+}
+
+func TestReadAfterARollbackIsNotOnAnotherConnection(t *testing.T) {
+	log := eventtest.NewLog()
+	a := addScript(log, "a").connectPostgres()
+	a.setSecond(1).runStatement("BEGIN", "BEGIN", "T")
+	a.runStatement("UPDATE hosts SET name = 'edge' WHERE id = 1", "UPDATE 1", "T")
+	a.runStatement("ROLLBACK", "ROLLBACK", "I")
+	a.runStatement("SELECT name FROM hosts WHERE id = 1", "SELECT 1", "I", "core")
+	a.ExitProcess(1)
+	requireStatements(t, passOnReply(newTestExplainer(t, log), func(counterfactual.StreamChange) bool { return true }),
+		"cause: unexpected value", "another connection")
+}
+
+func TestHistoryOmitsConnectsThatSucceeded(t *testing.T) {
+	for name, test := range map[string]struct {
+		results       []unix.Errno
+		socketError   unix.Errno
+		expectedCount int
+	}{
+		"repeated until EISCONN":        {[]unix.Errno{unix.EINPROGRESS, 0, unix.EISCONN}, 0, 0},
+		"keepalive timeout":             {[]unix.Errno{0}, unix.ETIMEDOUT, 0},
+		"reset after a pending connect": {[]unix.Errno{unix.EINPROGRESS}, unix.ECONNRESET, 0},
+		"refusal of a pending connect":  {[]unix.Errno{unix.EINPROGRESS}, unix.ECONNREFUSED, 1},
+		"timeout of a pending connect":  {[]unix.Errno{unix.EINPROGRESS}, unix.ETIMEDOUT, 1},
+	} {
+		log := eventtest.NewLog()
+		a := addScript(log, "a")
+		a.OpenSocket(socket, unix.AF_INET, unix.SOCK_STREAM)
+		for _, errno := range test.results {
+			a.EnterAccess(unix.SYS_CONNECT, eventtest.NewBuffers(event.RolePeerAddress, eventtest.EncodeAddress(deviceAddress)), socket)
+			a.ExitAccess(-int(errno), nil)
+		}
+		a.AddInput(unix.SYS_GETSOCKOPT, 0, eventtest.NewBuffers(event.RoleStruct, []byte{byte(test.socketError), 0, 0, 0}),
+			socket, unix.SOL_SOCKET, unix.SO_ERROR, 1, 1).ExitProcess(0)
+		if rows := listHistoryRows(t, log, HistoryOptions{Peers: []string{deviceAddress}}); len(rows) != test.expectedCount {
+			t.Errorf("%s: the rows are %q, expected %d", name, rows, test.expectedCount)
 		}
 	}
 }

@@ -335,7 +335,7 @@ func (g *raceGraph) listConflicts(operations []*graph.Operation, second *graph.O
 // isRacePossible leaves out locks, queues and atomic updates, whose order is meant to vary.
 func isRacePossible(first, second *graph.Operation) bool {
 	isLockUse := func(own *graph.Operation) bool {
-		return own.IsOnLock() || own.Kind == protocol.KindLock || own.TakesLockFile ||
+		return own.IsOnLock() || own.Kind == protocol.KindLock ||
 			slices.ContainsFunc(own.Locks, func(held *graph.LockInterval) bool { return held.Release == own })
 	}
 	isAtomic := func(own *graph.Operation) bool { return own.IsCumulative() && !own.IsUncertain }

@@ -108,7 +108,7 @@ func (d *Detector) FindCycleOnOneFootprint(ctx context.Context, last *graph.Oper
 	case first.IsFile && first.Call.IsOpen() && first.Value.State != protocol.StateKnown && other.Kind != protocol.KindDelete:
 		return nil // O_CREAT stores nothing that could be lost
 	case last.IsRead() && first.Outcome == protocol.OutcomeAcknowledged && !first.IsCumulative() &&
-		(other.Kind != protocol.KindLock && !other.TakesLockFile || !first.IsRelease()) && !last.HasObserved(first) && !d.IsRecordedBefore(ctx, first.Request, other.Request):
+		(other.Kind != protocol.KindLock || !first.IsRelease()) && !last.HasObserved(first) && !d.IsRecordedBefore(ctx, first.Request, other.Request):
 		return d.newOverwriteCycle(first, other, last)
 	default:
 		return nil

@@ -188,7 +188,7 @@ func (d *Detector) FindUncommittedChange(read *graph.Operation) *finding.Finding
 			return d.GetRelation(other, change) == graph.SameConnection && other.Transaction.ID == change.Transaction.ID
 		}
 		if change.ChannelID != read.ChannelID || change.Transaction.ID == 0 || len(read.Namespace) == 0 || change.IsQuery() ||
-			isSameTransaction(read.Request) ||
+			d.GetRelation(read.Request, change) == graph.SameConnection ||
 			!slices.ContainsFunc(change.Operations, func(own *graph.Operation) bool {
 				return own.Kind == protocol.KindLock && bytes.HasSuffix(own.Namespace, read.Namespace)
 			}) ||

@@ -366,12 +366,12 @@ func (t *Tester) findForeignWrite(decisive *dependence) *finding.Finding {
 	found := finding.NewFinding(finding.ObservedWrite, write, "%s %s %s before %s read it.", writer,
 		graph.DescribeChange(write, read, "wrote"), t.FormatKey(write), reader)
 	if first := graph.FindLast(before, func(own *graph.Operation) bool {
-		return own.Position < write.Position && t.IsSameActor(own.Request, read.Request)
+		return own.Position < write.Position && !own.MayBeImport && t.IsSameActor(own.Request, read.Request)
 	}); first != nil {
 		found = finding.NewCycle(finding.CheckThenAct, write, "%s %s %s while %s was working with it.", writer,
 			graph.DescribeChange(write, read, "changed"), t.FormatKey(write), reader).AddNote(first, "starts from the old state")
 		if action := graph.FindLast(before, func(own *graph.Operation) bool {
-			return own.Position > write.Position && own.IsWrite()
+			return own.Position > write.Position && own.IsWrite() && t.IsSameActor(own.Request, read.Request)
 		}); action != nil {
 			found.AddNote(action, "acts on the old state")
 		}

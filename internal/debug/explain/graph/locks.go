@@ -1,8 +1,6 @@
 package graph
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -24,40 +22,16 @@ func (l *LockInterval) GetEndPosition() int {
 	return l.Release.Position
 }
 
-// findLockFileCreations returns the exclusive creations that took a path as a lock: another actor also created that path, and the
-// next change of its name, if there is one, is its creator's own removal. No two of those intervals overlap.
-func (g *Graph) findLockFileCreations() map[*Operation]bool {
-	creations, open := map[*Operation]bool{}, map[FootprintID]*Operation{}
-	firstCreations, isShared := map[FootprintID]*Operation{}, map[FootprintID]bool{}
-	for _, current := range g.Requests {
-		for _, own := range current.Operations {
-			if !own.IsFile || !own.IsWrite() || !own.CreatesExclusively && own.Kind != protocol.KindDelete && !own.Call.IsRename() {
-				continue
-			}
-			id := own.GetFootprintID()
-			if previous := open[id]; previous != nil && (own.Kind != protocol.KindDelete || !g.IsSameActor(previous.Request, current)) {
-				delete(creations, previous)
-			}
-			if delete(open, id); own.CreatesExclusively {
-				creations[own], open[id], firstCreations[id] = true, own, cmp.Or(firstCreations[id], own)
-				isShared[id] = isShared[id] || !g.IsSameActor(firstCreations[id].Request, current)
-			}
-		}
-	}
-	maps.DeleteFunc(creations, func(creation *Operation, _ bool) bool { return !isShared[creation.GetFootprintID()] })
-	return creations
-}
-
 // findLockIntervals sets LockHolds, and the locks of each request.
 func (g *Graph) findLockIntervals() {
 	const maxHeldCount = 64 // keys that were created as locks are, and never deleted, pile up
-	heldByScript, takesLockFile := map[int][]*LockInterval{}, g.findLockFileCreations()
+	heldByScript := map[int][]*LockInterval{}
 	for _, current := range g.Requests {
 		script := g.GetScriptIndex(current.ID.Process)
 		held := heldByScript[script]
 		current.Locks = held
 		for _, own := range current.Operations {
-			isAcquisition := own.Kind == protocol.KindLock && own.Outcome == protocol.OutcomeAcknowledged || takesLockFile[own]
+			isAcquisition := own.Kind == protocol.KindLock && own.Outcome == protocol.OutcomeAcknowledged
 			if !isAcquisition && !own.IsRelease() {
 				continue
 			}
@@ -66,9 +40,7 @@ func (g *Graph) findLockIntervals() {
 				isOwner := g.IsSameActor(interval.Acquisition.Request, current) ||
 					current.Sent == nil && interval.Acquisition.ID.Process == current.ID.Process &&
 						interval.Acquisition.Connection == current.Connection && !current.IsFile
-				if interval.Acquisition.TakesLockFile {
-					isOwner = isOwner && own.Kind == protocol.KindDelete
-				} else if own.Kind == protocol.KindUnlock {
+				if own.Kind == protocol.KindUnlock {
 					isOwner = own.IsFile || interval.Acquisition.ID.Process == current.ID.Process &&
 						interval.Acquisition.Connection == current.Connection
 				}
@@ -79,10 +51,8 @@ func (g *Graph) findLockIntervals() {
 				return interval.Release != nil
 			})
 			if isAcquisition {
-				held = append(held[max(len(held)-maxHeldCount+1, 0):], &LockInterval{Acquisition: own})
-				if own.TakesLockFile = takesLockFile[own]; !own.TakesLockFile {
-					g.LockHolds = append(g.LockHolds, held[len(held)-1])
-				}
+				g.LockHolds = append(g.LockHolds, &LockInterval{Acquisition: own})
+				held = append(held[max(len(held)-maxHeldCount+1, 0):], g.LockHolds[len(g.LockHolds)-1])
 			}
 		}
 		heldByScript[script] = held

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"reprise/internal/analysis/protocol/device"
 
@@ -99,11 +101,14 @@ func (o *Operation) IsBlindWrite() bool {
 	return (o.Kind == protocol.KindWrite || o.Kind == protocol.KindDelete) && !o.IsUncertain && !o.IsRelative && o.IsWrite()
 }
 
+// getJSONIndexPattern matches a JSON path of PostgreSQL or MySQL that ends with an array index. A write at an index past the end appends.
+var getJSONIndexPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?:[{,]\s*"?[-+]?\d+"?\s*}|])\s*$`) })
+
 // ReplacesValueOf reports whether the operation, a KindWrite, discards the value or a part that earlier stored in its footprint.
 func (o *Operation) ReplacesValueOf(earlier *Operation) bool {
 	earlierParts := strings.Split(earlier.Parts, protocol.PartTerminator)
 	return !o.IsRelative || o.ReplacesParts && slices.ContainsFunc(strings.Split(o.Parts, protocol.PartTerminator), func(part string) bool {
-		return part != "" && slices.Contains(earlierParts, part)
+		return part != "" && slices.Contains(earlierParts, part) && !getJSONIndexPattern().MatchString(part)
 	})
 }
 

@@ -63,8 +63,6 @@ type Request struct {
 	isSSHChannel, isExitStatus bool
 	// CreatesExclusively marks a successful call that would have failed if its path had existed, such as mkdir or an open with O_EXCL.
 	CreatesExclusively bool
-	// TakesLockFile marks such a call whose path serves as a lock.
-	TakesLockFile bool
 	// ResultCount and ErrorCount are those of protocol.Request.
 	ResultCount, ErrorCount int
 	// HasExitStatus marks an SSH command that ended with a non-zero status. It may have had an effect before that.

@@ -170,7 +170,7 @@ func (g *Graph) getStopSignals(ctx context.Context, victim int) []stopSignal {
 }
 
 // hasSender reports whether a recorded access can have sent stop to victim. The members of a process group are not recorded, so in the
-// script of victim any call that sent that signal shortly before counts.
+// script of victim any call that sent that signal shortly before counts, unless its target is another process.
 func (g *Graph) hasSender(ctx context.Context, victim int, stop stopSignal) (isSent bool) {
 	if stop.accessNumber == 0 {
 		isSent = g.FindFatalSender(ctx, victim) != nil
@@ -188,9 +188,19 @@ func (g *Graph) hasSender(ctx context.Context, victim int, stop stopSignal) (isS
 			continue
 		}
 		g.KeepReadError(g.VisitRecords(ctx, index, func(record *inspect.Record) (bool, error) {
-			isSent = getSentSignal(record) == stop.signal && !record.GetTime().Before(earliest) && !record.GetTime().After(stop.time)
+			isSent = getSentSignal(record) == stop.signal && !record.GetTime().Before(earliest) && !record.GetTime().After(stop.time) &&
+				!g.targetsOtherProcess(record, victim)
 			return !isSent, nil
 		}))
 	}
 	return isSent
+}
+
+// targetsOtherProcess reports whether record is a kill whose target is the PID of a process in the script of victim, other than victim.
+func (g *Graph) targetsOtherProcess(record *inspect.Record, victim int) bool {
+	target := int32(record.Access.Entry.Arguments[0])
+	return record.GetCall() == unix.SYS_KILL && target != int32(g.Processes[victim].PID) &&
+		slices.ContainsFunc(g.ListProcessIndexes(), func(index int) bool {
+			return target == int32(g.Processes[index].PID) && g.GetScriptIndex(index) == g.GetScriptIndex(victim)
+		})
 }
