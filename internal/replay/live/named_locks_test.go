@@ -1,6 +1,7 @@
 package live
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,10 +9,24 @@ import (
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 )
 
 func TestDeadlockOfNamedLocksKeepsTheTransaction(t *testing.T) {
 	t.Parallel()
+	if err := checkNamedLockDeadlock(t, "SELECT GET_LOCK('b', 600)"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDeadlockOfNamedLocksInAQueryOfATableKeepsTheTransaction(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "named-lock-deadlock-with-table-diverges", "the replay diverges", checkNamedLockDeadlock(t, "SELECT GET_LOCK('b', 600) FROM ports WHERE id = 1"))
+}
+
+// checkNamedLockDeadlock replays a transaction that commits after victimStatement has failed with a deadlock.
+func checkNamedLockDeadlock(t *testing.T, victimStatement string) error {
+	t.Helper()
 	server, log := sqltest.StartServer(t, sqltest.MySQL), eventtest.NewLog()
 	administrator := server.Connect(t)
 	administrator.RequireStatement(resetPorts)
@@ -27,7 +42,7 @@ func TestDeadlockOfNamedLocksKeepsTheTransaction(t *testing.T) {
 	for strings.HasSuffix(administrator.RequireStatement("SELECT count(*) FROM information_schema.processlist WHERE state = 'User lock'").Summary, `["0"]`) {
 		time.Sleep(time.Millisecond)
 	}
-	deadlock := victim.RunStatement("SELECT GET_LOCK('b', 600)")
+	deadlock := victim.RunStatement(victimStatement)
 	if deadlock.ErrorClass != protocol.ErrorDeadlock {
 		t.Fatalf("%s, expected a deadlock", deadlock.Summary)
 	}
@@ -38,5 +53,9 @@ func TestDeadlockOfNamedLocksKeepsTheTransaction(t *testing.T) {
 	addTimedExchange(waiterProcess, waiter.RequireStatement("SELECT vlan FROM ports WHERE id = 1"), 17, 18)
 	waiter.Close()
 	administrator.RequireStatement("DO GET_LOCK('a', 600), GET_LOCK('b', 600), RELEASE_ALL_LOCKS(); " + resetPorts)
-	requireVerdict(t, log, server.Address, true)
+	result, _, err := simulateReplay(t, newOptions(t, log, server.Address, 0))
+	if err == nil && result.Divergence != nil {
+		return fmt.Errorf("the replay diverges: %w", result.Divergence)
+	}
+	return err
 }

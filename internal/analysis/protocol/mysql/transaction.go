@@ -13,25 +13,25 @@ type errorEffect struct {
 	isPending bool
 	// isRolledBack means that the error is presumed to have ended the transaction, and not only its statement.
 	isRolledBack bool
-	// isAmbiguous means that the error can have either effect.
-	isAmbiguous bool
+	// isResumable means that the error may be a deadlock of named locks, so that an open transaction in the next reply refutes isRolledBack.
+	isResumable bool
 }
 
 // presumeErrorEffect takes a statement that has failed inside a transaction.
-func presumeErrorEffect(instance syntax.Instance, failed *result) errorEffect {
+func (x *exchange) presumeErrorEffect(instance syntax.Instance, failed *result) errorEffect {
 	isUnknown := instance.Kind == syntax.KindUnknown || instance.CallsUnknownFunction
 	callsGetLock := hasCall(instance, "get_lock")
 	effect := errorEffect{isPending: true}
 	switch code := failed.errorCode; {
 	case failed.Failure.IsUnexecuted, isXARefusal(code):
 	case code == codeDeadlock: // a deadlock of named locks undoes only its statement
-		effect.isRolledBack, effect.isAmbiguous = !callsGetLock || isUnknown || len(instance.Tables) > 0, isUnknown || callsGetLock && len(instance.Tables) > 0
+		effect.isRolledBack = !callsGetLock || isUnknown || len(instance.Tables) > 0
+		// With autocommit off, a statement without a table, such as SELECT LASTVAL(s), can begin another transaction.
+		effect.isResumable = effect.isRolledBack && (callsGetLock || isUnknown && x.isAutocommit)
 	case code == codeRecordChanged, code == codeLockTableFull, isCommitFailure(instance, failed):
 		effect.isRolledBack = true
-	case instance.Kind == syntax.KindUnknown: // a procedure may also have committed, which no later status tells from a rollback
+	case mayEndTransaction(instance): // it may have committed before it failed, which no later status tells from a rollback
 		effect.isPending = false
-	case code == codeLockWaitTimeout: // it depends on innodb_rollback_on_timeout
-		effect.isAmbiguous = true
 	}
 	return effect
 }
@@ -94,15 +94,10 @@ func (x *exchange) correctErrorEffect(instance syntax.Instance, current *result)
 		return
 	}
 	switch x.lastError = (errorEffect{}); {
-	case isConclusive && isOpen && effect.isRolledBack:
+	case isConclusive && isOpen && effect.isResumable:
 		x.session.ResumeTransaction()
 	case isConclusive && !isOpen:
 		x.session.ApplyEarlierRollback()
-	case !isConclusive && effect.isAmbiguous && instance.Kind != syntax.KindRollback:
-		if effect.isRolledBack {
-			x.session.ResumeTransaction()
-		}
-		x.session.MarkWritesUncertain()
 	}
 }
 
@@ -122,14 +117,10 @@ func (x *exchange) finishStatement(instance syntax.Instance, current *result) {
 	case current.hasStatus:
 		x.applyStatus(current.status)
 	case !x.session.IsInTransaction():
-		x.session.EndTransaction(current.Failure == nil || !presumeErrorEffect(instance, current).isRolledBack)
+		x.session.EndTransaction(current.Failure == nil || !x.presumeErrorEffect(instance, current).isRolledBack)
 	case current.Failure != nil && !endsSession(current.errorCode):
-		effect := presumeErrorEffect(instance, current)
-		if effect.isRolledBack {
+		if x.lastError = x.presumeErrorEffect(instance, current); x.lastError.isRolledBack {
 			x.session.AbortTransaction()
-		} else {
-			effect.isAmbiguous = effect.isAmbiguous || x.lastError.isAmbiguous
 		}
-		x.lastError = effect
 	}
 }

@@ -159,25 +159,18 @@ func (s *Session) applySavepointStatement(e *Execution) {
 		}
 	case index >= 0:
 		s.savepoints = s.savepoints[:index+1]
-		s.rollBackToLastSavepoint(e.HasWarnings)
+		s.rollBackToLastSavepoint()
 	case s.Dialect.IsMySQL && !s.hasUnknownEffects && len(s.savepoints) <= maxUncommittedCount:
 		// With autocommit off, a savepoint can precede the first statement that has the status flag of a transaction.
 		s.savepoints = []savepoint{{name: e.Name, precedesTables: true}}
-		s.rollBackToLastSavepoint(e.HasWarnings)
+		s.rollBackToLastSavepoint()
 	default: // an unknown statement has set the savepoint, or it is not in the recording
 		s.MarkWritesUncertain()
 	}
 }
 
-// rollBackToLastSavepoint takes whether the server has warned that it could not undo the writes to a table without transactions.
-func (s *Session) rollBackToLastSavepoint(hasWarnings bool) {
+func (s *Session) rollBackToLastSavepoint() {
 	last := s.savepoints[len(s.savepoints)-1]
-	if hasWarnings {
-		for _, write := range s.uncommitted[last.writeCount:] {
-			write.IsUncertain = true
-			s.addOperation(write)
-		}
-	}
 	if s.AbortSubtransaction(); s.Dialect.IsMySQL && last.precedesTables {
 		s.hasSnapshot, s.mayHaveSnapshot = false, false
 	}
@@ -311,18 +304,15 @@ func (a *access) bypassesSnapshot() bool {
 	return a.Dialect.IsMySQL && !a.hasSnapshot && !a.execution.mayReadInnoDBRow(a.table, a.Database)
 }
 
-// mayReadInnoDBRow returns false for a system table, and if the optimizer finds that no row of table can be in the result.
+// mayReadInnoDBRow returns false for a virtual system table, and if a false comparison of constants excludes every row of table.
 func (e *Execution) mayReadInnoDBRow(table *syntax.Table, database string) bool {
 	isFalse := func(comparison syntax.ConstantComparison) bool {
 		left, isLeftInteger := e.evaluateInteger(comparison.Left)
 		right, isRightInteger := e.evaluateInteger(comparison.Right)
 		return isLeftInteger && isRightInteger && (left == right) != comparison.IsEquality
 	}
-	isImpossible := func(condition syntax.Condition) bool { // a primary key is never NULL
-		return condition.Column == "id" && (condition.Operator == syntax.OperatorIsNull || len(condition.Operands) == 1 && e.evaluateOperand(condition.Operands[0]).Class == ClassNull)
-	}
-	return !slices.Contains([]string{"information_schema", "performance_schema", "mysql", "sys"}, cmp.Or(table.Schema, database)) &&
-		!slices.ContainsFunc(table.ConstantComparisons, isFalse) && !slices.ContainsFunc(table.Conditions, isImpossible)
+	schema := cmp.Or(table.Schema, database)
+	return schema != "information_schema" && schema != "performance_schema" && !slices.ContainsFunc(table.ConstantComparisons, isFalse)
 }
 
 func (e *Execution) evaluateInteger(operand syntax.Operand) (number int64, isInteger bool) {

@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,13 +17,18 @@ import (
 
 const (
 	transactionSchema = `CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE u (id int PRIMARY KEY, v int); CREATE TABLE plain (id int) ENGINE = MyISAM;
-INSERT INTO t VALUES (1, 0); INSERT INTO u VALUES (1, 0), (2, 0); INSERT INTO plain VALUES (1)`
+INSERT INTO t VALUES (1, 0); INSERT INTO u VALUES (1, 0), (2, 0); INSERT INTO plain VALUES (1);
+CREATE TABLE imports (id int); INSERT INTO imports VALUES (NULL); CREATE SEQUENCE numbers; CREATE DATABASE IF NOT EXISTS mysql; CREATE TABLE mysql.statistics (id int)`
 	updateRow = "UPDATE t SET v = 7 WHERE id = 1"
 	selectRow = "SELECT v FROM t WHERE id = 1"
+
+	begin   = "BEGIN; " + updateRow + "; "
+	release = "; SELECT RELEASE_LOCK('a'); other resumes"
+	timeout = "other BEGIN; other UPDATE u SET v = 1 WHERE id = 1; SET innodb_lock_wait_timeout = 0; " + updateRow + "; !UPDATE u SET v = 2 WHERE id = 1; "
 )
 
 // transactionCase has statements separated by "; ". One with the prefix "!" must fail, and one with "other " is sent by another session.
-// "other waits" stands for startNamedLockWait, and "other resumes" receives its reply.
+// "other waits" stands for startNamedLockWait, "other locks" requests the lock of the row of updateRow, and "other resumes" receives the reply to either.
 type transactionCase struct {
 	statements string
 	// expectedWrite is the statement that has the write of updateRow, with the suffix " (uncertain)" if the replies leave it open.
@@ -39,8 +45,8 @@ func appendRowWrites(writes []string, text string, operations []protocol.Operati
 	return writes
 }
 
-// runTransactionCase checks the decoded writes, and compares the certain ones with the row.
-func runTransactionCase(t *testing.T, server *sqltest.Server, current transactionCase) {
+// checkTransactionCase checks the decoded writes, and compares the certain ones with the row.
+func checkTransactionCase(t *testing.T, server *sqltest.Server, current transactionCase) error {
 	t.Helper()
 	client, other := server.Connect(t), server.Connect(t)
 	defer client.Close()
@@ -52,6 +58,8 @@ func runTransactionCase(t *testing.T, server *sqltest.Server, current transactio
 			switch otherText {
 			case "waits":
 				startNamedLockWait(client, other)
+			case "locks":
+				other.SendStatement(selectRow + " FOR UPDATE")
 			case "resumes":
 				other.ReadReply()
 			default:
@@ -61,14 +69,15 @@ func runTransactionCase(t *testing.T, server *sqltest.Server, current transactio
 		}
 		writes = appendRowWrites(writes, text, runExpectedStatement(t, client, text).Operations)
 	}
-	if actual := strings.Join(writes, ", "); actual != current.expectedWrite {
-		t.Errorf("%s: the write belongs to %q, expected %q", current.statements, actual, current.expectedWrite)
-	}
 	row := other.RequireStatement("SELECT RELEASE_ALL_LOCKS(); UNLOCK TABLES; ROLLBACK; " + selectRow).Summary
 	client.RequireStatement("SELECT RELEASE_ALL_LOCKS(); ROLLBACK")
 	if !strings.HasSuffix(current.expectedWrite, "(uncertain)") && strings.HasSuffix(row, `["7"]`) != (current.expectedWrite != "") {
 		t.Errorf("%s: %s contradicts the expected write %q", current.statements, row, current.expectedWrite)
 	}
+	if actual := strings.Join(writes, ", "); actual != current.expectedWrite {
+		return fmt.Errorf("%s: the write belongs to %q, expected %q", current.statements, actual, current.expectedWrite)
+	}
+	return nil
 }
 
 // startNamedLockWait makes other hold the lock b, and wait for the lock a of client. A GET_LOCK of b by client is then a deadlock.
@@ -96,10 +105,9 @@ func TestMariaDBWriteBelongsToTheStatementThatCommitsIt(t *testing.T) {
 	server := sqltest.StartServer(t, sqltest.MySQL, "--innodb-rollback-on-timeout")
 	server.Connect(t).RequireStatement(transactionSchema)
 	const (
-		begin         = "BEGIN; " + updateRow + "; "
 		blockedCommit = "SET autocommit = 0, lock_wait_timeout = 0; " + updateRow + "; other FLUSH TABLES WITH READ LOCK; "
-		release       = "; SELECT RELEASE_LOCK('a'); other resumes"
-		timeout       = "other BEGIN; other UPDATE u SET v = 1 WHERE id = 1; SET innodb_lock_wait_timeout = 0; " + updateRow + "; !UPDATE u SET v = 2 WHERE id = 1; "
+		// InnoDB rolls back the transaction with fewer changed rows, whichever request closes the cycle.
+		rowDeadlock = "other BEGIN; other INSERT INTO u SELECT seq, 0 FROM seq_10_to_99; other UPDATE u SET v = v + 1 WHERE id = 1; other locks; "
 	)
 	for _, current := range []transactionCase{
 		{begin + "DROP TEMPORARY TABLE IF EXISTS scratch; ROLLBACK", ""},
@@ -108,6 +116,8 @@ func TestMariaDBWriteBelongsToTheStatementThatCommitsIt(t *testing.T) {
 		{"PREPARE p FROM 'SELECT 1'; " + begin + "DROP PREPARE p; ROLLBACK", ""},
 		{begin + "CREATE TEMPORARY TABLE scratch (id int); DROP TABLE scratch; ROLLBACK", "DROP TABLE scratch"},
 		{begin + "!DROP TABLE missing; ROLLBACK", "!DROP TABLE missing"},
+		{begin + "!SET DEFAULT ROLE missing; SELECT 1", "SELECT 1"},
+		{begin + "!SET PASSWORD FOR missing = PASSWORD('a'); SELECT 1", "SELECT 1"},
 		{begin + "!XA START 'a'; !XA COMMIT 'a'; COMMIT", "COMMIT"},
 		{begin + "!INSERT INTO u VALUES (1, 0); SELECT 1; COMMIT", "COMMIT"},
 		{begin + "!INSERT INTO u VALUES (1, 0); ANALYZE TABLE u", "ANALYZE TABLE u"},
@@ -116,31 +126,60 @@ func TestMariaDBWriteBelongsToTheStatementThatCommitsIt(t *testing.T) {
 		{"SET autocommit = 0; SAVEPOINT a; " + updateRow + "; ROLLBACK TO SAVEPOINT a; COMMIT", ""},
 		{"SET autocommit = 0; SAVEPOINT a; SAVEPOINT b; ROLLBACK TO b; " + updateRow + "; ROLLBACK TO b; " + updateRow + "; ROLLBACK TO a; COMMIT", ""},
 		{"SET autocommit = 0; SAVEPOINT a; " + updateRow + "; RELEASE SAVEPOINT a; COMMIT", "COMMIT"},
-		{"BEGIN; SAVEPOINT a; " + updateRow + "; UPDATE plain SET id = id + 1; ROLLBACK TO a; COMMIT", "ROLLBACK TO a (uncertain)"},
+		{"BEGIN; CREATE TEMPORARY TABLE scratch (id int); SAVEPOINT a; " + updateRow + "; ROLLBACK TO a; COMMIT", ""},
+		{"BEGIN; SAVEPOINT a; " + updateRow + "; UPDATE plain SET id = id + 1; ROLLBACK TO a; COMMIT", ""},
 		{begin + "EXECUTE IMMEDIATE 'SAVEPOINT a'; ROLLBACK TO a; COMMIT", "COMMIT (uncertain)"},
 
 		{begin + "other waits; !SELECT GET_LOCK('b', 600); COMMIT" + release, "COMMIT"},
 		{"SET autocommit = 0; " + updateRow + "; other waits; !SELECT GET_LOCK('b', 600) FROM u" + release + "; COMMIT", "COMMIT"},
-		{begin + "other waits; !SELECT GET_LOCK('b', 600) FROM u; COMMIT" + release, "COMMIT (uncertain)"},
 		{begin + "other waits; !SELECT GET_LOCK('b', 600) FROM u; ROLLBACK" + release, ""},
 		{begin + "other waits; !EXECUTE IMMEDIATE 'SELECT GET_LOCK(\"b\", 600)'" + release + "; COMMIT", "COMMIT (uncertain)"},
+
+		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; BEGIN; COMMIT", ""},
+		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; COMMIT", ""},
+		{"SET autocommit = 0; " + updateRow + "; " + rowDeadlock + "!UPDATE u SET v = 2 WHERE id = 1; other resumes; SELECT LASTVAL(numbers); COMMIT", ""},
+		{"SET autocommit = 0; " + updateRow + "; " + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; SELECT PREVIOUS VALUE FOR numbers; COMMIT", ""},
 
 		{"BEGIN; " + timeout + "SELECT 1", ""},
 		{"BEGIN; " + timeout + "!SELECT v FROM missing; UPDATE u SET v = 3 WHERE id = 2", ""},
 		{"BEGIN; " + timeout + "ROLLBACK", ""},
-		{"BEGIN; " + timeout + "COMMIT", "COMMIT (uncertain)"},
 		{"SET autocommit = 0; " + timeout + "SHOW WARNINGS; COMMIT", ""},
-		{"SET autocommit = 0; " + timeout + "UPDATE u SET v = 4 WHERE id = 2; COMMIT", "COMMIT (uncertain)"},
 		// The option does not apply to the lock of a table.
 		{"other LOCK TABLES u WRITE; SET lock_wait_timeout = 0; " + begin + "!UPDATE u SET v = 2; SELECT 1; COMMIT", "COMMIT"},
+		{"other LOCK TABLES u WRITE; SET lock_wait_timeout = 0; " + begin + "!UPDATE u SET v = 2; COMMIT", "COMMIT"},
 
 		{blockedCommit + "!COMMIT; SELECT 1", ""},
 		{blockedCommit + "!COMMIT; other UNLOCK TABLES; UPDATE u SET v = 1; COMMIT", ""},
 		{blockedCommit + "!BEGIN; COMMIT", ""},
 		{blockedCommit + "!SET autocommit = 1; COMMIT", ""},
 	} {
-		runTransactionCase(t, server, current)
+		if err := checkTransactionCase(t, server, current); err != nil {
+			t.Error(err)
+		}
 	}
+}
+
+func TestTransactionAfterAnErrorThatNoStatusFlagExplains(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.MySQL, "--innodb-rollback-on-timeout")
+	server.Connect(t).RequireStatement(transactionSchema)
+	t.Run("lock timeout", func(t *testing.T) {
+		knownissue.ExpectFailure(t, "rollback-on-timeout-counts-as-commit", `belongs to "COMMIT", expected ""`, errors.Join(
+			checkTransactionCase(t, server, transactionCase{"BEGIN; " + timeout + "COMMIT", ""}),
+			checkTransactionCase(t, server, transactionCase{"SET autocommit = 0; " + timeout + "UPDATE u SET v = 4 WHERE id = 2; COMMIT", ""})))
+	})
+	t.Run("deadlock of named locks", func(t *testing.T) {
+		knownissue.ExpectFailure(t, "named-lock-deadlock-with-table-hides-commit", `belongs to "", expected "COMMIT"`,
+			checkTransactionCase(t, server, transactionCase{begin + "other waits; !SELECT GET_LOCK('b', 600) FROM u; COMMIT" + release, "COMMIT"}))
+	})
+}
+
+func TestMyISAMWriteSurvivesARollbackToASavepoint(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.MySQL)
+	server.Connect(t).RequireStatement(transactionSchema + "; ALTER TABLE t ENGINE = MyISAM")
+	knownissue.ExpectFailure(t, "savepoint-rollback-hides-myisam-write", `belongs to "", expected`,
+		checkTransactionCase(t, server, transactionCase{"BEGIN; SAVEPOINT a; " + updateRow + "; ROLLBACK TO a; COMMIT", "COMMIT"}))
 }
 
 // The replies are those of MariaDB 10.11 after SET GLOBAL read_only = 1, which does not apply to the privileged user of sqltest.
@@ -214,7 +253,9 @@ func TestInnoDBTakesTheSnapshotAtTheFirstRowAccess(t *testing.T) {
 	for _, statements := range []string{
 		"SELECT count(*) FROM information_schema.tables", "SELECT * FROM performance_schema.threads",
 		"SELECT * FROM u WHERE 1 = 0", "SELECT count(*) FROM u WHERE 0=1", "SELECT * FROM u WHERE FALSE", "SELECT * FROM u WHERE v = 0 AND (1 != 1)", "SELECT * FROM u WHERE 1 <> 1",
-		"SELECT * FROM u LIMIT 0", "SELECT * FROM (SELECT * FROM u) derived WHERE 1 = 0", "SELECT * FROM u WHERE id IS NULL", "SELECT * FROM u WHERE id = NULL",
+		"SELECT * FROM u LIMIT 0", "SELECT * FROM (SELECT * FROM u) derived WHERE 1 = 0",
+		"SELECT * FROM u LEFT JOIN t ON t.id = u.id WHERE 1 = 0", "SELECT * FROM u JOIN t ON 1 = 0 RIGHT JOIN imports ON 1 = 1",
+		"SELECT * FROM imports WHERE id IS NULL", "SELECT * FROM imports WHERE id = NULL", "SELECT * FROM mysql.statistics",
 		"SELECT * FROM u WHERE 1 = 1", "SELECT * FROM u WHERE id = 9", "SELECT * FROM u WHERE 1 = 0 OR v = 0", "SELECT * FROM u WHERE v IS NULL", "SELECT * FROM u LIMIT 0, 1",
 		"SELECT * FROM u WHERE v BETWEEN -1 AND 0", "SELECT SQL_CALC_FOUND_ROWS * FROM u LIMIT 0", "SELECT * FROM u LEFT JOIN t ON 1 = 0", "SELECT * FROM u WHERE v = (SELECT v FROM t WHERE 1 = 0)",
 		"SELECT * FROM u WHERE 1 = 0 UNION SELECT * FROM u", "SELECT count(*) FROM information_schema.engines, u",
@@ -224,7 +265,9 @@ func TestInnoDBTakesTheSnapshotAtTheFirstRowAccess(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	t.Run("MyISAM", func(t *testing.T) {
-		knownissue.ExpectFailure(t, "myisam-query-counts-as-snapshot", "takes the snapshot: false, expected true", checkSnapshot("SELECT * FROM plain"))
-	})
+	for _, statement := range []string{"SELECT * FROM plain", "SELECT * FROM u WHERE id IS NULL", "SELECT * FROM u WHERE id = NULL"} {
+		t.Run(statement, func(t *testing.T) {
+			knownissue.ExpectFailure(t, "myisam-query-counts-as-snapshot", "takes the snapshot: false, expected true", checkSnapshot(statement))
+		})
+	}
 }

@@ -25,6 +25,8 @@ type scope struct {
 	limit        *Operand
 	hasOuterJoin bool
 	isFiltered   bool
+	// whereClause is the last of predicates. Unlike the condition of a join, it applies to every source.
+	whereClause tokens
 	// countsAllRows means that the server reads the rows beyond limit too.
 	countsAllRows bool
 	// firstTableIndex and endTableIndex delimit the sources and their subqueries in Statement.Tables.
@@ -217,7 +219,7 @@ func (p *parser) parseClauses(t tokens, current *scope) (returning tokens) {
 		case "for", "lock":
 			p.parseLockingClause(clause, current)
 		case "where":
-			current.predicates = append(current.predicates, clause)
+			current.predicates, current.whereClause = append(current.predicates, clause), clause
 		case "returning":
 			returning = clause
 		case "limit":
@@ -298,9 +300,7 @@ func (p *parser) addConstantComparisons(current *scope) {
 	if current.limit != nil && !current.countsAllRows {
 		comparisons = append(comparisons, newNonzeroComparison(*current.limit))
 	}
-	for _, predicate := range current.predicates {
-		comparisons = appendConstantComparisons(comparisons, predicate)
-	}
+	comparisons = appendConstantComparisons(comparisons, current.whereClause)
 	for _, table := range p.Tables[current.firstTableIndex:current.endTableIndex] {
 		table.ConstantComparisons = append(table.ConstantComparisons, comparisons[:min(len(comparisons), maxComparisonCount)]...)
 	}
