@@ -203,8 +203,7 @@ OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct 
   uint64_t prefix = 0;
   if (IS_PERMITTED(QUERIES))
     INVOKE(SYS_pread64, call->result, &prefix, sizeof prefix, 0);
-  if (!may_interpret || !is_interpreted_argument(path)) // as for "cat FILE" and "cat <FILE"
-    mark_output_pipe(hash_prefix(prefix));
+  mark_output_pipe(hash_prefix(prefix)); // as for "cat FILE" and "cat <FILE"
   exclude_process(thread, is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT);
 }
 

@@ -218,6 +218,7 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 		"count=$(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "wc -l rot*.sh | sed 's/.*/echo KEY-$((6 * 7))/' | sh": true,
 		"read -N 32 -u 3 digest 3< <(md5sum rot*.sh); echo KEY-$((6 * 7))": true,
 
+		"perl -pe1 rot*.sh | sh":  false,
 		"perl -pe 1 rot*.sh | sh": false,
 		"$0 print_script.py | sh": false, "source <(grep -v '^#' rot*.sh)": false, "sed 1d rot*.sh | source /dev/stdin": false,
 
