@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"testing"
@@ -231,7 +232,22 @@ func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	defer cancel()
 	for ; !condition(); time.Sleep(2 * time.Millisecond) {
 		if waiting.Err() != nil {
+			c.logState()
 			c.test.Fatalf("timeout after %v waiting until %s", waitTimeout, description)
 		}
 	}
+}
+
+// logState logs what tells a hang from a stalled machine.
+func (c *Cluster) logState() {
+	for _, node := range c.nodes {
+		if node.stop != nil {
+			c.test.Logf("the status is %+v", node.store.GetStatus())
+		}
+	}
+	for _, resource := range []string{"cpu", "io", "memory"} {
+		pressure, _ := os.ReadFile("/proc/pressure/" + resource) // not every kernel has it
+		c.test.Logf("%s pressure: %s", resource, pressure)
+	}
+	_ = pprof.Lookup("goroutine").WriteTo(c.test.Output(), 1)
 }
