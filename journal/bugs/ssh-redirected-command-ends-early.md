@@ -13,3 +13,5 @@
 **Cost.** The reply of an ordinary command ends at its status, if that follows the EOF.
 
 **Test.** `TestRedirectedCommandOverlapsALaterCommand` and `TestCommandEndsWithItsExitStatus` in `internal/analysis/protocol/ssh`.
+
+**Cost, from a test of the fix.** If a server sends output and EOF but neither an exit status nor a close, and then disconnects or is left idle, the outcome is `unknown`. It had been `acknowledged`.
