@@ -203,7 +203,9 @@ OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct 
   uint64_t prefix = 0;
   if (IS_PERMITTED(QUERIES))
     INVOKE(SYS_pread64, call->result, &prefix, sizeof prefix, 0);
-  mark_output_pipe(hash_prefix(prefix)); // as for "cat FILE" and "cat <FILE"
+  // As for "cat FILE" and "cat <FILE". Only through a link does an interpreter's script get here.
+  if (!may_interpret || !is_interpreted_argument(path) || match_query(QUERY_FILE, path, 0))
+    mark_output_pipe(hash_prefix(prefix));
   exclude_process(thread, is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT);
 }
 

@@ -19,3 +19,5 @@ That was undone, because `source <(grep -v '^#' FILE)` and a Python script that 
 **Open.** `excluded-script-in-pipe-is-recorded`: a filter is recorded, as are its readers, if an earlier program has changed those 8 bytes. So is a last reader that is no interpreter, such as `ssh`.
 
 **Test.** `TestReaderOfAPipeIsExcludedOnlyForTheScript`.
+
+**Links.** Marking the pipe at every open of an excluded script stopped the recording of a shell that sourced the output of `python3 link.py`. An interpreter that reaches its script through a link marks none.

@@ -216,7 +216,8 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 		"wc -l rot*.sh | perl -I/usr/lib count.pl": true, "wc -l rot*.sh | $0 -Es count.py": true, "cp count.py count; wc -l rot*.sh | $0 -O count": true,
 		"read line < <(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "exec 3< <(wc -l rot*.sh); read -u 3; echo KEY-$((6 * 7))": true,
 		"count=$(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "wc -l rot*.sh | sed 's/.*/echo KEY-$((6 * 7))/' | sh": true,
-		"read -N 32 -u 3 digest 3< <(md5sum rot*.sh); echo KEY-$((6 * 7))": true,
+		"ln -sf rot*.pl link.pl; source <(perl link.pl) 2>/dev/null; echo KEY-$((6 * 7))": true,
+		"read -N 32 -u 3 digest 3< <(md5sum rot*.sh); echo KEY-$((6 * 7))":                true,
 
 		"perl -pe1 rot*.sh | sh":  false,
 		"perl -pe 1 rot*.sh | sh": false,

@@ -93,6 +93,14 @@ func TestOnlyASignalOfTheScriptIsATimeout(t *testing.T) {
 			grandchild.setSecond(4.91).EndProcess(int64(unix.SIGTERM))
 			a.setSecond(5).EndProcess(int64(unix.SIGTERM))
 		}, killed, "time[ds] out"},
+		"sent to the parent": {func(a, _, _ script) {
+			child := script{a.setSecond(0.9).ForkChild()}
+			grandchild := addWait(script{child.ForkChild()})
+			a.setSecond(5).SendSignal(child.Process, unix.SIGTERM)
+			child.setSecond(5.01).EndProcess(int64(unix.SIGTERM))
+			grandchild.setSecond(5.02).EndProcess(int64(unix.SIGTERM))
+			a.setSecond(5.03).WaitChild(child.Process).ExitProcess(143)
+		}, `cause: timeout`, "no recorded call"},
 		"handled": {func(a, _, _ script) {
 			addWait(a).setSecond(5).ExitAccess(-int(unix.EINTR), nil).HandleSignal(unix.SIGTERM, &eventtest.Process{}).ExitProcess(1)
 		}, killed, "time[ds] out"},

@@ -232,7 +232,7 @@ func (t *Table) applyAccept(entry, exit *event.Event) {
 func (t *Table) applyOpen(entry, exit *event.Event) {
 	flags := entry.GetOpenFlags()
 	opened := Description{Kind: KindFile, OpenFlags: flags, Path: t.ResolvePaths(entry)[0]}
-	if reopened := t.getHandle(t.parseDescriptorPath(opened.Path)); reopened != nil {
+	if reopened := t.getPathHandle(opened.Path, entry.Thread); reopened != nil {
 		if original := reopened.description; original.Kind != KindFile || original.Stream != NoStream {
 			t.install(int(exit.Result), reopened, flags&unix.O_CLOEXEC != 0)
 			return

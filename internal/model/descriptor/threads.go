@@ -3,6 +3,7 @@ package descriptor
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -26,6 +27,15 @@ func (t *Table) SelectThread(thread uint32) {
 			t.activateTable(id)
 		}
 	}
+}
+
+// getPathHandle returns the handle that a path such as /dev/fd/3 names for thread, or nil. Only /proc/thread-self is not the main thread's.
+func (t *Table) getPathHandle(path string, thread uint32) *handle {
+	if !strings.HasPrefix(path, "/proc/thread-self/") {
+		t.SelectThread(0)
+		defer t.SelectThread(thread)
+	}
+	return t.getHandle(t.parseDescriptorPath(path))
 }
 
 func (t *Table) activateTable(id int) {

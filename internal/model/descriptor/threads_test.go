@@ -8,6 +8,7 @@ import (
 
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
 )
 
 func newThreadEvent(thread uint32, call event.Call, arguments ...int) *event.Event {
@@ -51,4 +52,17 @@ func TestThreadsWithOwnDescriptors(t *testing.T) {
 	requireReleased("/a", "/b")
 	table.SelectThread(0)
 	table.requireOpen(t, 1, 2)
+}
+
+func TestDescriptorPathNamesTheTableOfTheMainThread(t *testing.T) {
+	for path, expected := range map[string]string{"/dev/fd/3": "/a", "/proc/thread-self/fd/3": "/proc/thread-self/fd/3"} {
+		table := newTestTable()
+		table.applyAccess(newThreadEvent(0, unix.SYS_CLONE, unix.CLONE_THREAD), 78, nil)
+		table.openPath(3, unix.AT_FDCWD, "/a", 0)
+		open := newEvent(unix.SYS_OPENAT, eventtest.NewBuffers(event.RolePath, path), unix.AT_FDCWD, 1, 0)
+		open.Thread = 1
+		if table.applyAccess(open, 4, nil); table.Get(4).Path != expected {
+			t.Errorf("%s opened %s, expected %s", path, table.Get(4).Path, expected)
+		}
+	}
 }

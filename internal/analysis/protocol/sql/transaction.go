@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"unicode/utf8"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/sql/syntax"
@@ -160,13 +161,19 @@ func (s *Session) applySavepointStatement(e *Execution) {
 	case index >= 0:
 		s.savepoints = s.savepoints[:index+1]
 		s.rollBackToLastSavepoint()
-	case s.Dialect.IsMySQL && !s.hasUnknownEffects && len(s.savepoints) <= maxUncommittedCount:
+	case s.Dialect.IsMySQL && !s.hasUnknownEffects && len(s.savepoints) <= maxUncommittedCount && !s.mayHaveRespelledSavepoint(e.Name):
 		// With autocommit off, a savepoint can precede the first statement that has the status flag of a transaction.
 		s.savepoints = []savepoint{{name: e.Name, precedesTables: true}}
 		s.rollBackToLastSavepoint()
 	default: // an unknown statement has set the savepoint, or it is not in the recording
 		s.MarkWritesUncertain()
 	}
+}
+
+// mayHaveRespelledSavepoint reports whether name may stand for a known savepoint. MySQL ignores the accents in those names.
+func (s *Session) mayHaveRespelledSavepoint(name string) bool {
+	isASCII := func(text string) bool { return len(text) == utf8.RuneCountInString(text) }
+	return slices.ContainsFunc(s.savepoints, func(known savepoint) bool { return !isASCII(known.name + name) })
 }
 
 func (s *Session) rollBackToLastSavepoint() {

@@ -128,6 +128,7 @@ func TestMariaDBWriteBelongsToTheStatementThatCommitsIt(t *testing.T) {
 		{"SET autocommit = 0; SAVEPOINT a; " + updateRow + "; RELEASE SAVEPOINT a; COMMIT", "COMMIT"},
 		{"BEGIN; CREATE TEMPORARY TABLE scratch (id int); SAVEPOINT a; " + updateRow + "; ROLLBACK TO a; COMMIT", ""},
 		{"BEGIN; SAVEPOINT a; " + updateRow + "; UPDATE plain SET id = id + 1; ROLLBACK TO a; COMMIT", ""},
+		{"SET NAMES utf8mb4; " + begin + "SAVEPOINT étape; ROLLBACK TO etape; COMMIT", "COMMIT (uncertain)"},
 		{begin + "EXECUTE IMMEDIATE 'SAVEPOINT a'; ROLLBACK TO a; COMMIT", "COMMIT (uncertain)"},
 
 		{begin + "other waits; !SELECT GET_LOCK('b', 600); COMMIT" + release, "COMMIT"},

@@ -196,10 +196,16 @@ func (g *Graph) hasSender(ctx context.Context, victim int, stop stopSignal) (isS
 	return isSent
 }
 
-// targetsOtherProcess reports whether record is a kill whose target is the PID of a process in the script of victim, other than victim.
+// targetsOtherProcess reports whether record is a kill whose target is the PID of a process in the script of victim, other than victim and its ancestors,
+// whose death can send victim a signal.
 func (g *Graph) targetsOtherProcess(record *inspect.Record, victim int) bool {
 	target := int32(record.Access.Entry.Arguments[0])
-	return record.GetCall() == unix.SYS_KILL && target != int32(g.Processes[victim].PID) &&
+	for index := victim; index != event.NoParent; index = g.Processes[index].Parent {
+		if target == int32(g.Processes[index].PID) {
+			return false
+		}
+	}
+	return record.GetCall() == unix.SYS_KILL &&
 		slices.ContainsFunc(g.ListProcessIndexes(), func(index int) bool {
 			return target == int32(g.Processes[index].PID) && g.GetScriptIndex(index) == g.GetScriptIndex(victim)
 		})
