@@ -79,8 +79,6 @@ static bool record_call(struct record_thread *thread) {
   thread->is_sending = false;
   if (thread->has_dropped_record)
     note_dropped_call(thread->process, &call);
-  if (mapping_count && call.number == SYS_mremap && !is_error(call.result))
-    record_added_pages(thread, &call);
   if (mapping_count && is_synchronizing)
     record_changes(thread, &call, true);
   else if (mapping_count && has_polled_view)

@@ -228,7 +228,6 @@ bool send_mapped_file(struct process *process, int descriptor, struct stat statu
 // record_mappings.c
 extern int mapping_count;
 extern bool has_polled_view, has_sqlite_lock;
-void record_added_pages(struct record_thread *thread, const struct call *call);
 void protect_shadows(int protection);
 void count_wal_open(const char *path);
 bool request_view_refresh(void);

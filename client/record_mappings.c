@@ -222,8 +222,9 @@ OUT_OF_LINE void update_mappings(const struct call *call) {
 }
 
 static void write_change(struct record_thread *thread, uint64_t address, const void *content,
-                         size_t size, int timing, bool is_gap) {
-  begin_record(thread, KIND_INPUT, CALL_MAPPED_CHANGE, 2, ARGUMENTS(address, timing), 0, false);
+                         size_t size, bool is_after_call, bool is_gap) {
+  begin_record(thread, KIND_INPUT, CALL_MAPPED_CHANGE, 2, ARGUMENTS(address, is_after_call), 0,
+               false);
   write_buffer(&thread->base, ROLE_STRUCT, content, size);
   if (is_gap)
     write_buffer(&thread->base, ROLE_CHANGED_FILE, NULL, 0);
@@ -428,27 +429,6 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
     uint64_t end = MIN(start + call->result, mapping->address + mapping->size);
     for (start = MAX(start, mapping->address); start < end; start += MAX_WATCHED_SIZE)
       write_change(thread, start, (void *)start, MIN(end - start, MAX_WATCHED_SIZE), true, false);
-  }
-}
-
-// Follows an mremap that succeeded. Replay has the added pages already if they are compared, lie
-// beyond the end of the file, or are those of a settled file.
-OUT_OF_LINE void record_added_pages(struct record_thread *thread, const struct call *call) {
-  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if (mapping->address != (uint64_t)call->result || !mapping->inode || mapping->is_settled)
-      continue;
-    uint64_t start = mapping->address + MAX(ROUND_UP(call->arguments[1], PAGE_SIZE),
-                                            is_small(mapping) ? MAX_WATCHED_SIZE : 0ul),
-             end = start;
-    while (end < mapping->address + mapping->size && end - start <= SHARED_FILE_MAX_SIZE &&
-           copy_checked(&(char){0}, (void *)end, 1) >= 0)
-      end += PAGE_SIZE;
-    if (end > start && (end - start > SHARED_FILE_MAX_SIZE ||
-                        !has_ring_room(thread->process, end - start, CACHE_RING_PERCENT)))
-      return write_change(thread, start, NULL, 0, ADDED_PAGES, true);
-    for (; start < end; start += MAX_WATCHED_SIZE)
-      write_change(thread, start, (void *)start, MIN(end - start, MAX_WATCHED_SIZE), ADDED_PAGES,
-                   false);
   }
 }
 

@@ -159,21 +159,13 @@ func (p *process) feedMappedChange(e *event.Event) (isFed bool, err error) {
 	if isAfterCall := e.Arguments[1] != 0; p.needsResume && !isAfterCall {
 		p.resume()
 	}
-	isAdded := e.Arguments[1] == event.AddedPages // the script has not stored there yet
-	if p.session.reference != nil && !isAdded {
+	if p.session.reference != nil {
 		if isHandled, isFed, err := p.feedForeignBytes(e); isHandled {
 			return isFed, err
 		}
 	}
-	if p.memory.isLayoutChanged {
-		return true, nil
+	if !p.memory.isLayoutChanged {
+		p.writeMapped(e, e.Arguments[0], e.Buffers.Find(event.RoleStruct))
 	}
-	address, content := e.Arguments[0], e.Buffers.Find(event.RoleStruct)
-	if isAdded { // the saved file may end before these pages
-		for _, part := range p.memory.regions.clip(address, address+uint64(len(content))) {
-			p.mapAnonymous(e, part.start, part.end-part.start, part.protection, unix.MAP_FIXED)
-		}
-	}
-	p.writeMapped(e, address, content)
 	return true, nil
 }

@@ -1,9 +1,7 @@
-# A file mapping that grew had no content in a replay
+# Open: `grown-mapping-lacks-pages`
 
 - **Found by:** an independent test of the core.
-- **How it showed:** after `mremap` had grown a mapping of a new file beyond 1 MiB, the replay halted at a gap, although `ps` showed none.
-- **Cause:** the shim compares only the first 1 MiB of a mapping that began small, and recorded nothing of the other added pages. Only replay noticed the growth.
-- **Fix:** the shim records the added pages that the file has as `CallMappedChange` events with the argument `AddedPages`, for which replay first maps anonymous memory. Beyond 16 MiB, or half of the ring, it records a gap.
-- **Failed attempt:** a third argument of that event did not reach the recording, which keeps those that the call table names.
-- **Test:** the case `mremap_extends_file_mapping_to_large_size` of `TestShimKeepsNativeSemantics`, and `TestMappingThatGrowsBeyondTheRecordedSizeIsAGap`.
-- **Cost:** such an `mremap` reads and copies up to 16 MiB. A larger growth is a gap even if the script never reads those pages.
+- **Symptom:** after `mremap` has grown a mapping of a new file beyond 1 MiB, the replay can halt at a gap, although `ps` shows none.
+- **Cause:** the shim compares only the first 1 MiB of a mapping that began small, and records nothing of the other added pages.
+- **Failed attempt:** commit 8d989589 recorded up to 16 MiB of added pages, for which replay mapped anonymous memory. That split the mapping, so a second `mremap` failed in the replay, as after two calls of Python's `mmap.resize`. It was undone. A fix must keep one mapping.
+- **Test:** `TestKnownIssues/grown-mapping-lacks-pages` is expected to fail.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
 )
 
@@ -129,19 +128,5 @@ func TestSharedMemoryWithoutUnrecordedWriterIsNoGap(t *testing.T) {
 			t.Errorf("%s has a gap of shared memory", run)
 		}
 		cluster.RequireSuccess("replay", run)
-	}
-}
-
-func TestMappingThatGrowsBeyondTheRecordedSizeIsAGap(t *testing.T) {
-	const script = `
-import ctypes, sys
-libc, size = ctypes.CDLL(None), 32 << 20
-libc.mmap.restype = ctypes.c_void_p
-file = open(sys.argv[1], "w+b")
-file.truncate(size)
-libc.mremap(ctypes.c_void_p(libc.mmap(None, 4096, 1, 1, file.fileno(), 0)), 4096, size, 1)`
-	log, _ := shimtest.Record(t, python, "-c", script, t.TempDir()+"/data")
-	if gaps := log.ListProcesses()[0].Gaps; len(gaps) != 1 || !strings.Contains(gaps[0].Detail, "mremap") {
-		t.Errorf("the gaps are %v, expected one that names mremap", gaps)
 	}
 }

@@ -65,7 +65,7 @@ const (
 	CallSSHRead
 	CallSSHWrite
 	// CallMappedChange is an input: mapped memory has new content, which is RoleStruct. Arguments: its
-	// address, 1 if it changed during the previous call and 0 if before the next, or AddedPages.
+	// address, 1 if it changed during the previous call and 0 if before the next.
 	CallMappedChange
 	// CallParallel is an input whose argument is a ParallelScope: the thread runs beside the others for that long.
 	CallParallel

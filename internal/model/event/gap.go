@@ -124,9 +124,6 @@ func FindGap(e *Event, accessCount uint64) (Gap, bool) {
 // SourcedExcludedScript is an argument of CallUnrecordedExec that exceeds every errno. The event then follows the Entry of an open.
 const SourcedExcludedScript = 4096
 
-// AddedPages is the second argument of a CallMappedChange of pages that the previous call, an mremap, added.
-const AddedPages = 2
-
 func classifyInput(e *Event) (GapKind, string) {
 	switch {
 	case e.Call == CallPreempt && e.Arguments[0] == 0:
@@ -148,8 +145,6 @@ func classifyInput(e *Event) (GapKind, string) {
 	case isProbed(e):
 		return GapUnsupportedCall, fmt.Sprintf("the output of %s(%#x, %#x) may be incomplete",
 			Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
-	case e.Call == CallMappedChange && e.Buffers.Find(RoleChangedFile) != nil && e.Arguments[1] == AddedPages:
-		return GapUnsupportedCall, "mremap mapped more pages of a file than could be recorded"
 	case e.Call == CallMappedChange && e.Buffers.Find(RoleChangedFile) != nil:
 		return GapUnsupportedCall, "a mapped file is being modified, and not every change may be recorded"
 	case e.Call == CallUnsupported:

@@ -43,7 +43,6 @@ var constants = []constant{
 	{"ROLE_WATCHED_NAMESPACE", uint64(event.RoleWatchedNamespace)},
 	{"ROLE_CHILD", uint64(event.RoleChild)},
 	{"ROLE_OUTPUT_INTERVAL", uint64(event.RoleOutputInterval)},
-	{"ADDED_PAGES", event.AddedPages},
 	{"ABANDONED_FUTEX", event.AbandonedFutex},
 	{"SEMAPHORE_SIZE", uint64(event.SemaphoreSize)},
 	{"ETHTOOL_LAYOUT_COUNT", uint64(len(event.EthtoolLayouts))},

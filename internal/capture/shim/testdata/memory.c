@@ -191,13 +191,3 @@ CASE(test_of_all_anonymous_memory) {
   test_anonymous_memory();
   puts("passed");
 }
-
-CASE(mremap_extends_file_mapping_to_large_size) {
-  for (size_t size = PAGE; size <= LARGE_SIZE; size *= LARGE_SIZE / PAGE) {
-    char *pages = map_file(size, size, PROT_READ, MAP_SHARED);
-    pwrite(file, "middle", 6, LARGE_SIZE + 8);
-    pwrite(file, "end", 3, 2 * LARGE_SIZE);
-    pages = mremap(pages, size, 3 * LARGE_SIZE, MREMAP_MAYMOVE);
-    printf("%s %s %s\n", pages, pages + LARGE_SIZE + 8, pages + 2 * LARGE_SIZE);
-  }
-}
