@@ -178,21 +178,9 @@ func (c *Catalog) SelectRevivedStarts(ctx context.Context, run *quorum.Run) ([]q
 	if !c.hasSeveralGroups() || len(ListHoldRecords(run)) > 0 {
 		return nil, nil
 	}
-	var streams []object.Info
-	for _, stream := range run.Streams {
-		for generation := range stream.Generation + 1 { // the merge of a later backup copies a stream to its next generation
-			info := stream.Info
-			info.Generation = generation
-			streams = append(streams, info)
-		}
-	}
-	removed, err := c.client.SelectRemoved(ctx, streams)
-	if err != nil || len(removed) == 0 {
+	isRemoved, err := c.findRevivedStreams(ctx, run)
+	if err != nil || len(isRemoved) == 0 {
 		return nil, err
-	}
-	isRemoved := map[string]bool{}
-	for _, stream := range removed {
-		isRemoved[stream.Name] = true
 	}
 	coverage, coverageErr := c.GetCoverage(ctx, run, func(*Summary) bool { return true })
 	starts, err := c.ScanStarts(ctx, run)
@@ -204,6 +192,32 @@ func (c *Catalog) SelectRevivedStarts(ctx context.Context, run *quorum.Run) ([]q
 			slices.ContainsFunc(start.StreamNames, func(name string) bool { return !isRemoved[name] || coverage.Includes(name) })
 	}
 	return c.SelectStarts(ctx, run, starts, slices.DeleteFunc(slices.Clone(starts), isKept), coverage)
+}
+
+// findRevivedStreams returns the names of the run's streams that have a tombstone, or are copies of an expired generation, as after the merge of
+// a later backup. An expiry names the exact length of a stream. A removal names any length, and an agent may continue in the next generation.
+func (c *Catalog) findRevivedStreams(ctx context.Context, run *quorum.Run) (map[string]bool, error) {
+	var candidates []object.Info
+	for _, stream := range run.Streams {
+		candidates = append(candidates, stream.Info)
+		for earlier := stream.Info; earlier.Generation > 0; {
+			earlier.Generation--
+			longer := earlier
+			longer.Length++
+			candidates = append(candidates, earlier, longer)
+		}
+	}
+	removed, err := c.client.SelectRemoved(ctx, candidates)
+	matchCounts, isRevived := map[object.Key]int{}, map[string]bool{}
+	for _, stream := range removed {
+		matchCounts[stream.Key]++
+	}
+	for key, matchCount := range matchCounts {
+		if matchCount == 1 { // 2 means that the tombstone also covers the longer candidate
+			isRevived[key.Name] = true
+		}
+	}
+	return isRevived, err
 }
 
 // MayBeUploading reports whether a run without streams has a link whose stream may still follow, since that has no tombstone.

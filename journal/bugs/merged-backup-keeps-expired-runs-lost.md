@@ -6,7 +6,10 @@
 
 **Cause.** The merge copies the restored streams to their next generation. [Revived starts](restored-group-lists-expired-runs-as-lost.md) were recognized only by a tombstone of the listed generation.
 
-**Fix.** A tombstone of an earlier generation counts too. An agent never writes a removed stream again, so a later generation is always a copy.
+**Fix.** A tombstone of an earlier generation counts too, if it has exactly the stream's length, as that of an expiry has.
+
+**Failed attempt.** Counting the tombstone of `rm` too deleted data: a test of the fix lost a group for longer than the retention period, and the other group expired its part of 4 of 24 merged runs whose failure was in the lost one. `TestMergedCopyOfARemovedRunIsNoRevivedStart` shows that.
+From reading the code, that remains possible for a merged run that had expired, not been removed.
 
 **Cost.** None.
 

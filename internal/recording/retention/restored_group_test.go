@@ -315,3 +315,37 @@ func TestMergedRunOutlastsTheLossOfAGroup(t *testing.T) {
 	f.expireRuns()
 	requireEqual(t, "objects", f.countObjects(), map[string]int{})
 }
+
+// Such a start would expire while a lost group holds its failure.
+func TestMergedCopyOfARemovedRunIsNoRevivedStart(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 0, 0, true)
+	}
+	f.runMaintenance()
+	earlier := f.backUpAllStores()
+	for index := range lossRunCount {
+		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, fmt.Sprint("run", index), false))
+	}
+	later := f.backUpAllStores()
+	f.restoreStores(0, earlier)
+	for index := range lossRunCount {
+		requireNoError(t, f.newCatalog().PinRun(f.ctx, fmt.Sprint("run", index)))
+	}
+	f.restoreStores(0, later[:1])
+	f.restoreStores(quorum.GroupSize, later[quorum.GroupSize:][:1])
+	f.WaitUntilReplicated()
+	f.requireCopiedStream()
+	for index := range lossRunCount {
+		requireNoError(t, f.newCatalog().UnpinRun(f.ctx, fmt.Sprint("run", index)))
+	}
+	f.loseSecondGroup()
+	for index := range lossRunCount {
+		name := fmt.Sprint("run", index)
+		run, err := f.client.GetRun(f.ctx, name)
+		requireNoError(t, err)
+		revived, err := f.newCatalog().SelectRevivedStarts(f.ctx, run)
+		requireNoError(t, err)
+		requireEqual(t, "revived objects of "+name, len(revived), 0)
+	}
+}
