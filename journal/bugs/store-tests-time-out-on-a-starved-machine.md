@@ -1,7 +1,7 @@
-# Two tests of the stores exceeded their wait of 30 s on a starved machine
+# Three tests of the stores exceeded their wait of 30 s on an overloaded machine
 
-- **Found by:** two full CI runs beside other loads, at a load average of up to 210 on 32 cores.
-- **Symptom:** `TestEveryFailedStartOfAReusedNameKeepsItsNeighbors` waited in vain for three restarted stores to catch up, and `TestBackupUnderLoadIsConsistentAndHasAllThatWasSaved` for its writers.
-- **Likely cause:** starvation. The first had already taken 56 s for steps that need under 3 s, and the second 25 s to save one run.
-- **Not reproduced:** the first passed 120 of 120 runs on a busy machine. The second passed 107 of 107, with twelve copies on four cores.
-- **Change:** a writer that failed would have looked the same, since the test discarded its error. It now reports that error at once. No limit was changed.
+- **Found by:** three full CI runs beside other loads, at a load average of up to 210 on 32 cores.
+- **Symptom:** `TestEveryFailedStartOfAReusedNameKeepsItsNeighbors` and `TestListingShowsThatARevivedRunExpires` waited in vain for restarted stores to catch up, and `TestBackupUnderLoadIsConsistentAndHasAllThatWasSaved` for its writers.
+- **Cause:** unknown. Each test had already been far slower than usual, the first 56 s for steps that need under 3 s. A stalled machine is likely, but a rare hang is not ruled out.
+- **Attempts to reproduce it:** the first test passed 120 of 120 runs, and the last 107 of 107 with twelve copies on four cores. Of over 3,000 catch-ups under the race detector on starved cores, none took 4 s. Of 9,800 restarts of a whole group beside a CI run, none took 1.5 s.
+- **Change:** a timeout now logs the status of the stores, the kernel's pressure figures and all goroutines. The backup test reports the error of a writer, which it had discarded. No limit was changed.
