@@ -101,6 +101,7 @@ func (d *Decoder) newConnection(description *descriptor.Description, peer descri
 	}
 	return &Connection{
 		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint, description.RemoteZone), Endpoint: endpoint, Local: description.Local,
+		SocketID: description.ID,
 	}
 }
 

@@ -90,6 +90,8 @@ type Connection struct {
 	Channel  *Channel
 	Endpoint Endpoint
 	Local    descriptor.Address
+	// SocketID is zero for a tunnel.
+	SocketID descriptor.ID
 	// IsTLS is true if the requests are the plaintext of a TLS session.
 	IsTLS bool
 	// IsSSH is true if they are the data of an SSH channel.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -71,6 +72,8 @@ type usage struct {
 	lockTime, closeTime             int64
 	lockMode                        int
 	isClosed, hasReachedEOF, hasGap bool
+	// releaseTime is closeTime, or the end of a process that never closed the description.
+	releaseTime int64
 }
 
 // isShareable reports whether a description is a client's stream socket, or a file that a script opened.
@@ -97,17 +100,8 @@ func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 	for id := range isUsed {
 		selected[int(id.Process)] = append(selected[int(id.Process)], id)
 	}
-	for position := 1; position < len(f.members) && len(isUsed) > 0; position++ {
-		member := f.members[position]
-		inherited, err := listInherited(ctx, resolver.source, member)
-		if err != nil {
-			return err
-		}
-		for _, id := range inherited {
-			if isUsed[id] {
-				selected[member] = append(selected[member], id)
-			}
-		}
+	if err := f.selectInherited(ctx, resolver.source, isUsed, selected); err != nil {
+		return err
 	}
 	usages := map[descriptor.ID][]*usage{}
 	if err := readUsages(ctx, resolver.source, selected, usages); err != nil {
@@ -130,6 +124,23 @@ func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 	}
 	f.isLoaded = scriptError == nil
 	return scriptError
+}
+
+// selectInherited appends to selected the descriptions in isUsed with which each child starts.
+func (f *family) selectInherited(ctx context.Context, source *access.Source, isUsed map[descriptor.ID]bool, selected map[int][]descriptor.ID) error {
+	for position := 1; position < len(f.members) && len(isUsed) > 0; position++ {
+		member := f.members[position]
+		inherited, err := listInherited(ctx, source, member)
+		if err != nil {
+			return err
+		}
+		for _, id := range inherited {
+			if isUsed[id] {
+				selected[member] = append(selected[member], id)
+			}
+		}
+	}
+	return nil
 }
 
 // listInherited returns the shareable descriptions with which a child starts.
@@ -187,6 +198,35 @@ func findLastHolder(users []*usage) lastHolder {
 	return lastHolder{closer.process, locker.lockMode}
 }
 
+// FindReleaseTimes returns the monotonic time at which the last recorded holder of each of sockets closed it or ended.
+// That is math.MaxInt64 if a gap may hide the close.
+func (r *Resolver) FindReleaseTimes(ctx context.Context, sockets map[descriptor.ID]bool) (map[descriptor.ID]int64, error) {
+	selected, families := map[int][]descriptor.ID{}, map[*family]bool{}
+	for id := range sockets {
+		selected[int(id.Process)] = append(selected[int(id.Process)], id)
+		if creatorFamily := r.families[id.Process]; creatorFamily != nil {
+			families[creatorFamily] = true
+		}
+	}
+	for current := range families {
+		if err := current.selectInherited(ctx, r.source, sockets, selected); err != nil {
+			return nil, err
+		}
+	}
+	usages, releaseTimes := map[descriptor.ID][]*usage{}, map[descriptor.ID]int64{}
+	if err := readUsages(ctx, r.source, selected, usages); err != nil {
+		return nil, err
+	}
+	for id, users := range usages {
+		for _, used := range users {
+			if releaseTimes[id] = max(releaseTimes[id], used.releaseTime); used.hasGap {
+				releaseTimes[id] = math.MaxInt64
+			}
+		}
+	}
+	return releaseTimes, nil
+}
+
 // readUsages appends to usages what each process did with its selected descriptions.
 func readUsages(ctx context.Context, source *access.Source, selected map[int][]descriptor.ID, usages map[descriptor.ID][]*usage) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -211,10 +251,11 @@ func readProcessUsages(ctx context.Context, source *access.Source, process int, 
 		return err
 	}
 	defer reader.Close()
-	openCount := len(open)
+	openCount, endTime := len(open), int64(0)
 	reader.GetTable().OnRelease = func(description *descriptor.Description) {
 		if used := open[description.ID]; used != nil && !used.isClosed {
 			used.description, used.closeTime, used.isClosed = description, reader.GetLastEntry().Time, true
+			used.releaseTime = max(used.closeTime, endTime)
 			openCount--
 		}
 	}
@@ -229,6 +270,8 @@ func readProcessUsages(ctx context.Context, source *access.Source, process int, 
 			return err
 		case readErr != nil:
 			return readErr
+		case current.Kind == event.KindEnd:
+			endTime = current.Time
 		case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
 			for _, used := range open {
 				used.hasGap = used.hasGap || !used.isClosed

@@ -165,12 +165,13 @@ func (s *StandIn) planUnknownWrites(ctx context.Context, effects []*effect, depe
 }
 
 // decideUnplannedPops leaves the blocking pops that no outcomeSearch has decided to forwardRequest.
-// One is undecided if its connection failed, and no later reply can depend on it.
+// One is undecided if its connection failed or a write of its keys found it open, and no later reply can depend on it.
 func decideUnplannedPops(effects []*effect) {
 	getIndex := sync.OnceValue(func() witnessIndex { return indexWitnesses(effects) })
 	for _, current := range effects {
 		if pop := current.unknownPop; pop != nil && !pop.isPlanned {
-			if pop.ending != decode.EndingNone {
+			_, later, _ := getIndex().listWitnesses(current)
+			if pop.ending != decode.EndingNone || slices.ContainsFunc(later, func(witness *effect) bool { return !witness.isReadOnly && witness.SendTime.Before(pop.closeTime) }) {
 				getIndex().examineWrite(current)
 			}
 			current.unknown = nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -252,14 +253,14 @@ func newTimeConverter(log event.Log) func(processIndex int, monotonic int64) tim
 func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) error {
 	var heldSize atomic.Int64
 	convertTime := newTimeConverter(s.options.Log)
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	byClient := make([][]*connectionLoader, len(s.clients))
 	for index, owner := range s.clients {
 		group.Go(func() error {
 			getTime := func(monotonic int64) time.Time { return convertTime(owner.index, monotonic) }
 			loaders := map[*traffic.Connection]*connectionLoader{}
-			err := s.options.Index.ReadRequests(ctx, owner.index, func(request *traffic.Request) {
+			err := s.options.Index.ReadRequests(groupContext, owner.index, func(request *traffic.Request) {
 				size := int64(effectOverhead+len(request.Queued)+len(request.Operations)*operationOverhead) + request.Send.End - request.Send.Start + request.Reply.End - request.Reply.Start
 				if routes[request.Connection.Channel.ID] == nil || heldSize.Add(size) > maxHeldSize {
 					return
@@ -288,9 +289,37 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 		script, _ := resolver.FindScript(context.WithoutCancel(ctx), hash) // without it, the scratch service reports NOSCRIPT
 		return script
 	}
-	for _, loader := range mergeSharedLoaders(slices.Concat(byClient...)) {
+	loaders := mergeSharedLoaders(slices.Concat(byClient...))
+	for _, loader := range loaders {
 		if err := loader.linkEffects(routes[loader.recorded.Channel.ID], s.processes, findScript); err != nil {
 			return err
+		}
+	}
+	return setPopCloseTimes(ctx, resolver, loaders)
+}
+
+// setPopCloseTimes sets the closeTime of each unanswered blocking pop. It waits in the server while any process holds its socket.
+func setPopCloseTimes(ctx context.Context, resolver *traffic.Resolver, loaders []*connectionLoader) error {
+	sockets := map[descriptor.ID]bool{}
+	for _, loader := range loaders {
+		if id := loader.recorded.SocketID; id != (descriptor.ID{}) && slices.ContainsFunc(loader.effects, func(current *effect) bool { return current.unknownPop != nil }) {
+			sockets[id] = true
+		}
+	}
+	releaseTimes, err := resolver.FindReleaseTimes(ctx, sockets)
+	if err != nil {
+		return err
+	}
+	for _, loader := range loaders {
+		releaseTime := releaseTimes[loader.recorded.SocketID]
+		for _, current := range loader.effects {
+			switch pop := current.unknownPop; {
+			case pop == nil, releaseTime == 0:
+			case releaseTime == math.MaxInt64:
+				pop.mayOutlastClose = true
+			case loader.getTime(releaseTime).After(pop.closeTime):
+				pop.closeTime = loader.getTime(releaseTime)
+			}
 		}
 	}
 	return nil

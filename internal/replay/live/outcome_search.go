@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/redis"
 )
 
@@ -120,12 +119,13 @@ func newOutcomeSearch(group *keyGroup, successors map[*effect][]*effect) *outcom
 		search.byFirstIndex[write.firstIndex] = append(search.byFirstIndex[write.firstIndex], write)
 	}
 	for _, write := range search.writes {
-		mayWait := write.unknownPop != nil && write.unknown.ending != decode.EndingNone
 		// An edge may already have put the write after a step that makes it late.
 		for write.lastOnTimeIndex = max(write.firstIndex-1, 0); write.lastOnTimeIndex < len(search.steps); write.lastOnTimeIndex++ {
 			step := search.steps[write.lastOnTimeIndex]
-			isWaiting := mayWait && (write.unknownPop.killTime.IsZero() || step.SendTime.Before(write.unknownPop.killTime))
-			if delay := step.SendTime.Sub(write.SendTime); delay > maxOnTimeDelay && !isWaiting || delay > 0 && step.id.Process == write.id.Process {
+			if step.SendTime.Before(write.unknown.closeTime) { // a blocking pop still waits
+				continue
+			}
+			if delay := step.SendTime.Sub(write.SendTime); delay > maxOnTimeDelay && !write.unknown.mayOutlastClose || delay > 0 && step.id.Process == write.id.Process {
 				break
 			}
 		}
@@ -289,7 +289,7 @@ func (s *outcomeSearch) applySolution(isComplete bool) (order []*effect) {
 
 // executeRequest executes recorded in the session of request, and reports whether it gets the recorded reply.
 func (s *outcomeSearch) executeRequest(request *keyRequest, recorded protocol.Recorded) (bool, error) {
-	if request.FlushesDatabase { // no snapshot has the other keys
+	if request.FlushesDatabase && len(request.Queued) == 0 { // only for an unanswered flush has the snapshot all keys
 		err := s.runScript(redis.FormatDeleteCommand(slices.DeleteFunc(slices.Clone(s.keys), func(key redis.Key) bool {
 			return !request.FlushesServer && key.Database != request.setup.Database
 		})))

@@ -140,6 +140,8 @@ func TestLaterRepliesDecideAnUnansweredRedisWrite(t *testing.T) {
 		"lost:XADD stream * a 1,XLEN stream",
 		"lost:MULTI;SPOP pool;EXEC,SCARD pool",
 		"lost:FLUSHDB,GET text",
+		"lost:MULTI;SET text a;FLUSHDB;EXEC,GET text",
+		"dropped:MULTI;FLUSHDB;SET initial 7;EXEC,GET initial",
 		"lost:INCR initial,MOVE initial 1,GET initial",
 		"dropped:SET text a,GET initial",
 		"PING,dropped:FLUSHDB",

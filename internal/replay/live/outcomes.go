@@ -24,8 +24,10 @@ import (
 // unknownWrite is the state of a write with an unknown outcome.
 type unknownWrite struct {
 	ending decode.Ending
-	// killTime is when the client of a blocking pop was killed, or zero. After a timeout or a reset, the server may not learn of the close.
-	killTime time.Time
+	// closeTime is when the last holder of a blocking pop's socket closed it or ended.
+	closeTime time.Time
+	// mayOutlastClose marks a blocking pop that ended in a timeout or a reset, after which the server may not learn of the close.
+	mayOutlastClose bool
 	// changes are the first operations for which isStoredChange holds.
 	changes []protocol.Operation
 	// previous is the unknown write before it in the same pipeline, or nil.
@@ -99,7 +101,8 @@ func completeUnknownWrites(effects []*effect, ending decode.Ending, killTime tim
 			hasLaterReply = hasLaterReply || current.hasReply
 		case current.isBlocking && current.connection.protocol.Trials == nil: // see forwardRequest
 			if current.isRedis() && redis.IsBlockingPop(current.Sent) {
-				current.unknownPop = &unknownWrite{ending: cmp.Or(current.unknown.ending, ending), killTime: killTime}
+				popEnding := cmp.Or(current.unknown.ending, ending)
+				current.unknownPop = &unknownWrite{ending: popEnding, closeTime: killTime, mayOutlastClose: popEnding != decode.EndingNone && killTime.IsZero()}
 			}
 			current.unknown = nil
 		case hasLaterReply && current.isOpaque && !isIndependent: // the peer has read it, and its output is part of a later reply
@@ -223,7 +226,15 @@ func (s *StandIn) ListUndecidedWrites() []causal.AccessID {
 
 // leavesStateUndecided is false for a write that was withheld together with an earlier one of its pipeline.
 func (w *unknownWrite) leavesStateUndecided() bool {
-	return w.isUndecided && (w.isPlanned || !w.isWithheld) || w.hasUnknownChoice && !w.isWithheld
+	isUndecided := w.isUndecided
+	switch {
+	case w.isPlanned:
+	case len(w.readers) > 0: // it is forwarded only if one of them needs it; see fitsBothOutcomesOfFlush
+		isUndecided = isUndecided && w.isWithheld && (w.previous == nil || !w.previous.isWithheld)
+	default:
+		isUndecided = isUndecided && !w.isWithheld
+	}
+	return isUndecided || w.hasUnknownChoice && !w.isWithheld
 }
 
 // listWrites requires s.mutex.

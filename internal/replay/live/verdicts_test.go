@@ -54,9 +54,104 @@ func TestOnlyAKillEndsTheWaitOfAnUnansweredPop(t *testing.T) {
 	}
 }
 
+// The pop is sent at second 1000 and the push at 1003. Each scenario closes the consumer's socket at closeTime.
+func TestUnansweredPopWaitsWhileItsSocketIsOpen(t *testing.T) {
+	sendPop := func(consumer *eventtest.Process) *eventtest.Process {
+		return consumer.SendPayload(socketDescriptor, encodeCommand("BLPOP jobs 0")).SetInterval(1000*time.Second, 1000*time.Second+1).SetTime(1001 * time.Second)
+	}
+	killInPop := func(consumer *eventtest.Process) {
+		sendPop(consumer).EnterAccess(syscall.SYS_RECVFROM, nil, socketDescriptor).SetTime(1001*time.Second + time.Millisecond).EndProcess(9)
+	}
+	session := openRedisSession(t, startRedis(t))
+	for name, addEvents := range map[string]func(consumer *eventtest.Process, closeTime time.Duration){
+		"kill in another call": func(consumer *eventtest.Process, closeTime time.Duration) {
+			sendPop(consumer).EnterAccess(syscall.SYS_WAIT4, nil, -1).SetTime(closeTime).EndProcess(9)
+		},
+		"close without a receive": func(consumer *eventtest.Process, closeTime time.Duration) {
+			sendPop(consumer).SetTime(closeTime).CloseDescriptor(socketDescriptor).SetTime(1009 * time.Second).ExitProcess(0)
+		},
+		"close in a child": func(consumer *eventtest.Process, closeTime time.Duration) {
+			consumer.ForkChild().SetTime(closeTime).CloseDescriptor(socketDescriptor).SetTime(1009 * time.Second).ExitProcess(0)
+			killInPop(consumer)
+		},
+		"exit of a grandchild": func(consumer *eventtest.Process, closeTime time.Duration) {
+			child := consumer.ForkChild()
+			child.ForkChild().SetTime(closeTime).ExitProcess(0)
+			child.ExitProcess(0)
+			killInPop(consumer)
+		},
+		"exit of the parent": func(consumer *eventtest.Process, closeTime time.Duration) {
+			killInPop(consumer.ForkChild())
+			consumer.SetTime(closeTime).ExitProcess(0)
+		},
+	} {
+		for closeTime, expected := range map[time.Duration]replay.Status{1002 * time.Second: replay.StatusReproduced, 1004 * time.Second: replay.StatusUndecided} {
+			log := eventtest.NewLog()
+			consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
+			addEvents(consumer, closeTime)
+			addTimedCommand(producer, 1003, "RPUSH jobs first", ":1")
+			session.runCommands("FLUSHALL")
+			result, _, err := simulateReplay(t, newOptions(t, log, session.RemoteAddr().String(), 1))
+			if requireNoError(t, err); result.Status != expected {
+				t.Errorf("%s at %v: status %s, expected %s", name, closeTime, result.Status, expected)
+			}
+			if length := session.runCommands("LLEN jobs"); expected == replay.StatusReproduced && length != ":1\r\n" {
+				t.Errorf("%s at %v: LLEN returns %q, expected 1", name, closeTime, length)
+			}
+		}
+	}
+}
+
+// SWAPDB prevents the search for outcomes.
+func TestUnreadPopWithoutASearchIsUndecidedAfterAPush(t *testing.T) {
+	for killTime, expected := range map[time.Duration]replay.Status{1002 * time.Second: replay.StatusReproduced, 1004 * time.Second: replay.StatusUndecided} {
+		log := eventtest.NewLog()
+		consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
+		addTimedCommand(producer, 999, "SWAPDB 2 3", "+OK")
+		consumer.SendPayload(socketDescriptor, encodeCommand("BLPOP jobs 0")).SetInterval(1000*time.Second, 1000*time.Second+1)
+		consumer.SetTime(1001*time.Second).EnterAccess(syscall.SYS_WAIT4, nil, -1).SetTime(killTime).EndProcess(9)
+		addTimedCommand(producer, 1003, "RPUSH jobs first", ":1")
+		result, _, err := simulateReplay(t, newOptions(t, log, string(startRedis(t)), 0, 1))
+		if requireNoError(t, err); result.Status != expected {
+			t.Errorf("status %s with killTime = %v, expected %s", result.Status, killTime, expected)
+		}
+	}
+}
+
+func TestOnlyAReadThatTellsTheOutcomesApartDecidesAFlush(t *testing.T) {
+	session := openRedisSession(t, startRedis(t))
+	for expected, histories := range map[replay.Status][]string{replay.StatusReproduced: {
+		"lost:FLUSHDB,GET initial",
+		"lost:FLUSHDB,DBSIZE",
+		"dropped:FLUSHDB,SCARD pool",
+		"dropped:FLUSHDB,GET text,GET initial",
+		"dropped:FLUSHDB,GET text,FLUSHDB",
+		"SET text 0,dropped:FLUSHDB,GET text",
+		"SET text a,lost:FLUSHDB,GET text,SET count 1",
+		"RPUSH list a,lost:FLUSHDB,LLEN list",
+		"lost:MULTI;FLUSHALL;EXEC,GET initial",
+		"dropped:MULTI;FLUSHDB;EXEC,GET initial",
+		"dropped:MULTI;FLUSHDB;SET text a;EXEC,GET text",
+	}, replay.StatusUndecided: {
+		"lost:FLUSHDB,GET text",
+		"lost:FLUSHALL,MGET text copy,LLEN list,SMEMBERS set,TTL text,SISMEMBER pool 9",
+		"dropped:FLUSHDB,GET text,SET count 1",
+		"dropped:FLUSHDB,SET count 1,GET count",
+		"lost:MULTI;FLUSHDB;EXEC,GET text",
+	}} {
+		for _, history := range histories {
+			for _, history := range []string{history, "SWAPDB 2 3," + history} { // with and without the search for outcomes
+				if result, isStateEqual := session.replayHistory(strings.Split(history, ",")); result.Status != expected || !isStateEqual && expected == replay.StatusReproduced {
+					t.Errorf("%s: status %s, expected %s; isStateEqual %v", history, result.Status, expected, isStateEqual)
+				}
+			}
+		}
+	}
+}
+
 func TestUninformativeReadDecidesNoWriteWithoutASearch(t *testing.T) {
 	var err error
-	result, isStateEqual := openRedisSession(t, startRedis(t)).replayHistory([]string{"SWAPDB 2 3", "lost:FLUSHDB", "GET text"})
+	result, isStateEqual := openRedisSession(t, startRedis(t)).replayHistory([]string{"SWAPDB 2 3", "RPUSH list a", "lost:RPUSH list b", "LINDEX list 0"})
 	if result.Status == replay.StatusReproduced && !isStateEqual {
 		err = fmt.Errorf("%s with a false state", result.Status)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/redis"
 )
 
 // A witness of a write with an unknown outcome is an answered request that may overlap its footprint.
@@ -182,10 +183,19 @@ func (x witnessIndex) examineWrite(write *effect) {
 // isUnobserved reports whether no reply among later can depend on write, and they do not replace all that it changes.
 func isUnobserved(write *effect, earlier, later []*effect) bool {
 	remaining := slices.Clone(write.unknown.changes)
+	isFlush, isWritten := write.isRedis() && slices.ContainsFunc(remaining, isWideDeletion), map[keyName]bool{}
 	for _, witness := range later {
 		isRead, isUnrelated := classifyWitness(write, witness)
-		if isUnrelated || !witness.SendTime.After(write.SendTime) {
+		for _, operation := range witness.statement.footprints {
+			if isFlush && operation.Kind.IsMutation() {
+				isWritten[getKeyName(&operation)] = true
+			}
+		}
+		if isUnrelated || !witness.SendTime.After(write.SendTime) || isFlush && isRead && fitsBothOutcomesOfFlush(witness, earlier, isWritten) {
 			continue
+		}
+		if isFlush && !witness.statement.isFailed && bytes.Equal(write.Sent, witness.Sent) && bytes.Equal(write.Queued, witness.Queued) {
+			return false
 		}
 		if isRead && findEvidence(write, witness, earlier) != evidenceNone || isRepeatedAssignment(write, witness) {
 			return false
@@ -202,6 +212,19 @@ func isUnobserved(write *effect, earlier, later []*effect) bool {
 		}
 	}
 	return true
+}
+
+func isWideDeletion(operation protocol.Operation) bool {
+	return operation.Kind == protocol.KindDelete && operation.IsWide()
+}
+
+// fitsBothOutcomesOfFlush reports whether each key of reader has been written since a Redis flush, or is absent and was not known to exist before it.
+func fitsBothOutcomesOfFlush(reader *effect, earlier []*effect, isWritten map[keyName]bool) bool {
+	isEmpty := redis.IsEmptyReply(reader.Reply)
+	return !slices.ContainsFunc(reader.statement.footprints, func(read protocol.Operation) bool {
+		isAbsent := isEmpty || read.Value.State == protocol.StateAbsent
+		return read.IsWide() || !isWritten[getKeyName(&read)] && (!isAbsent || findLastState(earlier, &read).State > protocol.StateAbsent)
+	})
 }
 
 // isRepeatedAssignment reports whether witness is a successful retry of write, and leaves the same state however often it is executed.

@@ -167,6 +167,9 @@ func GetScope(recorded *protocol.Recorded, database int) (scope Scope) {
 		case strings.HasPrefix(name, "FLUSH") && bytes.HasPrefix(recorded.Reply, []byte("-")):
 		case name == "FLUSHDB", name == "FLUSHALL":
 			scope.UsesAllKeys, scope.FlushesDatabase, scope.FlushesServer = true, true, name == "FLUSHALL"
+			if len(recorded.Reply) == 0 { // the snapshot then has all keys, and so undoes a transaction too
+				continue
+			}
 		case findConnectionCommand([]byte(name)).interpret == nil && 1+len(arguments) >= found.minArgumentCount:
 			found.interpret(&interpreter, slices.Insert(arguments, 0, []byte(name)), value{})
 		}
@@ -209,6 +212,11 @@ func IsBlockingPop(command []byte) bool {
 	name, _, _ := parseCommand(command)
 	return name == "BLMOVE" || strings.HasPrefix(name, "B") && strings.Contains(name, "POP")
 }
+
+var emptyReplyPattern = regexp.MustCompile(`^(([*%~]\d+|[$*]-1|_|:0|:-2|\$0\r\n|\+none)\r\n)+$`)
+
+// IsEmptyReply reports whether reply is one that a read of missing keys gets, such as nil, 0 or an empty array.
+func IsEmptyReply(reply []byte) bool { return emptyReplyPattern.Match(reply) }
 
 // findGeneratedID returns the index of the "*" among the arguments of XADD, or 0.
 func findGeneratedID(arguments [][]byte) int {
