@@ -12,4 +12,4 @@
 
 **Cost.** A remote scratch service for such a peer needs a tunnel, such as `ssh -L`.
 
-**Test.** `TestPlaintextOfTLSStaysOnThisHost`. It replaces a test that expected a handshake on loopback, where `TestPlaintextOfTLSIsForwarded` expects plaintext.
+**Tests.** `TestScratchServiceWithTLSGetsNoPlaintext` checks what a server at a remote address receives, and `TestPlaintextOfTLSStaysOnThisHost` which addresses count as remote. The first once expected a handshake on loopback, where `TestPlaintextOfTLSIsForwarded` expects plaintext.

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -237,6 +240,53 @@ func newTLSLog() *eventtest.Log {
 
 func TestPlaintextOfTLSIsForwarded(t *testing.T) {
 	requireReproduced(t, newOptions(t, newTLSLog(), string(startRedis(t)), 0), 1)
+}
+
+// In the test's own network namespace, a local route delivers an address that no interface has, and that thus counts as remote.
+func TestScratchServiceWithTLSGetsNoPlaintext(t *testing.T) {
+	const namespaceVariable, remoteHost, marker = "REPRISE_TEST_IN_NETWORK_NAMESPACE", "198.51.100.7", "end of the replay"
+	if os.Getenv(namespaceVariable) == "" {
+		command := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--net", "sh", "-ec",
+			`ip link set lo up; ip route add local `+remoteHost+` dev lo; exec "$@"`, "sh", os.Args[0], "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), namespaceVariable+"=1")
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		return
+	}
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", remoteHost+":0")
+	requireNoError(t, err)
+	defer listener.Close()
+	received := make(chan string, 8)
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			content := make([]byte, 64)
+			size, _ := connection.Read(content)
+			received <- string(content[:size])
+			connection.Close()
+		}
+	}()
+	// getFirstBytes returns the start of the first connection, which is marker if the replay has made none.
+	getFirstBytes := func(log event.Log) (string, error) {
+		options := newOptions(t, log, listener.Addr().String(), 0)
+		options.Allowlist = []string{remoteHost}
+		_, prepareError := Prepare(t.Context(), options)
+		if prepareError == nil {
+			_, _, _ = simulateReplay(t, options) // the server sends no reply
+		}
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+		requireNoError(t, err)
+		defer connection.Close()
+		_, err = io.WriteString(connection, marker)
+		requireNoError(t, err)
+		return <-received, prepareError
+	}
+	if first, err := getFirstBytes(newTLSLog()); first != marker || !errors.As(err, new(*RefusalError)) {
+		t.Fatalf("the scratch service received %q and the error is %v, expected no connection and a refusal", first, err)
+	}
+	if first, err := getFirstBytes(newExchangeLog("", encodeCommand("INCR n"), ":1\r\n")); first != encodeCommand("INCR n") {
+		t.Errorf("without TLS the scratch service received %q and the error is %v, expected the request", first, err)
+	}
 }
 
 // parseRoutes only compares addresses: nothing is contacted.
