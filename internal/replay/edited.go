@@ -35,6 +35,8 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		err := cmp.Or(p.compareMasks(owner, e), p.compareTransfer(owner, e))
 		if err == nil && edit.MayChangeServedFile(e.Call) {
 			err = p.editor.ApplyFileCall(&owner.fedEntry, e, p.table)
+		} else if err == nil && e.Call == unix.SYS_READ {
+			err = p.editor.CheckRead(&owner.fedEntry, e, p.table)
 		}
 		return err != nil, false, err
 	case e.Kind == event.KindExit || !p.isMadeByScript(e) || e.Call == event.CallResume:

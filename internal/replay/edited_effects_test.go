@@ -11,6 +11,7 @@ import (
 	"reprise/internal/fleet/testcluster"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
+	"reprise/testbed/knownissue"
 )
 
 func TestEditOfCallWithEffectDiverges(t *testing.T) {
@@ -184,6 +185,53 @@ func TestEditOfRenamedOrLinkedFileIsRun(t *testing.T) {
 			t.Errorf("with %q the replay is %+v, expected %q", testCase[:2], replayed, expected)
 		}
 	}
+}
+
+// recordRenameAndRead records a script that renames app/lib.sh, and one that then runs it. It returns the argument of --source.
+func recordRenameAndRead(t *testing.T, cluster *testcluster.Cluster, run, rename, editedContent string) string {
+	directory := t.TempDir()
+	for name, content := range map[string]string{"/app": "echo original\n", "/edited": editedContent} {
+		writeFile(t, directory+name+"/main.sh", ". ${0%/*}/../new.sh\n")
+		writeFile(t, directory+name+"/lib.sh", content)
+	}
+	cluster.RequireSuccess("record", "--required", "--run", run, "--name", "renamer", "sh", "-ec", "cd $0; "+rename, directory)
+	cluster.RequireSuccess("record", "--required", "--run", run, "--name", "reader", "bash", directory+"/app/main.sh")
+	return directory + "/app=" + directory + "/edited"
+}
+
+func TestEditOfFileThatAnotherScriptRenamedIsRefused(t *testing.T) {
+	cluster := testcluster.Start(t)
+	// Each case has the commands of the first script, the local file, and the expected output, which is empty for a refusal.
+	for index, testCase := range [][3]string{
+		{"mv app/lib.sh new.sh", "echo original\necho added\n", ""},
+		{"mv app/lib.sh new.sh", "echo ORIGINAL\n", ""},
+		{"ln app/lib.sh new.sh", "echo edited\n", ""},
+		{"mv app/lib.sh new.sh", "echo original\n", "original\n"},
+		{"mv app/lib.sh new.sh; echo echo data >new.sh", "echo edited\n", "data\n"},
+		{"mv app/lib.sh new.sh; echo echo data >other; mv other new.sh", "echo edited\n", "data\n"},
+	} {
+		run := fmt.Sprint("job", index)
+		arguments := []string{"replay", run, "--source", recordRenameAndRead(t, cluster, run, testCase[0], testCase[1])}
+		replayed := cluster.RunCommand(arguments...)
+		_, advice, isRefused := strings.Cut(strings.TrimSpace(replayed.Stderr), "has renamed or linked; add ")
+		if expected := testCase[2]; isRefused != (expected == "") || isRefused == (replayed.ExitStatus == 0) || !strings.HasSuffix(replayed.Stdout, expected) {
+			t.Errorf("with %q the replay is %+v, expected the output %q", testCase[:2], replayed, expected)
+		} else if isRefused {
+			if output := cluster.RequireSuccess(append(arguments, strings.Fields(advice)...)...); !strings.HasSuffix(output, strings.Fields(testCase[1])[len(strings.Fields(testCase[1]))-1]+"\n") {
+				t.Errorf("with %q and %s the output is %q, expected that of the edit", testCase[:2], advice, output)
+			}
+		}
+	}
+}
+
+func TestEditOfFileThatAnUnselectedScriptRenamedIsNotIgnored(t *testing.T) {
+	cluster := testcluster.Start(t)
+	var err error
+	source := recordRenameAndRead(t, cluster, "job", "mv app/lib.sh new.sh", "echo edited\n")
+	if replayed := cluster.RunCommand("replay", "job", "-p", "reader", "--source", source); replayed.ExitStatus == 0 && !strings.Contains(replayed.Stdout, "edited") {
+		err = fmt.Errorf("reproduced with the output %q", replayed.Stdout)
+	}
+	knownissue.ExpectFailure(t, "source-ignores-rename-by-unselected-script", "original", err)
 }
 
 // The changed output makes the replay skip the recorded open of the second file.

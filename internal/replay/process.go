@@ -115,7 +115,7 @@ func newProcess(session *Session, index int, summary *event.Process) *process {
 		counter: &session.counters[index], core: cpu.NoCore, waitStatus: event.UnknownStatus, isLoading: summary.Parent == event.NoParent,
 	}
 	if summary.Parent == event.NoParent && session.options.Sources != nil {
-		created.editor = session.options.Sources.NewProcess(summary.PID)
+		created.editor = session.options.Sources.NewProcess(summary.PID, summary.Script.BootID)
 	}
 	created.gates.current = session.options.Plan.Gates[index]
 	created.gates.history = slices.Clip(created.gates.current)

@@ -156,6 +156,26 @@ func TestRemovedOutputKeepsAMonotonicRead(t *testing.T) {
 	knownissue.ExpectIntermittentFailure(t, "source-edit-shifts-monotonic-reads", "the call differs", err)
 }
 
+func TestAddedClockReadKeepsTheLaterValues(t *testing.T) {
+	result, err := replayEdit(t, "import time\npass; os.access(str([time.time_ns(), time.time_ns()]), 0)", "pass", "time.time()").Run(t.Context())
+	if requireNoError(t, err); result.Divergence != nil {
+		err = result.Divergence
+	}
+	knownissue.ExpectIntermittentFailure(t, "source-added-clock-read-shifts-values", "the call differs", err)
+}
+
+func TestRemovedOutputKeepsAStoreToASecondMapping(t *testing.T) {
+	const output = `print("old", flush=True)`
+	result, err := replayEdit(t, `import mmap
+file = open(__file__ + ".data", "w+b"); file.truncate(4096)
+first, second = mmap.mmap(file.fileno(), 4096), mmap.mmap(file.fileno(), 4096)
+first[0] = 1; `+output+`; os.access(str(second[0]), 0)`, output, "pass").Run(t.Context())
+	if requireNoError(t, err); result.Divergence != nil {
+		err = result.Divergence
+	}
+	knownissue.ExpectFailure(t, "source-removed-print-loses-mapped-store", "the call differs", err)
+}
+
 func TestEditedShellScriptMayRedirectOnlyItsAddedOutput(t *testing.T) {
 	const function = "get_vlan() {\n#EDIT\necho 100\n}\n"
 	for _, shell := range []string{"bash", "dash"} {

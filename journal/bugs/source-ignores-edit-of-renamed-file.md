@@ -19,6 +19,6 @@ Whether the script has written a file is kept by origin too, and a descriptor ke
 
 **Cost.** The replay keeps the path of each file that the script opens. Reading such a file is an error if both local files exist and differ, unless the recorded status tells them apart.
 
-**Not covered.** A name that another script has changed.
+**Not covered.** A name that [another script has changed](source-ignores-rename-by-another-script.md).
 
 **Test.** `TestEditOfRenamedOrLinkedFileIsRun`.

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // recordOrderWithoutEdge records the run "hidden", in which reader prints a file that a server has written at the request of sender.
@@ -77,4 +78,16 @@ func TestContinueStopsAtTheAccessThatAHeldStepDidNotReach(t *testing.T) {
 	recordOrderWithoutEdge(t, cluster)
 	outputs := runPrompt(t, cluster, "hidden", "break payload /state$ in reader", "process reader", "step 1000", "continue")
 	requireContains(t, outputs[3], "Breakpoint 1", "before reader:")
+}
+
+func TestBreakpointWithTwoConditionsShowsNoEffectBeforeItsCause(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	recordOrderWithoutEdge(t, cluster)
+	var err error
+	output := runPrompt(t, cluster, "hidden", "break payload ^cause in sender and call exit_group in reader", "continue")[1]
+	if strings.Contains(output, "[reader] effect") && !strings.Contains(output, "[sender] cause") {
+		err = errors.New("the effect is printed without its cause")
+	}
+	knownissue.ExpectFailure(t, "joint-breakpoint-follows-only-edges", "without its cause", err)
 }

@@ -1,6 +1,7 @@
 package causal_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 )
 
 func TestTimedOutWritePrecedesTheListingThatShowsIt(t *testing.T) {
@@ -38,6 +40,24 @@ func TestTimedOutEtcdDeletePrecedesOnlyTheReadThatShowsIt(t *testing.T) {
 	q.addEtcdCall("old", 20, 25, "kv/range", key, `{"header":{"revision":"5"},"kvs":[{"key":"aw==","value":"dg==","mod_revision":"5"}],"count":"1"}`)
 	q.addEtcdCall("new", 30, 35, "kv/range", key, `{"header":{"revision":"6"}}`)
 	s.requireEdges(t, "put -> delete write_write likely", "delete -> new write_read guess")
+}
+
+// The revisions show that the first read found the answered put, and that the other took effect after it.
+func TestLateEtcdPutFollowsTheReadOfAnEarlierRevision(t *testing.T) {
+	const key, put = `{"key":"aw=="}`, `{"key":"aw==","value":"YQ=="}`
+	s := newScenario()
+	p, q, r := s.addClients()
+	p.addEtcdCall("late", 10, 0, "kv/put", put, "")
+	q.addEtcdCall("put", 20, 25, "kv/put", put, `{"header":{"revision":"5"}}`)
+	q.addEtcdCall("old", 26, 28, "kv/range", key, `{"header":{"revision":"5"},"kvs":[{"key":"aw==","value":"YQ==","mod_revision":"5","version":"1"}],"count":"1"}`)
+	r.addEtcdCall("new", 30, 35, "kv/range", key, `{"header":{"revision":"6"},"kvs":[{"key":"aw==","value":"YQ==","mod_revision":"6","version":"2"}],"count":"1"}`)
+	var err error
+	for _, edge := range listEdges(t, openIndex(t, s.Log, s.config)) {
+		if s.names[edge.From.Format(s.ListProcesses())] == "late" && s.names[edge.To.Format(s.ListProcesses())] == "old" {
+			err = fmt.Errorf("the edge late -> old %s %s is reversed", edge.Rule, edge.Confidence)
+		}
+	}
+	knownissue.ExpectFailure(t, "late-etcd-put-reverses-guess", "late -> old write_read guess", err)
 }
 
 func TestGreetingIsNoReplyToTimedOutCommand(t *testing.T) {

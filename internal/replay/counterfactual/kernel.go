@@ -87,7 +87,7 @@ func NewKernel(tail *Tail, childTails []*Tail, trial *Trial) *Kernel {
 }
 
 func (k *Kernel) startProcess(tail *Tail) {
-	k.tail, k.queries, k.result = tail, new(edit.Sources).NewProcess(tail.process.PID), Result{}
+	k.tail, k.queries, k.result = tail, new(edit.Sources).NewProcess(tail.process.PID, ""), Result{}
 	k.alarms, k.isAlarmCanceled = tail.alarms, false
 	k.usedCounts, k.connectionCounts, k.unreaped = map[string]int{}, map[descriptor.Address]int{}, slices.Clone(tail.waits)
 }

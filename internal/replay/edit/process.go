@@ -57,8 +57,8 @@ type Process struct {
 }
 
 // NewProcess returns the state of a script's first process.
-func (s *Sources) NewProcess(pid uint32) *Process {
-	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, files: &scriptFiles{}, recordedAnswers: map[query]Answer{},
+func (s *Sources) NewProcess(pid uint32, bootID string) *Process {
+	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, files: &scriptFiles{bootID: bootID}, recordedAnswers: map[query]Answer{},
 		links: map[string]string{}, uneditedPaths: map[string]bool{}, statuses: map[statusKey]recordedStatus{}}
 }
 

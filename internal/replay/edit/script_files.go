@@ -17,6 +17,7 @@ import (
 
 // scriptFiles is the state of the served files that the processes of a script share.
 type scriptFiles struct {
+	bootID  string
 	offsets sync.Map // descriptor.ID to int64
 	// These sets have the keys of the files whose whole content the script has replaced, and of those in which it has changed a part.
 	writtenFiles, modifiedFiles sync.Map
@@ -142,6 +143,9 @@ func (p *Process) ApplyFileCall(entry, exit *event.Event, table *descriptor.Tabl
 		var err error
 		if !entry.IsWritingOpen() {
 			err = p.checkOpenedFile(paths[0], status)
+			if err == nil && hasStatus && !p.isServed(target{path: paths[0]}) {
+				err = p.checkRenamesOfOthers(resolvedPath, func(content []byte) bool { return int64(len(content)) == status.Size })
+			}
 		} else if hasStatus && status.Size == 0 {
 			addKey(&p.files.writtenFiles)
 		}
@@ -183,6 +187,7 @@ func (p *Process) addName(path string, tree map[string]nameEntry, isRename bool)
 	}
 	entry.isSwitched = (entry.isLink || entry.isSymbolic) && p.files.names.findEntry(path, false).generation > 0
 	tree[""] = entry
+	p.sources.renamers.Store(p.files, true)
 	p.files.names.setEntry(path, entry) // first, since it can replace a symbolic link
 	for rest, below := range tree {
 		p.files.names.setEntry(path+rest, below)
@@ -214,6 +219,30 @@ func (p *Process) checkOpenedFile(path string, status event.FileStatus) error {
 	}
 	if hasKey(&p.files.modifiedFiles, file) && !hasRecordedStatus(file.localPath, status) {
 		return fmt.Errorf("--source cannot replace %q, which the script reads after it has changed a part; %s", path, advice)
+	}
+	return nil
+}
+
+// CheckRead returns an error if a read that both sides make shows the recorded content of a file that was edited under an earlier name.
+func (p *Process) CheckRead(entry, exit *event.Event, table *descriptor.Table) error {
+	return p.checkRenamesOfOthers(p.findTarget(entry, table).path, func(content []byte) bool { return bytes.Contains(content, exit.Buffers.Find(event.RolePayload)) })
+}
+
+// checkRenamesOfOthers returns an error if another script has given path to a file of a served directory, and isUnedited rejects its local content.
+func (p *Process) checkRenamesOfOthers(path string, isUnedited func(content []byte) bool) error {
+	for key := range p.sources.renamers.Range {
+		files, _ := key.(*scriptFiles)
+		if path == "" || files == p.files || files.bootID != p.files.bootID {
+			continue
+		}
+		renamed := (&Process{sources: p.sources, files: files}).findFile(target{path: path})
+		if renamed.source == nil || renamed.localPath == renamed.source.localPath || hasKey(&files.writtenFiles, renamed) || hasKey(&files.modifiedFiles, renamed) {
+			continue
+		}
+		own := p.findFile(target{path: path})
+		if own.source == nil && own.key == (origin{path: path}) && !hasKey(&p.files.writtenFiles, own) && !hasKey(&p.files.modifiedFiles, own) && !isUnedited(p.sources.readFile(renamed.localPath)) {
+			return fmt.Errorf("--source cannot replace %q, which another script has renamed or linked; add --source %s=%s", path, path, renamed.localPath)
+		}
 	}
 	return nil
 }

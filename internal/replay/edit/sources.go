@@ -24,6 +24,8 @@ import (
 type Sources struct {
 	mappings []*mapping
 	files    sync.Map // local path to func() []byte
+	// renamers is the set of the *scriptFiles that have renamed or linked a served file.
+	renamers sync.Map
 }
 
 type mapping struct {
