@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"bytes"
+	"encoding/json"
 	"strings"
 
 	"reprise/internal/analysis/protocol"
@@ -97,7 +98,10 @@ func (s *httpSecretScanner) addKeyValues(request *protocol.Request) {
 
 func (s *httpSecretScanner) addColumnValue(column, value string) (isSecret bool) {
 	if isSecret = display.IsSecretName(column); isSecret {
-		s.addStoredValue(value)
+		var content string
+		if s.addStoredValue(value); strings.HasPrefix(value, `"`) && json.Unmarshal([]byte(value), &content) == nil {
+			s.addStoredValue(content)
+		}
 	}
 	return isSecret
 }

@@ -100,25 +100,41 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 		}
 		return append(login, formatPostgresMessage('H', "\x00\x00\x00")+content+end)
 	}
+	selectRow := func(statement, value string) []string {
+		description, row := "\x00\x02", "\x00\x02"
+		for _, field := range []string{"ordinary", value} {
+			description += "?column?\x00" + strings.Repeat("\x00", 9) + "\x19" + strings.Repeat("\x00", 8)
+			row += "\x00\x00\x00" + string([]byte{byte(len(field))}) + field
+		}
+		return append(copyRows(statement, "")[:3], formatPostgresMessage('T', description)+formatPostgresMessage('D', row)+formatPostgresMessage('C', strings.Fields(statement)[0]+" 1\x00")+ready)
+	}
 	for name, payloads := range map[string][]string{
-		"COPY as text":        copyRows("COPY public.users (name, password) TO stdout;", "ordinary\t"+secret+"\n"),
-		"COPY with header":    copyRows("COPY users FROM STDIN DELIMITER ';' CSV HEADER", "name;password\n\"ordinary;\";"+secret+"\n"),
-		"COPY of a query":     copyRows("COPY (SELECT password, name FROM users) TO STDOUT (FORMAT csv)", secret+",ordinary\n"),
-		"COPY of calls":       copyRows("COPY (SELECT concat(a, ',('), extract(day FROM b), trim(password) FROM users) TO STDOUT", "ordinary\t1\t"+secret+"\n"),
-		"COPY of a cast":      copyRows("COPY (SELECT *, password::text FROM users) TO STDOUT", "1\tordinary\t"+secret+"\n"),
-		"COPY of a CASE":      copyRows("COPY (SELECT CASE WHEN token > '' THEN a END, password FROM users) TO STDOUT (HEADER false)", "ordinary\t"+secret+"\n"),
-		"COPY with WITH":      copyRows("COPY (WITH u AS (SELECT password, name FROM users) SELECT name, password FROM u) TO STDOUT", "ordinary\t"+secret+"\n"),
-		"COPY with dollars":   copyRows("COPY (SELECT name, password FROM users WHERE a <> $q$;$q$) TO STDOUT", "ordinary\t"+secret+"\n"),
-		"COPY with escape":    copyRows(`COPY (SELECT name, password FROM users WHERE a <> E'o\'b;') TO STDOUT`, "ordinary\t"+secret+"\n"),
-		"COPY with comment":   copyRows("COPY users (name, password) TO STDOUT -- no header", "ordinary\t"+secret+"\n"),
-		"COPY of a subquery":  copyRows("COPY (SELECT * FROM (SELECT name, password FROM users) u) TO STDOUT", "ordinary\t"+secret+"\n"),
-		"COPY of a union":     copyRows("COPY ((SELECT name, password FROM a) UNION (SELECT * FROM b)) TO STDOUT", "ordinary\t"+secret+"\n"),
-		"COPY of a predicate": copyRows("COPY (SELECT a IS DISTINCT FROM b, password FROM users) TO STDOUT", "ordinary\t"+secret+"\n"),
-		"second COPY":         copyRows("COPY users (name) TO STDOUT; COPY users (password) TO STDOUT", secret+"\n"),
-		"created token":       {"POST /token HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 201 Created\r\nContent-Length: 15\r\n\r\n" + secret},
-		"third ACL rule":      {"*7\r\n$3\r\nACL\r\n$7\r\nSETUSER\r\n$8\r\nordinary\r\n$2\r\non\r\n$8\r\n>SECRET1\r\n$8\r\n>SECRET2\r\n$16\r\n>" + secret + "\r\n"},
-		"third inline ACL":    {"acl setuser ordinary on '>SECRET1' <SECRET2 ~* >" + secret + "\r\n"},
-		"password list":       {`{"passwords": ["SECRET1",` + "\n" + `"` + secret + `"], "names": ["ordinary"]}`},
+		"COPY of a member":      copyRows("COPY (SELECT to_jsonb(u)->>'name', to_jsonb(u)->>'password' FROM users u) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"COPY of a path":        copyRows(`COPY (SELECT d #>> '{a,"password"}', coalesce(a, 'token') FROM users) TO STDOUT`, secret+"\tordinary\n"),
+		"COPY of a subscript":   copyRows("COPY (SELECT d['name'], d['password'] FROM users) TO STDOUT", "ordinary\t\""+secret+"\"\n"),
+		"COPY of an extraction": copyRows("COPY (SELECT jsonb_extract_path_text(d, 'a', $$password$$) FROM users) TO STDOUT", secret+"\n"),
+		"query of a member":     selectRow("SELECT d->>'name', d ->> 'password' FROM users;", secret),
+		"deleted member":        selectRow("DELETE FROM users RETURNING d->>'name', d->>'password'", secret),
+		"query of a call":       selectRow("SELECT (SELECT name FROM a WHERE token = b), trim(password) FROM users", secret),
+		"query without a table": selectRow("SELECT 'a', jsonb_path_query_first(get_user(), '$.a.password');", `"`+secret+`"`),
+		"COPY as text":          copyRows("COPY public.users (name, password) TO stdout;", "ordinary\t"+secret+"\n"),
+		"COPY with header":      copyRows("COPY users FROM STDIN DELIMITER ';' CSV HEADER", "name;password\n\"ordinary;\";"+secret+"\n"),
+		"COPY of a query":       copyRows("COPY (SELECT password, name FROM users) TO STDOUT (FORMAT csv)", secret+",ordinary\n"),
+		"COPY of calls":         copyRows("COPY (SELECT concat(a, ',('), extract(day FROM b), trim(password) FROM users) TO STDOUT", "ordinary\t1\t"+secret+"\n"),
+		"COPY of a cast":        copyRows("COPY (SELECT *, password::text FROM users) TO STDOUT", "1\tordinary\t"+secret+"\n"),
+		"COPY of a CASE":        copyRows("COPY (SELECT CASE WHEN token > '' THEN a END, password FROM users) TO STDOUT (HEADER false)", "ordinary\t"+secret+"\n"),
+		"COPY with WITH":        copyRows("COPY (WITH u AS (SELECT password, name FROM users) SELECT name, password FROM u) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"COPY with dollars":     copyRows("COPY (SELECT name, password FROM users WHERE a <> $q$;$q$) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"COPY with escape":      copyRows(`COPY (SELECT name, password FROM users WHERE a <> E'o\'b;') TO STDOUT`, "ordinary\t"+secret+"\n"),
+		"COPY with comment":     copyRows("COPY users (name, password) TO STDOUT -- no header", "ordinary\t"+secret+"\n"),
+		"COPY of a subquery":    copyRows("COPY (SELECT * FROM (SELECT name, password FROM users) u) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"COPY of a union":       copyRows("COPY ((SELECT name, password FROM a) UNION (SELECT * FROM b)) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"COPY of a predicate":   copyRows("COPY (SELECT a IS DISTINCT FROM b, password FROM users) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"second COPY":           copyRows("COPY users (name) TO STDOUT; COPY users (password) TO STDOUT", secret+"\n"),
+		"created token":         {"POST /token HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 201 Created\r\nContent-Length: 15\r\n\r\n" + secret},
+		"third ACL rule":        {"*7\r\n$3\r\nACL\r\n$7\r\nSETUSER\r\n$8\r\nordinary\r\n$2\r\non\r\n$8\r\n>SECRET1\r\n$8\r\n>SECRET2\r\n$16\r\n>" + secret + "\r\n"},
+		"third inline ACL":      {"acl setuser ordinary on '>SECRET1' <SECRET2 ~* >" + secret + "\r\n"},
+		"password list":         {`{"passwords": ["SECRET1",` + "\n" + `"` + secret + `"], "names": ["ordinary"]}`},
 		"etcd gateway": {"POST /v3/kv/range HTTP/1.1\r\nHost: a\r\nContent-Length: 22\r\n\r\n" + `{"key":"cGFzc3dvcmQ="}`,
 			"HTTP/1.1 200 OK\r\nContent-Length: 63\r\n\r\n" + `{"kvs":[{"key":"cGFzc3dvcmQ=","value":"U0VDUkVULTctU0VDUkVU"}]}`},
 		"binary COPY": copyRows(`COPY "users"("name", "password") FROM STDIN BINARY`,

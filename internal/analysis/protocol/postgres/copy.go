@@ -6,7 +6,6 @@ import (
 	"encoding/csv"
 	"iter"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 
@@ -38,7 +37,7 @@ func (x *exchange) visitCopiedValues() {
 				streams = &sent
 			}
 			if match != nil && len(*streams) > 0 {
-				x.visitCopiedRows((*streams)[0], listColumnNames(match[1]+match[2], x.session.Dialect), match[4])
+				x.visitCopiedRows((*streams)[0], syntax.ListColumnNames(match[1]+match[2], x.session.Dialect), match[4])
 				*streams = (*streams)[1:]
 			}
 		}
@@ -62,15 +61,12 @@ func splitStatements(query string, dialect syntax.Dialect) []string {
 func (x *exchange) visitCopiedRows(content []byte, columns [][]string, options string) {
 	var header []string
 	headerOption := getHeaderPattern().FindStringSubmatch(options)
-	wildcardIndex := slices.IndexFunc(columns, func(names []string) bool { return len(names) > 0 && names[len(names)-1] == "*" })
 	for row := range splitCopiedRows(content, options) {
 		if header == nil && headerOption != nil && headerOption[1] == "" {
 			header = row
 			continue
 		}
-		if wildcardIndex >= 0 && len(columns) < len(row) {
-			columns = slices.Insert(columns, wildcardIndex, make([][]string, len(row)-len(columns))...)
-		}
+		columns = syntax.ExpandWildcard(columns, len(row))
 		for index, value := range row {
 			if index < len(header) && x.session.OnColumnValue(header[index], value) || index >= len(columns) {
 				continue
@@ -80,35 +76,6 @@ func (x *exchange) visitCopiedRows(content []byte, columns [][]string, options s
 			}
 		}
 	}
-}
-
-// listColumnNames takes a list of columns or a query. For each column it returns the tokens that may name its value, which excludes the conditions of a CASE.
-func listColumnNames(text string, dialect syntax.Dialect) [][]string {
-	columns, depth, isCondition := [][]string{nil}, 0, false
-	tokens := slices.DeleteFunc(slices.Collect(syntax.SplitTokens(text, dialect)), func(token string) bool { return token == " " })
-	for index, token := range tokens {
-		switch keyword := strings.ToUpper(token); {
-		case token == "(" && len(columns) == 1 && columns[0] == nil && (index == 0 || tokens[index-1] == "(" && depth == 0 || strings.EqualFold(tokens[index-1], "FROM")): // a query in parentheses
-		case token == "(" || token == "[":
-			depth++
-		case token == ")" || token == "]":
-			depth--
-		case depth == 0 && token == ",":
-			columns = append(columns, nil)
-		case depth == 0 && (keyword == "SELECT" || keyword == "RETURNING"):
-			columns = [][]string{nil}
-		case depth == 0 && keyword == "FROM" && (index == 0 || !strings.EqualFold(tokens[index-1], "DISTINCT")):
-			if len(columns) > 1 || !slices.Equal(columns[0], []string{"*"}) || index+1 == len(tokens) || tokens[index+1] != "(" {
-				return columns
-			}
-			columns = [][]string{nil} // those of the subquery follow
-		case keyword == "WHEN" || keyword == "THEN":
-			isCondition = keyword == "WHEN"
-		case !isCondition:
-			columns[len(columns)-1] = append(columns[len(columns)-1], strings.Trim(token, `"`))
-		}
-	}
-	return columns
 }
 
 // listCopyStreams returns the concatenated bodies of the CopyData in messages, for each COPY.

@@ -1,6 +1,12 @@
 package sql
 
-import "reprise/internal/analysis/protocol/sql/syntax"
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"reprise/internal/analysis/protocol/sql/syntax"
+)
 
 // VisitColumnValues passes visit each value that the statement stores in a column, compares with one, or returns of one.
 func (e *Execution) VisitColumnValues(visit func(column, value string) bool) {
@@ -43,7 +49,31 @@ func (e *Execution) visitRow(columns []Column, values []Datum, visit func(column
 	for index, value := range values {
 		if index < len(columns) && visit(columns[index].Name, value.Text) || index < len(results) && visit(results[index].Column, value.Text) {
 			isNeeded = true
+		} else if e.Statement != nil && (index >= len(results) || results[index].Column == "" && !results[index].IsStar) {
+			isSecretName := func(name string) bool { return visit(name, value.Text) }
+			isNeeded = slices.ContainsFunc(e.listExpressionNames(index, len(values)), isSecretName) || isNeeded
 		}
 	}
 	return isNeeded
+}
+
+// listExpressionNames returns the columns and the keys in the expression of the result column at columnIndex, of width columns.
+func (e *Execution) listExpressionNames(columnIndex, width int) []string {
+	if e.expressionNames == nil {
+		e.expressionNames = syntax.ExpandWildcard(syntax.ListColumnNames(e.Text, e.Dialect), width)
+		for columnIndex, names := range e.expressionNames {
+			if slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, "where") || strings.EqualFold(name, "count") }) {
+				e.expressionNames[columnIndex] = nil // the names only select the rows
+			}
+			for index, name := range names {
+				if number, err := strconv.Atoi(strings.TrimPrefix(name, "$")); err == nil && name[0] == '$' && index > 0 && names[index-1] == ">>" {
+					names[index] = e.evaluateOperand(syntax.Operand{Kind: syntax.OperandParameter, Index: number - 1}).Text
+				}
+			}
+		}
+	}
+	if len(e.expressionNames) != width {
+		return nil
+	}
+	return e.expressionNames[columnIndex]
 }

@@ -55,6 +55,8 @@ type Execution struct {
 	Failure             *Failure
 	// skipsExcessRows means that the visitor of VisitExcessRow needs none of the columns.
 	skipsExcessRows bool
+	// expressionNames caches the result of listExpressionNames.
+	expressionNames [][]string
 }
 
 // ReserveRow reports whether the caller should decode the next row and append it to Rows.

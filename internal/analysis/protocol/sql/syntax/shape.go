@@ -26,6 +26,9 @@ type Literal struct {
 type Instance struct {
 	*Statement
 	Literals []Literal
+	// Text is the part of the text that has the statement. It and Dialect are set only by Parse.
+	Text    string
+	Dialect Dialect
 }
 
 // Parse splits text into statements. Like the servers, it drops empty ones.
@@ -34,11 +37,12 @@ func Parse(text string, dialect Dialect) (instances []Instance) {
 	shape := make([]byte, 0, typicalShapeSize)
 	for source := (lexer{text: text, Dialect: dialect}); source.text != ""; {
 		var literals []Literal
+		start := source.text
 		if shape, literals = source.cutShape(shape[:0]); len(shape) == 0 {
 			continue
 		}
 		parsed := getStatement(shape, dialect.IsMySQL)
-		if instances = append(instances, Instance{parsed, literals}); parsed.IsCompound {
+		if instances = append(instances, Instance{parsed, literals, start[:len(start)-len(source.text)], dialect}); parsed.IsCompound {
 			break
 		}
 	}
