@@ -73,6 +73,7 @@ const (
 	traitUncacheable                      // protocol.Operation.IsUncacheable
 	traitCheck                            // an input, which precedes the Entry of its access
 	traitSupersededCheck                  // such an input, if a later one before that Entry showed a change
+	traitMayBeRolledBack                  // protocol.Operation.MayBeRolledBack
 )
 
 func (a *attributes) setTrait(added trait, isSet bool) {

@@ -151,6 +151,7 @@ func (o *Orderer) prepareComponent(operations []Operation, review *PartReview) *
 	}
 	switch {
 	case own.isSQL():
+		o.excludeRolledBackWrites()
 		o.forgetSharedKeys()
 	case own.isDevice():
 		o.applySharedCandidate()

@@ -43,6 +43,35 @@ func forgetUntypedAbsence(operations []Operation) {
 	}
 }
 
+// excludeRolledBackWrites treats the writes of a request that have traitMayBeRolledBack like those without a reply,
+// if the next read of one of them still found the state before it.
+func (o *Orderer) excludeRolledBackWrites() {
+	isRolledBack := map[[2]uint32]bool{} // by Process and Request
+	for index := range o.group.regions {
+		operations := o.group.getOperations(&o.group.regions[index])
+		for position := range operations {
+			write := &operations[position]
+			if !write.hasTrait(traitMayBeRolledBack) || write.hasFlag(flagWide|flagUncertain) {
+				continue
+			}
+			later := operations[position+1 : min(position+maxScanCount, len(operations))]
+			next := slices.IndexFunc(later, func(other Operation) bool {
+				return other.IsMutation() || other.Observed != digestUnknown && !other.hasFlag(flagMayBeStale) && isBefore(write, &other)
+			})
+			if next >= 0 && !later[next].IsMutation() && !matchDigests(write.Installed, later[next].Observed) &&
+				(position == 0 || matchDigests(operations[position-1].getState(), later[next].Observed)) {
+				isRolledBack[[2]uint32{write.Process, write.Request}] = true
+			}
+		}
+	}
+	for index := 0; len(isRolledBack) > 0 && index < len(o.group.operations); index++ {
+		write := &o.group.operations[index]
+		if write.hasTrait(traitMayBeRolledBack) && !write.hasFlag(flagWide) && isRolledBack[[2]uint32{write.Process, write.Request}] {
+			write.End = NoEnd
+		}
+	}
+}
+
 // forgetSharedKeys ignores the values of a key under which a row was inserted while another had it, as with one column of a composite key.
 func (o *Orderer) forgetSharedKeys() {
 	g := &o.group

@@ -207,7 +207,7 @@ func (e Evidence) String() string {
 	case BasisHiddenSchema:
 		text = "answered before the other was sent, and a view, a trigger or other logic of the server may link the two"
 	case BasisUnanswered:
-		text = "the request was not answered, and may have taken effect before the other"
+		text = "no reply confirms the request, which may have taken effect before the other"
 	case BasisWallClock:
 		text = "only the wall clocks of the two hosts suggest this order"
 	case BasisClosing:
@@ -219,7 +219,7 @@ func (e Evidence) String() string {
 	case BasisSentEarlier:
 		text = "sent earlier, and the server may have passed it on or been busy with it"
 	case BasisRecovered:
-		text = "the request was not answered, but explains a value that was read before the other was sent"
+		text = "no reply confirms the write, but it explains a value that was read before the other was sent"
 	case BasisBarrier:
 		text = "earlier use of the same peer, and one of the two failed or may have other effects than those on its keys"
 	case BasisUnknownSource:

@@ -143,6 +143,8 @@ type Operation struct {
 	// IsUncertain is true for a mutation that may not have applied although the request
 	// was acknowledged, such as a key that a server-side script declared.
 	IsUncertain bool
+	// MayBeRolledBack is true for a mutation of which only a later read can show whether its transaction has kept it.
+	MayBeRolledBack bool
 	// IsIndirect is true for a mutation that the request does not spell out, and that the component may
 	// have made by a trigger, a cascade or a generated column. If it has a Value, the key had that value
 	// after the request, and may have had it before.
@@ -217,6 +219,7 @@ func (o *Operation) String() string {
 		{o.IsSnapshotRead, "snapshot"},
 		{o.MayBeStale, "may_be_stale"},
 		{o.IsUncertain, "uncertain"},
+		{o.MayBeRolledBack, "may_be_rolled_back"},
 		{o.IsIndirect, "indirect"},
 		{o.IsFailedUpsert, "upsert"},
 	} {

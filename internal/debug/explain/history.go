@@ -104,6 +104,9 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 		} else if current.ErrorCount > 0 {
 			entries[index].Note = cmp.Or(entries[index].Note, fmt.Sprintf("%d of its %d commands failed", current.ErrorCount, current.ResultCount))
 		}
+		if slices.ContainsFunc(current.Operations, func(own *graph.Operation) bool { return own.MayBeRolledBack }) {
+			entries[index].Note = cmp.Or(entries[index].Note, "an earlier lock timeout may have rolled back its writes")
+		}
 		pairings.completeEntry(&entries[index], current)
 		if isIndirect[current.ID] {
 			entries[index].Note = cmp.Or(entries[index].Note, "may change it")

@@ -15,6 +15,10 @@ type errorEffect struct {
 	isRolledBack bool
 	// isResumable means that the error may be a deadlock of named locks, so that an open transaction in the next reply refutes isRolledBack.
 	isResumable bool
+	// mayKeepWrites means that the error may be a deadlock of named locks, even if no status flag can show that.
+	mayKeepWrites bool
+	// mayLoseWrites means that the error ends the transaction if the server has innodb_rollback_on_timeout.
+	mayLoseWrites bool
 }
 
 // presumeErrorEffect takes a statement that has failed inside a transaction.
@@ -28,10 +32,13 @@ func (x *exchange) presumeErrorEffect(instance syntax.Instance, failed *result) 
 		effect.isRolledBack = !callsGetLock || isUnknown || len(instance.Tables) > 0
 		// With autocommit off, a statement without a table, such as SELECT LASTVAL(s), can begin another transaction.
 		effect.isResumable = effect.isRolledBack && (callsGetLock || isUnknown && x.isAutocommit)
+		effect.mayKeepWrites = effect.isRolledBack && (callsGetLock || isUnknown)
 	case code == codeRecordChanged, code == codeLockTableFull, isCommitFailure(instance, failed):
 		effect.isRolledBack = true
 	case mayEndTransaction(instance): // it may have committed before it failed, which no later status tells from a rollback
 		effect.isPending = false
+	case code == codeLockWaitTimeout:
+		effect.mayLoseWrites = true
 	}
 	return effect
 }
@@ -98,6 +105,10 @@ func (x *exchange) correctErrorEffect(instance syntax.Instance, current *result)
 		x.session.ResumeTransaction()
 	case isConclusive && !isOpen:
 		x.session.ApplyEarlierRollback()
+	case effect.mayKeepWrites:
+		x.session.KeepAbortedWrites()
+	case effect.mayLoseWrites && !isConclusive:
+		x.session.MarkPossibleRollback()
 	}
 }
 

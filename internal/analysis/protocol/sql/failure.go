@@ -126,7 +126,8 @@ func (s *Session) addPartialEffect(e *Execution) {
 	mayKeepRows := s.Dialect.IsMySQL && slices.ContainsFunc(e.Tables, func(table *syntax.Table) bool { return isModified(table) && len(table.Rows) != 1 }) &&
 		!slices.Contains([]protocol.Rejection{protocol.RejectionDeadlock, protocol.RejectionLocked, protocol.RejectionSerialization}, e.Failure.Rejection)
 	if mayCommit || mayKeepRows || slices.ContainsFunc(e.Calls, func(call syntax.Call) bool { return call.Name == "nextval" || call.Name == "setval" }) {
-		s.request.PossibleOperations = []protocol.Operation{{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true, IsIndirect: true}}
+		s.request.PossibleOperations = append(s.request.PossibleOperations,
+			protocol.Operation{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true, IsIndirect: true})
 		s.request.MayHaveCommitted = e.Kind == syntax.KindUnknown
 	}
 }

@@ -205,7 +205,7 @@ func (s *Session) resolvePrepared(e *Execution) {
 
 // commitImplicitly is what MySQL does before some statements.
 func (s *Session) commitImplicitly(unlocksTables bool) {
-	if s.isOpen {
+	if s.isOpen || len(s.undecided) > 0 {
 		s.EndTransaction(true)
 	}
 	if unlocksTables {

@@ -39,7 +39,9 @@ type transaction struct {
 	hasPossibleSnapshot          bool // a request had MayTakeSnapshot
 	hasGap                       bool // its start may be missing from the recording
 
-	uncommitted     []protocol.Operation
+	uncommitted []protocol.Operation
+	// undecided has the writes that an error has probably rolled back. A commit has them as PossibleOperations.
+	undecided       []protocol.Operation
 	uncommittedSize int
 	written         map[string]*writtenTable
 	usedTables      map[string]bool
@@ -73,6 +75,7 @@ func (s *Session) EndTransaction(isCommitted bool) {
 	}
 	if isCommitted {
 		s.request.Operations = append(s.request.Operations, mergeWrites(s.uncommitted)...)
+		s.addPossibleWrites(s.undecided)
 		s.request.HasUnknownEffects = s.request.HasUnknownEffects || s.hasUnknownEffects
 	} else if s.initialSettings != nil && !s.Dialect.IsMySQL {
 		s.settings = *s.initialSettings
@@ -107,6 +110,26 @@ func (s *Session) ResumeTransaction() {
 	s.transaction, s.aborted = *s.aborted, nil
 }
 
+// KeepAbortedWrites says that the server may not have rolled back the transaction of AbortTransaction.
+func (s *Session) KeepAbortedWrites() {
+	s.undecided = slices.Concat(s.aborted.undecided[max(len(s.aborted.undecided)-maxUncommittedCount, 0):], s.aborted.uncommitted)
+}
+
+// addPossibleWrites orders the request by writes that were probably rolled back, and does not show them as its effect.
+func (s *Session) addPossibleWrites(writes []protocol.Operation) {
+	for _, write := range mergeWrites(slices.Clone(writes)) {
+		switch {
+		case write.IsIndirect, write.Extent == protocol.ExtentComponent: // the request of an unknown statement is ordered against every key
+			continue
+		case write.IsWide():
+			write.IsUncertain, write.IsIndirect, write.MayBeRolledBack = true, true, false
+		default:
+			write.MayBeRolledBack = true
+		}
+		s.request.PossibleOperations = append(s.request.PossibleOperations, write)
+	}
+}
+
 // ApplyEarlierRollback ends the open transaction, which the server has rolled back during an earlier request.
 func (s *Session) ApplyEarlierRollback() {
 	for index := range s.locks {
@@ -114,6 +137,13 @@ func (s *Session) ApplyEarlierRollback() {
 	}
 	if len(s.uncommitted)+len(s.locks) > 0 { // otherwise the server may never have begun it
 		s.EndTransaction(false)
+	}
+}
+
+// MarkPossibleRollback says that the writes so far have probably not been rolled back, although the server's settings can cause that.
+func (s *Session) MarkPossibleRollback() {
+	for index := len(s.uncommitted) - 1; index >= 0 && !s.uncommitted[index].MayBeRolledBack; index-- {
+		s.uncommitted[index].MayBeRolledBack = true
 	}
 }
 
@@ -160,11 +190,11 @@ func (s *Session) applySavepointStatement(e *Execution) {
 		}
 	case index >= 0:
 		s.savepoints = s.savepoints[:index+1]
-		s.rollBackToLastSavepoint()
+		s.rollBackToLastSavepoint(e)
 	case s.Dialect.IsMySQL && !s.hasUnknownEffects && len(s.savepoints) <= maxUncommittedCount && !s.mayHaveRespelledSavepoint(e.Name):
 		// With autocommit off, a savepoint can precede the first statement that has the status flag of a transaction.
 		s.savepoints = []savepoint{{name: e.Name, precedesTables: true}}
-		s.rollBackToLastSavepoint()
+		s.rollBackToLastSavepoint(e)
 	default: // an unknown statement has set the savepoint, or it is not in the recording
 		s.MarkWritesUncertain()
 	}
@@ -176,8 +206,11 @@ func (s *Session) mayHaveRespelledSavepoint(name string) bool {
 	return slices.ContainsFunc(s.savepoints, func(known savepoint) bool { return !isASCII(known.name + name) })
 }
 
-func (s *Session) rollBackToLastSavepoint() {
+func (s *Session) rollBackToLastSavepoint(e *Execution) {
 	last := s.savepoints[len(s.savepoints)-1]
+	if e.HasWarnings { // MySQL could not undo some write of the transaction, as to a MyISAM table, and does not say which
+		s.addPossibleWrites(s.uncommitted[last.writeCount:])
+	}
 	if s.AbortSubtransaction(); s.Dialect.IsMySQL && last.precedesTables {
 		s.hasSnapshot, s.mayHaveSnapshot = false, false
 	}

@@ -32,6 +32,7 @@ CREATE TABLE imports (id int); INSERT INTO imports VALUES (NULL); CREATE SEQUENC
 type transactionCase struct {
 	statements string
 	// expectedWrite is the statement that has the write of updateRow, with the suffix " (uncertain)" if the replies leave it open.
+	// The suffix " (possible)" stands for one of its PossibleOperations.
 	expectedWrite string
 }
 
@@ -67,11 +68,13 @@ func checkTransactionCase(t *testing.T, server *sqltest.Server, current transact
 			}
 			continue
 		}
-		writes = appendRowWrites(writes, text, runExpectedStatement(t, client, text).Operations)
+		exchange := runExpectedStatement(t, client, text)
+		writes = appendRowWrites(appendRowWrites(writes, text, exchange.Operations), text+" (possible)", exchange.PossibleOperations)
 	}
 	row := other.RequireStatement("SELECT RELEASE_ALL_LOCKS(); UNLOCK TABLES; ROLLBACK; " + selectRow).Summary
 	client.RequireStatement("SELECT RELEASE_ALL_LOCKS(); ROLLBACK")
-	if !strings.HasSuffix(current.expectedWrite, "(uncertain)") && strings.HasSuffix(row, `["7"]`) != (current.expectedWrite != "") {
+	if !strings.HasSuffix(current.expectedWrite, "(uncertain)") && !strings.HasSuffix(current.expectedWrite, "(possible)") &&
+		strings.HasSuffix(row, `["7"]`) != (current.expectedWrite != "") {
 		t.Errorf("%s: %s contradicts the expected write %q", current.statements, row, current.expectedWrite)
 	}
 	if actual := strings.Join(writes, ", "); actual != current.expectedWrite {
@@ -126,20 +129,21 @@ func TestMariaDBWriteBelongsToTheStatementThatCommitsIt(t *testing.T) {
 		{"SET autocommit = 0; SAVEPOINT a; " + updateRow + "; ROLLBACK TO SAVEPOINT a; COMMIT", ""},
 		{"SET autocommit = 0; SAVEPOINT a; SAVEPOINT b; ROLLBACK TO b; " + updateRow + "; ROLLBACK TO b; " + updateRow + "; ROLLBACK TO a; COMMIT", ""},
 		{"SET autocommit = 0; SAVEPOINT a; " + updateRow + "; RELEASE SAVEPOINT a; COMMIT", "COMMIT"},
-		{"BEGIN; CREATE TEMPORARY TABLE scratch (id int); SAVEPOINT a; " + updateRow + "; ROLLBACK TO a; COMMIT", ""},
-		{"BEGIN; SAVEPOINT a; " + updateRow + "; UPDATE plain SET id = id + 1; ROLLBACK TO a; COMMIT", ""},
+		{"BEGIN; CREATE TEMPORARY TABLE scratch (id int); SAVEPOINT a; " + updateRow + "; ROLLBACK TO a; COMMIT", "ROLLBACK TO a (possible)"},
+		{"BEGIN; SAVEPOINT a; " + updateRow + "; UPDATE plain SET id = id + 1; ROLLBACK TO a; COMMIT", "ROLLBACK TO a (possible)"},
 		{"SET NAMES utf8mb4; " + begin + "SAVEPOINT étape; ROLLBACK TO etape; COMMIT", "COMMIT (uncertain)"},
 		{begin + "EXECUTE IMMEDIATE 'SAVEPOINT a'; ROLLBACK TO a; COMMIT", "COMMIT (uncertain)"},
 
 		{begin + "other waits; !SELECT GET_LOCK('b', 600); COMMIT" + release, "COMMIT"},
 		{"SET autocommit = 0; " + updateRow + "; other waits; !SELECT GET_LOCK('b', 600) FROM u" + release + "; COMMIT", "COMMIT"},
+		{begin + "other waits; !SELECT GET_LOCK('b', 600) FROM u; COMMIT" + release, "COMMIT (possible)"},
 		{begin + "other waits; !SELECT GET_LOCK('b', 600) FROM u; ROLLBACK" + release, ""},
 		{begin + "other waits; !EXECUTE IMMEDIATE 'SELECT GET_LOCK(\"b\", 600)'" + release + "; COMMIT", "COMMIT (uncertain)"},
 
-		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; BEGIN; COMMIT", ""},
-		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; COMMIT", ""},
+		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; BEGIN; COMMIT", "BEGIN (possible) (uncertain)"},
+		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; COMMIT", "COMMIT (possible) (uncertain)"},
 		{"SET autocommit = 0; " + updateRow + "; " + rowDeadlock + "!UPDATE u SET v = 2 WHERE id = 1; other resumes; SELECT LASTVAL(numbers); COMMIT", ""},
-		{"SET autocommit = 0; " + updateRow + "; " + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; SELECT PREVIOUS VALUE FOR numbers; COMMIT", ""},
+		{"SET autocommit = 0; " + updateRow + "; " + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; SELECT PREVIOUS VALUE FOR numbers; COMMIT", "COMMIT (possible) (uncertain)"},
 
 		{"BEGIN; " + timeout + "SELECT 1", ""},
 		{"BEGIN; " + timeout + "!SELECT v FROM missing; UPDATE u SET v = 3 WHERE id = 2", ""},
@@ -169,18 +173,17 @@ func TestTransactionAfterAnErrorThatNoStatusFlagExplains(t *testing.T) {
 			checkTransactionCase(t, server, transactionCase{"BEGIN; " + timeout + "COMMIT", ""}),
 			checkTransactionCase(t, server, transactionCase{"SET autocommit = 0; " + timeout + "UPDATE u SET v = 4 WHERE id = 2; COMMIT", ""})))
 	})
-	t.Run("deadlock of named locks", func(t *testing.T) {
-		knownissue.ExpectFailure(t, "named-lock-deadlock-with-table-hides-commit", `belongs to "", expected "COMMIT"`,
-			checkTransactionCase(t, server, transactionCase{begin + "other waits; !SELECT GET_LOCK('b', 600) FROM u; COMMIT" + release, "COMMIT"}))
-	})
 }
 
 func TestMyISAMWriteSurvivesARollbackToASavepoint(t *testing.T) {
 	t.Parallel()
 	server := sqltest.StartServer(t, sqltest.MySQL)
 	server.Connect(t).RequireStatement(transactionSchema + "; ALTER TABLE t ENGINE = MyISAM")
-	knownissue.ExpectFailure(t, "savepoint-rollback-hides-myisam-write", `belongs to "", expected`,
-		checkTransactionCase(t, server, transactionCase{"BEGIN; SAVEPOINT a; " + updateRow + "; ROLLBACK TO a; COMMIT", "COMMIT"}))
+	for _, start := range []string{"BEGIN; SAVEPOINT a; ", "SET autocommit = 0; SAVEPOINT a; UPDATE u SET v = v + 1; "} {
+		if err := checkTransactionCase(t, server, transactionCase{start + updateRow + "; ROLLBACK TO a; COMMIT", "ROLLBACK TO a (possible)"}); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 // The replies are those of MariaDB 10.11 after SET GLOBAL read_only = 1, which does not apply to the privileged user of sqltest.

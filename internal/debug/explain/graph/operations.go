@@ -76,7 +76,7 @@ func (o *Operation) IsCertainWriteOf(subject *Operation) bool {
 	switch {
 	case subject.IsRead() && subject.Value.State == protocol.StateKnown && subject.HasObserved(o) && o.KeyColumns == subject.KeyColumns:
 		return true
-	case o.Outcome != protocol.OutcomeAcknowledged, o.Position < subject.Position && subject.LacksRowOf(o):
+	case o.Outcome != protocol.OutcomeAcknowledged, o.MayBeRolledBack, o.Position < subject.Position && subject.LacksRowOf(o):
 		return false
 	// A statement that matched no row is no write.
 	case subject.IsWide() && len(o.Namespace) > 0 && !o.isScript() && !GetStatusPattern().Match(o.Received):

@@ -70,13 +70,14 @@ func requireNoError(t *testing.T, err error) {
 
 // Exchange is one request and its reply.
 type Exchange struct {
-	Greeting    []byte // what MySQL sends before the handshake
-	Sent, Reply []byte
-	Summary     string
-	ErrorClass  protocol.ErrorClass
-	Operations  []protocol.Operation
-	Transaction protocol.Transaction
-	IsFailed    bool
+	Greeting           []byte // what MySQL sends before the handshake
+	Sent, Reply        []byte
+	Summary            string
+	ErrorClass         protocol.ErrorClass
+	Operations         []protocol.Operation
+	PossibleOperations []protocol.Operation
+	Transaction        protocol.Transaction
+	IsFailed           bool
 }
 
 // Client is one connection.
@@ -106,6 +107,9 @@ func (s *Server) Connect(t *testing.T) *Client {
 		client.current.Reply = slices.Clone(request.Reply.Bytes)
 		client.current.ErrorClass, client.current.Transaction = request.ErrorClass, request.Transaction
 		client.current.Summary, client.current.IsFailed = request.GetSummary(), request.Outcome == protocol.OutcomeFailed
+		for index := range request.PossibleOperations {
+			client.current.PossibleOperations = append(client.current.PossibleOperations, request.PossibleOperations[index].Clone())
+		}
 		for index := range request.Operations {
 			client.current.Operations = append(client.current.Operations, request.Operations[index].Clone())
 		}
