@@ -119,6 +119,15 @@ func TestCommandOfSudoGetsTheAddressSpaceLimit(t *testing.T) {
 	}
 }
 
+// The launcher needs no address space for the ring, with which it would run out of memory near 200 MB and link no command below.
+func TestLauncherOfSudoDoesNotMapTheRing(t *testing.T) {
+	const script = `for limit in 140000 200000; do (ulimit -v $limit; sudo -u daemon echo $limit); done; true`
+	output, replayed := recordWithLinkedSudo(t, script)
+	if output != "140000\n200000\n" || regexp.MustCompile(`\[.*\] *`).ReplaceAllString(replayed, "") != output {
+		t.Errorf("recorded %q and replayed %q, expected both limits in each", output, replayed)
+	}
+}
+
 func TestLinkedSudoKeepsItsCommandLine(t *testing.T) {
 	const script = `sudo sh -c 'xargs -0 echo </proc/$PPID/cmdline'; true`
 	var err error

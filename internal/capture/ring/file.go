@@ -135,11 +135,20 @@ func Map(path string) (Mapping, error) {
 	return mapFile(file)
 }
 
+// ReadHeader returns a copy of the header of the open ring file. Unlike Map, it needs no FileSize bytes of address space.
+func ReadHeader(ringDescriptor int) (*Header, error) {
+	header := new(Header)
+	if _, err := unix.Pread(ringDescriptor, unsafe.Slice((*byte)(unsafe.Pointer(header)), unsafe.Sizeof(*header)), 0); err != nil {
+		return nil, fmt.Errorf("read the ring's header: %w", err)
+	}
+	return header, nil
+}
+
 // CheckFile returns an error unless the open ring file has this layout. An agent of another release may have created it.
 func CheckFile(ringDescriptor int) error {
-	var header Header
-	if _, err := unix.Pread(ringDescriptor, unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), 0); err != nil {
-		return fmt.Errorf("read the ring's header: %w", err)
+	header, err := ReadHeader(ringDescriptor)
+	if err != nil {
+		return err
 	}
 	return checkVersion(header.Magic, header.Version)
 }

@@ -58,12 +58,21 @@ func runInternalCommand(flag string, arguments []string) {
 
 // execPrivileged returns only if the program cannot be executed.
 func execPrivileged(ringPath, path string, argv []string) error {
-	if mapping, err := ring.Map(ringPath); err == nil {
-		if linked := linkCommand(path, argv, &mapping.GetHeader().Launcher, filepath.Dir(ringPath)); linked != nil {
+	if header, err := readRingHeader(ringPath); err == nil {
+		if linked := linkCommand(path, argv, &header.Launcher, filepath.Dir(ringPath)); linked != nil {
 			_ = launch.Exec(path, linked) // the added arguments may exceed ARG_MAX
 		}
 	}
 	return fmt.Errorf("execute %s: %w", path, launch.Exec(path, argv))
+}
+
+func readRingHeader(path string) (*ring.Header, error) {
+	file, err := ring.OpenFile(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return ring.ReadHeader(int(file.Fd()))
 }
 
 // printProgram prints the file that record would execute for name. It returns an error if that exec would fail.
