@@ -40,6 +40,8 @@ static bool record_call(struct record_thread *thread) {
   bool is_synchronizing = spec->flags & (FLAG_MEMORY | FLAG_ACCESS | FLAG_BLOCKING);
   if (mapping_count && is_synchronizing)
     record_changes(thread, &call, false);
+  if (thread->process->shares_descriptors)
+    check_shared_streams(thread, &call);
   classify_call(thread, &call);
   thread->has_dropped_record = false;
   thread->is_sending = spec->flags & FLAG_SEND;
@@ -83,6 +85,8 @@ static bool record_call(struct record_thread *thread) {
     record_changes(thread, &call, true);
   else if (mapping_count && has_polled_view)
     refresh_polled_views(thread, &call);
+  if (mapping_count && call.number == SYS_mremap && !is_error(call.result))
+    record_added_pages(thread, &call);
   if (mapping_count && spec->flags & FLAG_SEND && call.result > 0)
     record_file_write(thread, &call);
   if (call.number == CALL_UNSUPPORTED && call.arguments[0] == SYS_ptrace &&

@@ -56,6 +56,8 @@ struct process {
   bool catches_termination; // whether the shim handles the TERMINATION_SIGNALS that kill the script
   bool has_changed_directory;
   bool has_unshared_descriptors; // its threads may have different ones, which are not cached
+  bool shares_descriptors;       // with another process; see check_shared_streams
+  uint32_t stream_change_count;  // the changes of shared streams that its events account for
   bool is_excluded;              // see check_opened_script
   uint32_t opened_pipe;          // the inode of what a shell last opened, if that is a pipe
   int changed_descriptor_limit;  // exceeds each descriptor with DESCRIPTOR_CHANGED
@@ -175,6 +177,7 @@ long execute_classified_call(struct record_thread *thread, struct call *call);
 // record_descriptors.c
 void mark_descriptor(struct process *process, int descriptor, int flags);
 const int *get_created_pair(const struct call *call);
+void check_shared_streams(struct record_thread *thread, const struct call *call);
 void mark_low_descriptors(struct process *process);
 void note_dropped_call(struct process *process, const struct call *call);
 void describe_changed_descriptors(struct record_thread *thread);
@@ -228,6 +231,7 @@ bool send_mapped_file(struct process *process, int descriptor, struct stat statu
 // record_mappings.c
 extern int mapping_count;
 extern bool has_polled_view, has_sqlite_lock;
+void record_added_pages(struct record_thread *thread, const struct call *call);
 void protect_shadows(int protection);
 void count_wal_open(const char *path);
 bool request_view_refresh(void);

@@ -121,6 +121,7 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
     }
     memcpy(child->start_arguments, parent->start_arguments, sizeof child->start_arguments);
     initialize_process(child, process, chunk);
+    process->shares_descriptors = arguments[0] & CLONE_FILES;
     if (is_fork_dropped)
       mark_low_descriptors(process);
   }
@@ -151,6 +152,11 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, struct call *call) 
     keep_descriptors(thread->process);
   if (flags & CLONE_THREAD && ring->are_threads_parallel && thread->process->thread_count == 1)
     write_event(thread, KIND_INPUT, CALL_PARALLEL, 1, ARGUMENTS(PARALLEL_ALWAYS), 0);
+  if ((flags & (CLONE_FILES | CLONE_THREAD)) == CLONE_FILES &&
+      !EXCHANGE(thread->process->shares_descriptors, true)) {
+    thread->process->stream_change_count = LOAD(ring->shared_stream_change_count);
+    thread->process->has_unshared_descriptors = true; // no cache sees the other's changes
+  }
   bool is_counted = false;
   struct chunk_header *chunk = flags & CLONE_THREAD ? NULL : claim_child_chunk(thread);
   if (chunk && !(flags & (CLONE_PARENT_SETTID | CLONE_PIDFD))) {

@@ -42,6 +42,29 @@ OUT_OF_LINE void note_dropped_call(struct process *process, const struct call *c
     process->has_changed_directory = HAS_FEATURE(FEATURE_DESCRIPTOR_STATES);
 }
 
+static bool is_stream(struct process *process, int descriptor) {
+  return descriptor == 1 || descriptor == 2 ||
+         get_descriptor_flags(process, descriptor) & DESCRIPTOR_STREAM;
+}
+
+// Precedes each call of a process that shares its descriptors with another. Replay applies only a
+// process's own calls to them, so the other's copying or closing of a standard stream is a gap.
+OUT_OF_LINE void check_shared_streams(struct record_thread *thread, const struct call *call) {
+  struct process *process = thread->process;
+  uint32_t count = LOAD(ring->shared_stream_change_count);
+  uint32_t first = call->arguments[0], second = call->arguments[1];
+  if (call->number < CALL_SIGNAL && EXCHANGE(process->stream_change_count, count) != count)
+    write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, CLONE_FILES), 0);
+  bool replaces = call->number == SYS_dup2 || call->number == SYS_dup3;
+  bool copies = call->number == SYS_dup ||
+                (call->number == SYS_fcntl && (second == F_DUPFD || second == F_DUPFD_CLOEXEC));
+  if (((replaces || copies || call->number == SYS_close) && is_stream(process, first)) ||
+      (replaces && is_stream(process, second)) || (call->number == SYS_close_range && first <= 2)) {
+    ADD(ring->shared_stream_change_count, 1);
+    process->stream_change_count++;
+  }
+}
+
 // getpeername fails while a connect is in progress, and SO_PEERNAME does not.
 static void add_socket_state(struct thread *thread, int descriptor) {
   struct sockaddr_storage address;

@@ -1,7 +1,9 @@
-# Processes that share their descriptors replay with separate ones (open)
+# Processes that shared their descriptors replayed other output as exact
 
 - **Found by:** a search for the mistake of [thread-with-own-descriptors-falsely-exact](thread-with-own-descriptors-falsely-exact.md) elsewhere.
 - **How it showed:** a child of `clone(CLONE_FILES)` redirected descriptor 1 to `/dev/null`. The replay printed what its parent then wrote there, and said `reproduced`.
-- **Cause:** `descriptor.Table.Fork` always copies, and each process applies only its own events to its table.
-- **Why it is open:** no fix was tried. One needs the order of the descriptor calls of both processes, which are read and replayed independently.
-- **Test:** the case `process_shares_descriptor_table` of `TestKnownDifferencesFromNativeSemantics`, which is expected to fail.
+- **Cause:** `descriptor.Table.Fork` always copies, and each process applies only its own events to its table. The recording lacks the order of the descriptor calls of both.
+- **Fix:** such a process counts in the ring each call that copies or closes a standard stream. The others record a gap at their next call. Without such a change they replay as before.
+- **Cost:** these processes cache no descriptor flags. The script has one counter, so a process also gets the gap for a table that it does not share.
+- **Not covered:** earlier recordings have no gap. Inference does not know the file of a descriptor that the other process has opened.
+- **Test:** `TestChangeOfAStreamInASharedDescriptorTableIsAGap`.

@@ -211,6 +211,7 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	const otherPipelines = "for _ in {1..100}; do count=$(wc -l rot*.pl); done; "
 	runCount := 0
 	for code, isRecorded := range map[string]bool{
 		"wc -l rot*.sh | perl -I/usr/lib count.pl": true, "wc -l rot*.sh | $0 -Es count.py": true, "cp count.py count; wc -l rot*.sh | $0 -O count": true,
@@ -218,6 +219,18 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 		"count=$(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "wc -l rot*.sh | sed 's/.*/echo KEY-$((6 * 7))/' | sh": true,
 		"ln -sf rot*.pl link.pl; source <(perl link.pl) 2>/dev/null; echo KEY-$((6 * 7))": true,
 		"read -N 32 -u 3 digest 3< <(md5sum rot*.sh); echo KEY-$((6 * 7))":                true,
+
+		"ln -sf rot*.pl link.pl; source <(perl -w -Ilib link.pl) 2>/dev/null; echo KEY-$((6 * 7))": true,
+		otherPipelines + "echo 'echo KEY-$((6 * 7))' | cat | sh":                                   true,
+
+		"cat rot*.sh | (" + otherPipelines + "sh)":                             false,
+		"cat rot*.sh | (" + otherPipelines + "cat | sh)":                       false,
+		"mkfifo named; cat rot*.sh >named & (" + otherPipelines + "sh) <named": false,
+		"ln -sf rot*.sh link.sh; perl -pe1 link.sh | sh":                       false,
+		"ln -sf rot*.sh link.sh; perl -w -neprint link.sh | sh":                false,
+
+		"cat rot*.sh | sed 1i: | cat | sh": false, "sed '1iset -e' rot*.sh | tr -d @ | sh": false,
+		"md5sum *.* | sed -n '$s/.*/echo KEY-$((6 * 7))/p' | sh": true,
 
 		"perl -pe1 rot*.sh | sh":  false,
 		"perl -pe 1 rot*.sh | sh": false,

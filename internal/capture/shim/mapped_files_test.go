@@ -130,3 +130,39 @@ func TestSharedMemoryWithoutUnrecordedWriterIsNoGap(t *testing.T) {
 		cluster.RequireSuccess("replay", run)
 	}
 }
+
+func TestGrownMappingOfANewFileReplaysAndShowsItsGap(t *testing.T) {
+	const source = `
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <sys/mman.h>
+#include <unistd.h>
+int main(void) {
+  int file = fileno(tmpfile());
+  size_t size = 4096;
+  ftruncate(file, size);
+  char *pages = mmap(NULL, size, PROT_READ, TYPE, file, 0);
+  for (int count = 0; count < 3; count++, size += STEP) {
+    pwrite(file, "end", 4, size + STEP - 4);
+    pages = mremap(pages, size, size + STEP, MREMAP_MAYMOVE);
+    puts(pages + size + STEP - 4);
+  }
+}`
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	for _, mappingType := range []string{"MAP_SHARED", "MAP_PRIVATE"} {
+		for step, expectedGapCount := range map[string]int{"8192": 0, "2097152": 1} {
+			run := mappingType + step
+			program := compileProgram(t, cluster, directory, run, source, "-DTYPE="+mappingType, "-DSTEP="+step)
+			recorded, replayed := cluster.RequireSuccess("record", "--required", "--run", run, program), cluster.RunCommand("replay", run)
+			if recorded != "end\nend\nend\n" || replayed.ExitStatus != 0 || replayed.Stdout != recorded {
+				t.Errorf("%s: recorded %q and replayed %+v", run, recorded, replayed)
+			}
+			processes := testcluster.DecodeJSONLines[struct {
+				GapCount int `json:"gap_count"`
+			}](t, cluster.RequireSuccess("ps", "--json", run))
+			if processes[0].GapCount != expectedGapCount {
+				t.Errorf("%s has %d gaps, expected %d", run, processes[0].GapCount, expectedGapCount)
+			}
+		}
+	}
+}

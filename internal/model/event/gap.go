@@ -140,6 +140,8 @@ func classifyInput(e *Event) (GapKind, string) {
 		return GapUnsupportedCall, "a command of SIOCETHTOOL is not supported"
 	case (e.Call == unix.SYS_UNSHARE || e.Call == unix.SYS_SETNS) && e.Buffers.Find(RoleWatchedNamespace) != nil:
 		return 0, "" // a child that the agent cannot watch reports that itself
+	case e.Call == CallUnsupported && e.Arguments[0] == unix.SYS_CLONE && e.Arguments[1] == unix.CLONE_FILES:
+		return GapUnsupportedCall, "another process that shares its descriptors (CLONE_FILES) copied or closed a standard stream"
 	case e.Call == CallUnsupported && e.Arguments[0] == unix.SYS_CLONE:
 		return GapUnsupportedCall, "the process entered a PID namespace in which the agent cannot watch it"
 	case isProbed(e):

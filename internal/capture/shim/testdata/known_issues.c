@@ -1,16 +1,9 @@
 // Each case prints something else when it is recorded or replayed, on a host that has the feature.
 #include "cases.h"
 #include <fcntl.h>
-#include <sched.h>
 
 CASE(asynchronous_io_is_refused) { printf("%ld\n", syscall(SYS_io_setup, 1, &(long){0})); }
 
 CASE(device_splice_to_output_is_refused) {
   printf("%ld\n", syscall(SYS_splice, open("/dev/zero", O_RDONLY), NULL, 1, NULL, 1L, 0L));
-}
-
-CASE(process_shares_descriptor_table) {
-  if (!syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0)) _exit(dup2(open("/dev/null", O_WRONLY), 1));
-  wait(NULL);
-  puts("discarded");
 }
