@@ -7,4 +7,4 @@ one between two calls was a `killed` cause, and one just after a send made that 
 
 **Fix.** One condition decides all of these: the poll is the script's last input, and no further attempt was overdue when the signal came. An attempt that had hung for more than an eighth of the loop's time remains the cause.
 
-**Test.** `TestSignalThatEndsAPollIsATimeout`.
+**Test.** `TestSignalThatEndsAPollIsATimeout` and `TestUnrecordedSignalThatEndsAPollIsAKill`.

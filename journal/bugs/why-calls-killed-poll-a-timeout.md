@@ -1,11 +1,12 @@
-# Open: `why-calls-killed-poll-a-timeout`
+# `why` called a killed polling loop a timeout
 
 **Found by** an independent test of the fixes.
 
-**Symptom.** If an unrecorded process terminates a polling loop, `why` gives the kind `timeout`, and not `killed`.
+**Symptom.** If an unrecorded process terminated a polling loop, `why` gave the kind `timeout`, and not `killed`.
 
-**Cause.** Probably, `findUnknownSignal` matches only a signal inside a wait, and not in the pause after an attempt. `TestSignalThatEndsAPollIsATimeout` expects that kind.
+**Cause.** Only the findings of waits looked for a signal without a recorded sender. A poll of a key that nobody writes has its own finding, `findPoll`.
 
-**Fix.** Not attempted.
+**Fix.** That finding is `killed` if such a signal came between the last attempt and the failure, and the script reported no timeout.
 
-**Test.** `TestKnownIssues/why-calls-killed-poll-a-timeout` in `test/reproducers` is expected to fail.
+**Test.** `TestUnrecordedSignalThatEndsAPollIsAKill` and `TestPollThatItsParentTerminatesIsATimeout` in `internal/debug/explain`.
+`TestSignalThatEndsAPollIsATimeout` had expected `timeout` for a `SIGTERM` without a sender, contrary to the manual. It now runs the same cases with `SIGALRM`.

@@ -1,11 +1,13 @@
-# Open: `why-shows-next-line-for-a-stat`
+# `why` showed the line of the next access for a `stat`
 
 **Found by** an independent test of the fixes.
 
-**Symptom.** For a `stat` in Python, `why` shows the line of the next access.
+**Symptom.** For a `stat` in Python, `why` showed the line and the stack of the next access.
 
-**Cause.** Probably, `readStepStacks` reads the stack at the access of a step, which for an observation is the next one.
+**Cause.** A status check or a listing is no access, and is named by the access that follows it. A replay stops only at accesses.
 
-**Fix.** Not attempted.
+**Fix.** Such a step has no stack. It keeps the line only if that has a call which makes such a check, and the line is marked `(matched by text)`.
 
-**Test.** `TestKnownIssues/why-shows-next-line-for-a-stat` in `test/reproducers` is expected to fail.
+**Cost.** A check inside another function, such as `os.makedirs`, has no line.
+
+**Test.** `TestCheckDoesNotGetTheStackOfTheNextAccess` in `internal/debug/explain`.

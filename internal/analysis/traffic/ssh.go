@@ -23,10 +23,15 @@ type sshState struct {
 	channels map[*ssh.Channel]*Connection
 	// tunnels has the sockets that stand for the channels which carry SSH.
 	tunnels map[*ssh.Channel]*descriptor.Description
+	// lastChunkTime is the time of the last transfer. usesEpoll means that an epoll wait lay between a transfer and the next receive.
+	lastChunkTime int64
+	usesEpoll     bool
 }
 
 func (d *Decoder) addSSHCiphertext(connection *Connection, added chunk) {
 	state := connection.ssh
+	state.usesEpoll = state.usesEpoll || !added.isSent && state.lastChunkTime != 0 && d.sshReader.lastEpollTime > state.lastChunkTime
+	state.lastChunkTime = added.tag.Time
 	state.socket.addChunk(added)
 	switch session := state.socket.session; {
 	case state.socket.err != nil:
@@ -43,10 +48,13 @@ func (d *Decoder) addSSHCiphertext(connection *Connection, added chunk) {
 // endSSH closes the channels, and leaves the connection to the opaque decoder.
 func (d *Decoder) endSSH(connection *Connection) {
 	state := connection.ssh
-	isAborted := state.socket.err != nil || state.socket.session.AwaitsExitStatus() && connection.GetEnding() != decode.EndingPeerClose
+	isAborted := state.socket.err != nil || state.socket.session.AwaitsExitStatus()
+	if state.socket.err == nil && connection.GetEnding() == decode.EndingPeerClose {
+		isAborted = state.socket.session.ReportsExitStatus()
+	}
 	outputEnds := map[*Connection]*protocol.Tag{}
 	for channel, decoded := range state.channels {
-		if !isAborted && connection.hasEndedWithOutput(channel) {
+		if !isAborted && d.hasEndedWithOutput(connection, channel) {
 			outputEnds[decoded] = channel.OutputEnd
 		}
 	}
@@ -67,8 +75,11 @@ const maxExitStatusDelay = int64(time.Second)
 
 // hasEndedWithOutput reports whether the EOF counts as the end of a command that has no exit status. It does
 // if the client stopped reading before the status was due, as paramiko may after it has read the output.
-func (c *Connection) hasEndedWithOutput(channel *ssh.Channel) bool {
-	lastReadTime := max(c.lastReceiveTime, c.lastTimeoutTime)
+func (d *Decoder) hasEndedWithOutput(connection *Connection, channel *ssh.Channel) bool {
+	lastReadTime := max(connection.lastReceiveTime, connection.lastTimeoutTime)
+	if connection.ssh.usesEpoll { // an event loop waits for the socket until it closes it
+		lastReadTime = max(lastReadTime, d.sshReader.lastEpollTime)
+	}
 	return channel.OutputEnd != nil && min(lastReadTime, cmp.Or(channel.ClientCloseTime, lastReadTime))-channel.OutputEnd.Time < maxExitStatusDelay
 }
 
@@ -138,7 +149,7 @@ func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ss
 		return
 	case message.Kind != ssh.KindClose && message.Channel.Program == "exec":
 		connection.endCommand(message.Tag)
-	case parent.hasEndedWithOutput(message.Channel):
+	case d.hasEndedWithOutput(parent, message.Channel):
 		connection.endCommand(*message.Channel.OutputEnd)
 	}
 	d.closeChannel(connection)

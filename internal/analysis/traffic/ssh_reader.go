@@ -45,10 +45,12 @@ func (s *SSHSource) ForgetProcesses() {
 // SSHReader decrypts the SSH connections of which one process is the client. A connection can continue in
 // a forked descendant, as that of OpenSSH's ControlPersist does. The reader then first decrypts the ancestors' part.
 type SSHReader struct {
-	source       *SSHSource
-	processIndex int
-	keys         ssh.Keys
-	emit         func(*descriptor.Description, *ssh.Message)
+	// lastEpollTime is the time at which an epoll wait last began or returned.
+	lastEpollTime int64
+	source        *SSHSource
+	processIndex  int
+	keys          ssh.Keys
+	emit          func(*descriptor.Description, *ssh.Message)
 	// sockets has a nil element for a description that does not carry SSH.
 	sockets map[descriptor.ID]*sshSocket
 	// pipeSockets has the socket of each pipe of a pipeTunnel.
@@ -126,6 +128,8 @@ func (r *SSHReader) Release(description *descriptor.Description) {
 func (r *SSHReader) noteEvent(current *event.Event, made *access.Access) {
 	switch {
 	case len(r.active) == 0:
+	case made != nil && made.IsEpollWait():
+		r.lastEpollTime = max(r.lastEpollTime, current.Time)
 	case made != nil && made.Description != nil && made.IsSend() && r.sockets[made.Description.ID] != nil:
 		socket := r.sockets[made.Description.ID]
 		if socket.isSending = current.Kind == event.KindEntry; !socket.isSending && current.Result <= 0 {

@@ -8,6 +8,7 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 )
 
 const tlsAlertRecord = "\x17\x03\x03\x00\x13" + "0123456789012345678"
@@ -94,12 +95,27 @@ func TestEarlyPlaintextHasTheSendsThatCompletedItsRecords(t *testing.T) {
 	}
 }
 
-func TestPaddedTLSAlertIsNoRequest(t *testing.T) {
-	const changeCipherSpec = "\x14\x03\x03\x00\x01\x01"
-	encodeRecord := func(paddedSize int) string {
-		size := paddedSize + 16
-		return string([]byte{recordTypeData, 3, 3, byte(size >> 8), byte(size)}) + strings.Repeat("x", size)
+const changeCipherSpec = "\x14\x03\x03\x00\x01\x01"
+
+// encodeRecord returns an encrypted record of TLS 1.3 whose padded plaintext has paddedSize bytes.
+func encodeRecord(paddedSize int) string {
+	size := paddedSize + 16
+	return string([]byte{recordTypeData, 3, 3, byte(size >> 8), byte(size)}) + strings.Repeat("x", size)
+}
+
+func TestTLSAlertWithIrregularPaddingIsNoRequest(t *testing.T) {
+	log := eventtest.NewLog()
+	client := addClient(log, "client").SendPayload(storeSocket, clientHelloRecord).SendPayload(storeSocket, changeCipherSpec+encodeRecord(211))
+	addHookedExchange(client, "*1\r\n$4\r\nPING\r\n", "+PONG\r\n")
+	client.SendPayload(storeSocket, encodeRecord(97)).CloseDescriptor(storeSocket).ExitProcess(0)
+	var err error
+	if requests := describeRequests(t, log, nil, func(request *Request) string { return fmt.Sprint(request.IsOpaque) }); len(requests) != 1 {
+		err = fmt.Errorf("decoded %d requests, expected 1", len(requests))
 	}
+	knownissue.ExpectFailure(t, "irregular-tls-alert-counts-as-request", "decoded 2 requests", err)
+}
+
+func TestPaddedTLSAlertIsNoRequest(t *testing.T) {
 	paddedFinished := changeCipherSpec + encodeRecord(512)
 	for _, testCase := range []struct {
 		name                  string

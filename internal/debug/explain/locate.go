@@ -10,6 +10,7 @@ import (
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/event"
 )
 
 // StackMode says when LocateCode replays scripts to read their stacks.
@@ -60,13 +61,37 @@ func (e *Explainer) readStepStacks(ctx context.Context, steps []*graph.Step) err
 	stacks, err := e.Tools.ReadStacks(ctx, accesses)
 	for index, frames := range stacks {
 		steps[index].Stack, steps[index].Code = frames, chooseFrame(inspect.SelectScriptFrames(frames), steps[index].Request)
+		if step := steps[index]; step.Request != nil && step.Request.IsCheck {
+			step.Stack, step.Code = nil, guessCheckFrame(step.Code, step.Request)
+		}
 	}
 	if !slices.ContainsFunc(steps, func(step *graph.Step) bool {
-		return step.Request != nil && !step.Request.IsFile && step.Request.Thread == 0 && step.Stack == nil
+		return step.Request != nil && !step.Request.IsFile && !step.Request.IsCheck && step.Request.Thread == 0 && step.Stack == nil
 	}) {
 		return nil // starts and ends of processes have no Python stack, nor have the threads of a native library
 	}
 	return err
+}
+
+var (
+	getListingCallPattern = graph.CompileLazily(`\b(listdir|scandir|iterdir|[ir]?glob|f?walk|rmtree|copytree)\(`)
+	getStatusCallPattern  = graph.CompileLazily(
+		`\b([fl]?stat(vfs)?|l?exists|is_?(file|dir|link|symlink|mount)|access|get(size|[acm]time)|readlink|realpath|resolve|samefile|disk_usage)\(`)
+)
+
+// guessCheckFrame returns next, the frame of the access that follows check, if its line has a call that makes such a check. Otherwise it
+// returns nil. A replay stops only at accesses, so the stack of check itself is not known.
+func guessCheckFrame(next *inspect.Frame, check *graph.Request) *inspect.Frame {
+	pattern := getStatusCallPattern()
+	if check.Call.GetEffects().File == event.FileList {
+		pattern = getListingCallPattern()
+	}
+	if next == nil || !pattern.MatchString(next.Text) {
+		return nil
+	}
+	guess := *next
+	guess.IsGuess = true
+	return &guess
 }
 
 // chooseFrame returns the innermost frame whose line names the key of the request, which

@@ -13,6 +13,37 @@ import (
 )
 
 func TestSignalThatEndsAPollIsATimeout(t *testing.T) {
+	runInterruptedPollTests(t, unix.SIGALRM, `cause: timeout \(consistent\) a polled \S+ 3 times`, "cause: timeout .* for a reply")
+}
+
+func TestUnrecordedSignalThatEndsAPollIsAKill(t *testing.T) {
+	runInterruptedPollTests(t, unix.SIGTERM,
+		`cause: killed \(consistent\) a polled \S+ 3 times.* SIGTERM ended the wait, and no recorded call`, "cause: killed .* for a reply")
+}
+
+func TestPollThatItsParentTerminatesIsATimeout(t *testing.T) {
+	addPoll := func(isSent bool) func(a, b, c script) {
+		return func(a, _, _ script) {
+			child := script{a.setSecond(0.5).ForkChild()}.connectPeer(socket, "10.1.0.1:80")
+			for _, second := range []float64{1, 2, 3} {
+				child.getURL(second, second+0.1, "/job", 200)
+			}
+			if child.EnterAccess(unix.SYS_NANOSLEEP, nil); isSent {
+				a.setSecond(3.5).SendSignal(child.Process, unix.SIGTERM)
+			}
+			child.setSecond(3.51).EndProcess(int64(unix.SIGTERM))
+			a.setSecond(3.52).WaitChild(child.Process).ExitProcess(143)
+		}
+	}
+	runTimedTests(t, map[string]timedTest{
+		"sent by the parent": {addPoll(true), "cause: timeout .* polled", "no recorded call"},
+		"no recorded sender": {addPoll(false), "cause: killed .* polled", "cause: timeout"},
+	})
+}
+
+// runInterruptedPollTests ends a poll by signal. poll and hungAttempt are the expected patterns.
+func runInterruptedPollTests(t *testing.T, signal unix.Signal, poll, hungAttempt string) {
+	t.Helper()
 	addPoll := func(addLastChild func(child script)) func(a, b, c script) {
 		return func(a, _, _ script) {
 			for _, second := range []float64{1, 4, 7} {
@@ -22,8 +53,8 @@ func TestSignalThatEndsAPollIsATimeout(t *testing.T) {
 			child := script{a.ForkChild()}
 			a.EnterAccess(unix.SYS_WAIT4, nil, int(child.PID))
 			addLastChild(child)
-			child.EndProcess(int64(unix.SIGTERM))
-			a.EndProcess(int64(unix.SIGTERM))
+			child.EndProcess(int64(signal))
+			a.EndProcess(int64(signal))
 		}
 	}
 	addSleep := func(end float64) func(script) {
@@ -35,12 +66,11 @@ func TestSignalThatEndsAPollIsATimeout(t *testing.T) {
 			child.setSecond(end)
 		}
 	}
-	const poll = `cause: timeout \(consistent\) a polled \S+ 3 times`
 	runTimedTests(t, map[string]timedTest{
 		"in a pause":              {addPoll(addSleep(8)), poll, ""},
 		"between two calls":       {addPoll(func(child script) { child.CloseDescriptor(9) }), poll, ""},
 		"in an attempt":           {addPoll(addAttempt(10.01)), poll, "for a reply"},
-		"in an attempt that hung": {addPoll(addAttempt(12.5)), "cause: killed .* for a reply", "polled"},
+		"in an attempt that hung": {addPoll(addAttempt(12.5)), hungAttempt, "polled"},
 		"long after the loop":     {addPoll(addSleep(60)), "slept for", `\) a polled`},
 	})
 }

@@ -100,7 +100,7 @@ func TestOnlyASignalOfTheScriptIsATimeout(t *testing.T) {
 			child.setSecond(5.01).EndProcess(int64(unix.SIGTERM))
 			grandchild.setSecond(5.02).EndProcess(int64(unix.SIGTERM))
 			a.setSecond(5.03).WaitChild(child.Process).ExitProcess(143)
-		}, `cause: timeout`, "no recorded call"},
+		}, `cause: timeout \(confirmed`, "no recorded call"},
 		"handled": {func(a, _, _ script) {
 			addWait(a).setSecond(5).ExitAccess(-int(unix.EINTR), nil).HandleSignal(unix.SIGTERM, &eventtest.Process{}).ExitProcess(1)
 		}, killed, "time[ds] out"},

@@ -1,6 +1,7 @@
 package ssh_test
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
+	"reprise/testbed/knownissue"
 )
 
 // startShellServer serves each loopback connection with an sshd that admits only a new key. In a script
@@ -85,6 +87,9 @@ func TestCommandEndsWithItsExitStatus(t *testing.T) {
 		"OpenSSH gets status 1":     {"start_ssh $2; exec 9>&-; wait $! || true", []string{"acknowledged", "failed"}},
 		"OpenSSH is terminated":     {"start_ssh $2; kill $!; wait $! || true", []string{"unknown"}},
 		"OpenSSH is killed":         {"start_ssh $2; kill -KILL $!; wait $! || true", []string{"unknown"}},
+		"sshd is killed":            {`remote="exec 7>$2/pid; echo \$PPID >&7; $remote"; start_ssh $2; kill -KILL $(<$2/pid); wait $! || true`, []string{"unknown"}},
+		"asyncssh times out":        {`client asyncssh_exec $key "$remote" 3`, []string{"unknown"}},
+		"asyncssh gets status 0":    {`client asyncssh_exec $key "exec >/dev/null 2>&1; sleep 1.2" 600`, []string{"acknowledged"}},
 		"paramiko times out":        {`client paramiko_exec $key "$remote" 3`, []string{"unknown"}},
 		"paramiko skips the status": {`client paramiko_exec $key "exec true" 0`, []string{"acknowledged"}},
 	} {
@@ -102,4 +107,16 @@ func TestCommandEndsWithItsExitStatus(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A client that is descheduled for a second after the EOF gets the right outcome.
+func TestDisconnectAfterTheOutputLeavesTheOutcomeUnknown(t *testing.T) {
+	t.Parallel()
+	port, prelude := startShellServer(t)
+	lines, _ := decodeRequests(t, recordScript(t, prelude+`client paramiko_exec $key "$remote" 0`, port, isNotRandom), port)
+	var err error
+	if !slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, "unknown exec ") }) {
+		err = fmt.Errorf("decoded %q, expected the outcome unknown", lines)
+	}
+	knownissue.ExpectIntermittentFailure(t, "ssh-early-disconnect-acknowledges-command", "acknowledged exec ", err)
 }

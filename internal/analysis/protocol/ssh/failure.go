@@ -78,6 +78,11 @@ func (s *Session) AwaitsExitStatus() bool {
 	return strings.HasPrefix(string(s.versions[client]), "SSH-2.0-OpenSSH")
 }
 
+// ReportsExitStatus reports whether the server is OpenSSH, which sends the status of a command that has exited before it disconnects.
+func (s *Session) ReportsExitStatus() bool {
+	return strings.HasPrefix(string(s.versions[server]), "SSH-2.0-OpenSSH")
+}
+
 // parseExit returns the Failure that a channel request of the server reports for the command of c, or nil.
 func (c *Channel) parseExit(request *fieldReader, tag protocol.Tag) *Failure {
 	kind, failure := string(request.readString()), Failure{Request: "exec " + c.command, RequestTag: c.commandTag, ReplyTag: tag}

@@ -82,6 +82,8 @@ func (d *Detector) rateViolation(rejected, write *graph.Operation, check *graph.
 		return linkPossible
 	case rejected.HasError(protocol.ErrorDuplicate) && write.IsUpdate():
 		return rateUpdatedValues(rejected, write, check)
+	case rejected.HasError(protocol.ErrorDuplicate) && insertsOtherKeys(rejected, write):
+		return linkExcluded
 	case hasKey, rejected.HasError(protocol.ErrorDuplicate) && !rejected.IsWide() && rejected.KeyColumns == write.KeyColumns:
 		return linkEstablished
 	case rejected.HasError(protocol.ErrorDuplicate) && len(values) > 0:

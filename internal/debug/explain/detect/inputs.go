@@ -34,7 +34,7 @@ func (d *FailureDetector) ListInputFindings(ctx context.Context) (findings []*fi
 		if d.HasOtherWriter(read) && !read.FollowsFile {
 			continue
 		}
-		findings = append(findings, d.findPoll(read, index == 0), d.findRememberedReply(read))
+		findings = append(findings, d.findPoll(ctx, read, index == 0), d.findRememberedReply(read))
 		if index == 0 {
 			findings = append(findings, d.findNullValue(ctx, read))
 		}
@@ -44,7 +44,7 @@ func (d *FailureDetector) ListInputFindings(ctx context.Context) (findings []*fi
 }
 
 // findPoll matches a loop that repeated read, with pauses. isLast means that it is the script's last input.
-func (d *FailureDetector) findPoll(read *graph.Operation, isLast bool) *finding.Finding {
+func (d *FailureDetector) findPoll(ctx context.Context, read *graph.Operation, isLast bool) *finding.Finding {
 	attempts := d.DescribeAttempts(read.Request)
 	if attempts == "" || read.IsFile && read.ID.Process != d.Failure.ID.Process || d.isBackgroundLoop(read.Request) {
 		return nil
@@ -72,6 +72,14 @@ func (d *FailureDetector) findPoll(read *graph.Operation, isLast bool) *finding.
 	found.SetEvidence(finding.QuotedInMessage, d.SaysTimeout())
 	found.SetEvidence(finding.LastObservation,
 		isLast && isWait && (different == nil || d.SaysTimeout() || !d.hadResultBefore(read.Request, different)))
+	if isLast && !d.SaysTimeout() && d.ListPollAttemptsUntil(d.Failure.Time) != nil {
+		// Only a signal between the last attempt and the failure can have ended the loop.
+		radius := d.Failure.Time.Sub(read.SendTime) / 2
+		if signal := d.FindUnknownSignal(ctx, read.ID.Process, read.SendTime.Add(radius), radius+graph.TimeTolerance); signal != 0 {
+			found.Kind = finding.Killed
+			addUnknownSignal(found, signal)
+		}
+	}
 	return found.AddNote(read, "last attempt")
 }
 

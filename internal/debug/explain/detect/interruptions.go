@@ -156,8 +156,7 @@ func (d *FailureDetector) addForeignSender(ctx context.Context, found *finding.F
 		found.AddStatement("%s sent the signal that ended the wait.", d.FormatAccess(sender.Process, sender.Number))
 		d.addSenderStep(ctx, found, *sender)
 	} else if signal := d.findUnknownSignal(ctx, waited); signal != 0 {
-		found.AddStatement("%s ended the wait, and no recorded call that sent it was found.", display.GetSignalName(signal))
-		found.AddAssumption(finding.Consistent, "The recording does not show whether a time limit was the reason for that signal.")
+		addUnknownSignal(found, signal)
 	} else {
 		return
 	}
@@ -172,6 +171,12 @@ func (d *FailureDetector) addForeignSender(ctx context.Context, found *finding.F
 	if found.Kind == finding.Timeout {
 		found.Kind = finding.Killed
 	}
+}
+
+// addUnknownSignal says that signal, which no recorded access sent, ended the wait of found.
+func addUnknownSignal(found *finding.Finding, signal unix.Signal) {
+	found.AddStatement("%s ended the wait, and no recorded call that sent it was found.", display.GetSignalName(signal))
+	found.AddAssumption(finding.Consistent, "The recording does not show whether a time limit was the reason for that signal.")
 }
 
 // addSenderStep adds the access sender to the steps of found, if another script made it.

@@ -68,7 +68,7 @@ func (t *Tester) probeInputs(ctx context.Context, findings []*finding.Finding) (
 		markToleratedErrors(findings, found)
 		isCredited := false
 		for _, open := range findings {
-			isPoll := open.Kind == finding.Timeout && open.Notes[found.read.Request] != ""
+			isPoll := (open.Kind == finding.Timeout || open.Kind == finding.Killed && open.Fault == nil) && open.Notes[found.read.Request] != ""
 			isPart := isOpen(open) && (open.Subject.Request == found.read.Request || open.Notes[found.read.Request] != "" && open.IsCycle &&
 				!open.IsAcrossFootprints && open.GetEffect() == finding.EffectUnknown)
 			if isPoll || isPart && (!open.HasEvidence(finding.RefutedByTrial) || found.effect >= finding.EffectAvoided) &&

@@ -67,6 +67,8 @@ type Request struct {
 	ResultCount, ErrorCount int
 	// HasExitStatus marks an SSH command that ended with a non-zero status. It may have had an effect before that.
 	HasExitStatus bool
+	// IsCheck marks a call that is no access, such as stat. Access is then the number of the next one.
+	IsCheck bool
 	// MayBeImport marks a listing that the interpreter may have made, and that is therefore no check by the script.
 	MayBeImport bool
 	// FollowsFile means that the process met the end of the file or returned to its start several times through opening, as a poll does.
@@ -249,7 +251,7 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		ReplyEnd: decoded.ReplyEnd, Action: decoded.Action, errorClass: decoded.ErrorClass,
 		IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
 	kept.Summary = kept.Text.String()
-	kept.isSSHChannel = connection.IsSSH
+	kept.isSSHChannel, kept.IsCheck = connection.IsSSH, decoded.File.IsCheck
 	kept.isExitStatus, kept.ResultCount, kept.ErrorCount = decoded.IsExitStatus, decoded.ResultCount, decoded.ErrorCount
 	kept.MayBeImport = decoded.File.IsListing && string(decoded.Operations[0].Key) == getImportDirectory(&r.Processes[decoded.ID.Process])
 	if decoded.IsEventStream {

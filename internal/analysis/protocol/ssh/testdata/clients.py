@@ -1,4 +1,4 @@
-"""Usage: clients.py CLIENT PORT [ALGORITHM...]. Each client but ncclient and paramiko_exec shows two interfaces."""
+"""Usage: clients.py CLIENT PORT [ALGORITHM...]. Each client but ncclient, paramiko_exec and asyncssh_exec shows two interfaces."""
 import sys
 
 client, port, algorithms = sys.argv[1], int(sys.argv[2]), sys.argv[3:]
@@ -52,6 +52,17 @@ def run_asyncssh(cipher):
     async def show_concurrently():
         await asyncio.gather(*map(show_interface, commands))
     asyncio.run(show_concurrently())
+
+
+def run_asyncssh_exec(key_path, command, wait_seconds):
+    import asyncio, asyncssh
+
+    async def run_command():
+        async with asyncssh.connect('127.0.0.1', port, known_hosts=None, config=None, client_keys=[key_path], agent_path=None) as connection:
+            process = await connection.create_process(command)
+            await process.stdout.read()
+            await asyncio.wait([asyncio.ensure_future(process.wait_closed())], timeout=float(wait_seconds))
+    asyncio.run(run_command())
 
 
 def run_ncclient():
