@@ -8,7 +8,7 @@
 
 **Fix.** A path is given up after 64 unknown conditions, since there are then too many paths anyway.
 
-**Cost.** None, but a bounded loop such as `for i = 1, 50` is as slow as before.
+**Cost.** The replay of 12,500, 25,000 and 50,000 calls takes 7, 14 and 32 s on two busy cores, against 4, 7 and 14 s with 318a2d51. A bounded loop such as `for i = 1, 50` is as slow as before.
 
 **Failed attempts.** A limit of 16 also made that loop fast. An independent check showed that the live replay of a script with 20 slots then diverged, because its keys were unknown.
 

@@ -115,6 +115,8 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 		"COPY of an extraction": copyRows("COPY (SELECT jsonb_extract_path_text(d, 'a', $$password$$) FROM users) TO STDOUT", secret+"\n"),
 		"query of a member":     selectRow("SELECT d->>'name', d ->> 'password' FROM users;", secret),
 		"deleted member":        selectRow("DELETE FROM users RETURNING d->>'name', d->>'password'", secret),
+		"table named token":     selectRow("SELECT lower(token.name), trim(token.password) FROM token", secret),
+		"query of a type":       selectRow("SELECT pg_typeof(password), trim(password) FROM users", secret),
 		"query of a call":       selectRow("SELECT (SELECT name FROM a WHERE token = b), trim(password) FROM users", secret),
 		"query without a table": selectRow("SELECT 'a', jsonb_path_query_first(get_user(), '$.a.password');", `"`+secret+`"`),
 		"COPY as text":          copyRows("COPY public.users (name, password) TO stdout;", "ordinary\t"+secret+"\n"),

@@ -62,8 +62,10 @@ func (e *Execution) listExpressionNames(columnIndex, width int) []string {
 	if e.expressionNames == nil {
 		e.expressionNames = syntax.ExpandWildcard(syntax.ListColumnNames(e.Text, e.Dialect), width)
 		for columnIndex, names := range e.expressionNames {
-			if slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, "where") || strings.EqualFold(name, "count") }) {
-				e.expressionNames[columnIndex] = nil // the names only select the rows
+			if slices.ContainsFunc(names, func(name string) bool {
+				return slices.Contains([]string{"select", "where", "over", "count", "pg_typeof"}, strings.ToLower(name))
+			}) {
+				e.expressionNames[columnIndex] = nil // the result need not be the value of one of the names
 			}
 			for index, name := range names {
 				if number, err := strconv.Atoi(strings.TrimPrefix(name, "$")); err == nil && name[0] == '$' && index > 0 && names[index-1] == ">>" {

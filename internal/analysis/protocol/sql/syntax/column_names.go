@@ -35,6 +35,7 @@ func ListColumnNames(text string, dialect Dialect) [][]string {
 			columns = [][]string{nil} // those of the subquery follow
 		case keyword == "WHEN" || keyword == "THEN":
 			isCondition = keyword == "WHEN"
+		case index+1 < len(tokens) && tokens[index+1] == ".": // the name of a table
 		case !isCondition:
 			names := &columns[len(columns)-1]
 			*names = append(*names, getTokenName(token, dialect, extractsMember))
