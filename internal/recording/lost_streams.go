@@ -194,30 +194,18 @@ func (c *Catalog) SelectRevivedStarts(ctx context.Context, run *quorum.Run) ([]q
 	return c.SelectStarts(ctx, run, starts, slices.DeleteFunc(slices.Clone(starts), isKept), coverage)
 }
 
-// findRevivedStreams returns the names of the run's streams that have a tombstone, or are copies of an expired generation, as after the merge of
-// a later backup. An expiry names the exact length of a stream. A removal names any length, and an agent may continue in the next generation.
+// findRevivedStreams returns the names of the run's streams that have a tombstone, or are copies of an expired generation, as after the merge of a later backup.
 func (c *Catalog) findRevivedStreams(ctx context.Context, run *quorum.Run) (map[string]bool, error) {
-	var candidates []object.Info
+	var streams []object.Info
 	for _, stream := range run.Streams {
-		candidates = append(candidates, stream.Info)
-		for earlier := stream.Info; earlier.Generation > 0; {
-			earlier.Generation--
-			longer := earlier
-			longer.Length++
-			candidates = append(candidates, earlier, longer)
-		}
+		streams = append(streams, stream.Info)
 	}
-	removed, err := c.client.SelectRemoved(ctx, candidates)
-	matchCounts, isRevived := map[object.Key]int{}, map[string]bool{}
+	removed, err := c.client.SelectRemoved(ctx, streams)
+	isRevived, copyErr := c.client.FindExpiredCopies(ctx, run)
 	for _, stream := range removed {
-		matchCounts[stream.Key]++
+		isRevived[stream.Name] = true
 	}
-	for key, matchCount := range matchCounts {
-		if matchCount == 1 { // 2 means that the tombstone also covers the longer candidate
-			isRevived[key.Name] = true
-		}
-	}
-	return isRevived, err
+	return isRevived, cmp.Or(err, copyErr)
 }
 
 // MayBeUploading reports whether a run without streams has a link whose stream may still follow, since that has no tombstone.

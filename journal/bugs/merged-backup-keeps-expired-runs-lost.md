@@ -6,10 +6,9 @@
 
 **Cause.** The merge copies the restored streams to their next generation. [Revived starts](restored-group-lists-expired-runs-as-lost.md) were recognized only by a tombstone of the listed generation.
 
-**Fix.** A tombstone of an earlier generation counts too, if it has exactly the stream's length, as that of an expiry has.
+**Fix.** A tombstone of an earlier generation counts too, if it is [that of an expiry](merged-backup-of-running-script-stays-lost.md), in [a group without a copy](merged-run-expires-while-its-group-is-lost.md).
 
 **Failed attempt.** Counting the tombstone of `rm` too deleted data: a test of the fix lost a group for longer than the retention period, and the other group expired its part of 4 of 24 merged runs whose failure was in the lost one. `TestMergedCopyOfARemovedRunIsNoRevivedStart` shows that.
-From reading the code, that remains possible for a merged run that had expired, not been removed.
 
 **Cost.** None.
 

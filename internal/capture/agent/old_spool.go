@@ -53,8 +53,6 @@ func (s *stream) waitForSpoolAction(ctx context.Context, file *spoolFile) spoolA
 	}
 	for file.origin != "" {
 		switch action, err := s.selectSpoolAction(ctx, file); {
-		case action == spoolDiscard && !file.isRecovered:
-			return spoolSend // the stores remove the rest of a script that they know as removed, once it has ended
 		case err == nil:
 			return action
 		case retry.SleepFor(ctx, retry.MaxDelay) != nil:
@@ -67,8 +65,10 @@ func (s *stream) waitForSpoolAction(ctx context.Context, file *spoolFile) spoolA
 func (s *stream) selectSpoolAction(ctx context.Context, file *spoolFile) (spoolAction, error) {
 	state, err := s.stores.GetStreamState(ctx, s.run, file.ownerPrefix+file.origin)
 	switch {
+	case state == quorum.StreamRemoved && !file.isRecovered:
+		return spoolSend, nil // the stores remove the rest of a script that they know as removed, once it has ended
 	case state == quorum.StreamRemoved:
-		return spoolDiscard, nil
+		return s.selectActionAfterRemoval(ctx, file)
 	// The origin of a refusal is its own stream, which is absent until the file is sent. It marks a gap and has no events.
 	case err != nil || state == quorum.StreamPresent || isRefusalStream(file.origin) || file.isReleased():
 		return spoolSend, err
@@ -78,6 +78,21 @@ func (s *stream) selectSpoolAction(ctx context.Context, file *spoolFile) (spoolA
 		return spoolHold, err
 	}
 	return spoolSend, err
+}
+
+// selectActionAfterRemoval holds a file back while the restore of another group may still bring its run back.
+func (s *stream) selectActionAfterRemoval(ctx context.Context, file *spoolFile) (spoolAction, error) {
+	if isRefusalStream(file.origin) { // it has no events, and no witness
+		return spoolDiscard, nil
+	}
+	switch isConfirmed, err := s.stores.IsRemovalConfirmed(ctx, s.run, file.ownerPrefix+file.origin); {
+	case isConfirmed:
+		return spoolDiscard, nil
+	case file.isReleased():
+		return spoolSend, err
+	default:
+		return spoolHold, err
+	}
 }
 
 func (f *spoolFile) isReleased() bool { return strings.HasSuffix(f.path, heldspool.ReleasedSuffix) }

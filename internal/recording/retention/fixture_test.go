@@ -65,7 +65,7 @@ type fixture struct {
 	// usesSpareSpace applies from the next start too. Without it the stores count as half full, so that only the ranking keeps a neighbor.
 	usesSpareSpace bool
 	// indexDisks, where they are not nil, keep the maintainers' indexes across restarts.
-	indexDisks [2 * quorum.GroupSize]disk.Disk
+	indexDisks [3 * quorum.GroupSize]disk.Disk
 	// listedCount counts the objects in the listings that the maintainers have got.
 	listedCount atomic.Int64
 	// areBlobsUnreadable makes the maintainers' reads of blobs fail.

@@ -340,12 +340,55 @@ func TestMergedCopyOfARemovedRunIsNoRevivedStart(t *testing.T) {
 		requireNoError(t, f.newCatalog().UnpinRun(f.ctx, fmt.Sprint("run", index)))
 	}
 	f.loseSecondGroup()
+	f.requireNoRevivedStart()
+}
+
+func (f *fixture) requireNoRevivedStart() {
+	f.t.Helper()
 	for index := range lossRunCount {
 		name := fmt.Sprint("run", index)
 		run, err := f.client.GetRun(f.ctx, name)
-		requireNoError(t, err)
+		requireNoError(f.t, err)
 		revived, err := f.newCatalog().SelectRevivedStarts(f.ctx, run)
-		requireNoError(t, err)
-		requireEqual(t, "revived objects of "+name, len(revived), 0)
+		requireNoError(f.t, err)
+		requireEqual(f.t, "revived objects of "+name, len(revived), 0)
 	}
+}
+
+func TestCopyOfAnUnfinishedStreamExpiresAfterTheMergeOfALaterBackup(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	var streams []*recordingtest.StreamBuilder
+	for index := range lossRunCount {
+		script := eventtest.NewLog().AddScript("job", "10.0.0.1").ExitProcess(0)
+		stream := (&recordingtest.StreamBuilder{Name: "first", Time: recordingtest.EndTime}).AddScript(script)
+		f.SaveStream(fmt.Sprint("run", index), stream)
+		streams = append(streams, stream.AddEvents(script, 0, len(script.Events), len(script.Events)))
+	}
+	earlier := f.backUpAllStores()
+	for index, stream := range streams {
+		f.SaveStream(fmt.Sprint("run", index), stream)
+	}
+	f.runMaintenance()
+	f.expireRuns()
+	f.requireRuns()
+	later := f.backUpAllStores()
+	f.restoreStores(0, earlier[:quorum.GroupSize])
+	f.restoreStores(0, later[:1])
+	f.expireRuns()
+	f.requireCopiedStream()
+	f.expireRevivedStarts()
+	f.requireRuns()
+}
+
+// The restore of the lost group completes such a start.
+func TestMergedCopyOfAnExpiredRunIsNoRevivedStartWhileAGroupIsLost(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	earlier, later := f.backUpAroundExpiry()
+	f.restoreStores(0, earlier)
+	f.restoreStores(0, later[:1])
+	f.restoreStores(quorum.GroupSize, later[quorum.GroupSize:][:1])
+	f.WaitUntilReplicated()
+	f.requireCopiedStream()
+	f.loseSecondGroup()
+	f.requireNoRevivedStart()
 }

@@ -81,17 +81,24 @@ func (c *Client) getAnyStatus(ctx context.Context, g *group) (Status, error) {
 
 // IsStreamRemoved reports whether some group has a tombstone for the stream, even if a backup has restored it.
 func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, error) {
-	hasTombstone, _, err := c.probeStream(ctx, run, name)
-	return hasTombstone, err
+	tombstoneGroupCount, _, err := c.probeStream(ctx, run, name)
+	return tombstoneGroupCount > 0, err
+}
+
+// IsRemovalConfirmed reports whether two groups have a tombstone for the stream, or the only group has. A removal reaches the group of the run's
+// witness too, so a tombstone in one of several groups may mean that another has been restored or lost, and that the stream will return.
+func (c *Client) IsRemovalConfirmed(ctx context.Context, run, name string) (bool, error) {
+	tombstoneGroupCount, _, err := c.probeStream(ctx, run, name)
+	return tombstoneGroupCount >= min(2, len(c.getGroups())), err
 }
 
 // GetStreamState looks for a stream of OpenUniqueStream in all groups. It only asks for confirmations, so a
 // role that cannot read may call it. A name without an owner's prefix gets the client's.
 func (c *Client) GetStreamState(ctx context.Context, run, name string) (StreamState, error) {
-	switch hasTombstone, isPresent, err := c.probeStream(ctx, run, name); {
+	switch tombstoneGroupCount, isPresent, err := c.probeStream(ctx, run, name); {
 	case isPresent:
 		return StreamPresent, err
-	case hasTombstone && err == nil:
+	case tombstoneGroupCount > 0 && err == nil:
 		return StreamRemoved, nil
 	default:
 		return StreamAbsent, err
@@ -99,13 +106,13 @@ func (c *Client) GetStreamState(ctx context.Context, run, name string) (StreamSt
 }
 
 // probeStream goes on after a tombstone: a backup may have restored the stream in another group, or a merge may have copied it to a later generation.
-func (c *Client) probeStream(ctx context.Context, run, name string) (hasTombstone, isPresent bool, err error) {
+func (c *Client) probeStream(ctx context.Context, run, name string) (tombstoneGroupCount int, isPresent bool, err error) {
 	if storerpc.GetOwner(name) == "" {
 		name = c.ownerPrefix + name
 	}
 	firstKey := object.Key{Run: run, Kind: object.KindStream, Name: name}
 	if err := firstKey.Validate(); err != nil {
-		return false, false, err
+		return 0, false, err
 	}
 	err = c.visitGroups(ctx, func(group *group) error {
 		for key := firstKey; ; key.Generation++ {
@@ -124,11 +131,13 @@ func (c *Client) probeStream(ctx context.Context, run, name string) (hasTombston
 				isPresent = isPresent || hasStream.Load()
 				return err
 			}
-			hasTombstone = true
+			if key == firstKey {
+				tombstoneGroupCount++
+			}
 		}
 	})
 	if errors.Is(err, ErrDenied) && !strings.HasPrefix(name, c.ownerPrefix) { // stores of earlier releases answer only the owner
-		return hasTombstone, false, nil
+		return tombstoneGroupCount, false, nil
 	}
-	return hasTombstone, isPresent, err
+	return tombstoneGroupCount, isPresent, err
 }

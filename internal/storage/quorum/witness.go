@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -87,4 +88,31 @@ func (c *Client) FindLostCopies(ctx context.Context, run *Run, names []string) (
 		delete(isLost, stream.Name)
 	}
 	return isLost, cmp.Or(originalErr, err)
+}
+
+// FindExpiredCopies returns the names of the streams of run of which an earlier generation has expired in a group without a copied stream of run.
+// The tombstone in a group with such a copy came with a merged backup, and does not show that the rest of the run is gone.
+func (c *Client) FindExpiredCopies(ctx context.Context, run *Run) (map[string]bool, error) {
+	otherGroups := slices.Clone(c.getGroups())
+	var candidates []object.Info
+	for _, stream := range run.Streams {
+		for earlier := stream.Info; earlier.Generation > 0; {
+			otherGroups = slices.DeleteFunc(otherGroups, func(other *group) bool { return other == stream.group })
+			earlier.Generation--
+			longest := earlier
+			longest.Length = math.MaxUint32
+			candidates = append(candidates, earlier, longest)
+		}
+	}
+	removed, err := c.selectRemovedIn(ctx, otherGroups, candidates)
+	matchCounts, isExpired := map[object.Key]int{}, map[string]bool{}
+	for _, stream := range removed {
+		matchCounts[stream.Key]++
+	}
+	for key, matchCount := range matchCounts {
+		if matchCount == 1 { // an expiry names the final length, and only Remove covers the longest candidate too
+			isExpired[key.Name] = true
+		}
+	}
+	return isExpired, err
 }

@@ -1,0 +1,96 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"reprise/internal/capture/heldspool"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store/storetest"
+)
+
+// backUpGroup returns a function that restores the group with groupIndex to its present state.
+func backUpGroup(t *testing.T, cluster *storetest.Cluster, groupIndex int) (restoreGroup func()) {
+	backup, firstIndex := filepath.Join(t.TempDir(), "backup"), groupIndex*quorum.GroupSize
+	cluster.WaitUntilReplicated()
+	cluster.StopStore(firstIndex)
+	if err := os.CopyFS(backup, os.DirFS(cluster.GetDirectory(firstIndex))); err != nil {
+		t.Fatal(err)
+	}
+	cluster.StartStore(firstIndex)
+	cluster.WaitUntilCaughtUp()
+	return func() {
+		for offset := range quorum.GroupSize {
+			cluster.EraseStore(firstIndex + offset)
+		}
+		directory := cluster.GetDirectory(firstIndex)
+		if err := errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup))); err != nil {
+			t.Fatal(err)
+		}
+		for offset := range quorum.GroupSize {
+			cluster.StartStore(firstIndex + offset)
+		}
+		cluster.WaitUntilCaughtUp()
+		cluster.WaitUntilReplicated()
+	}
+}
+
+func TestSpoolIsHeldBetweenTheRestoresOfTwoGroups(t *testing.T) {
+	const runCount = 16 // so that each group has the stream of some
+	cluster := storetest.StartGroups(t, 2, nil)
+	u, admin := &uploader{stores: cluster.NewClient(pki.RoleAgent)}, cluster.NewClient(pki.RoleAdmin)
+	var runs []string
+	for index := range runCount {
+		runs = append(runs, fmt.Sprint("run", index))
+		writer, err := u.stores.OpenRegistrationStream(runs[index], "origin")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = writer.Append(quorum.Segment{Data: []byte{1}})
+		err = errors.Join(err, writer.WaitUntilSaved(t.Context(), 1), writer.SaveWitness(t.Context()))
+		if writer.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	requireAction := func(run, description string, file *spoolFile, expected spoolAction) {
+		t.Helper()
+		file.origin, file.writeTime = "origin", time.Now()
+		if actual := (&stream{uploader: u, run: run}).waitForSpoolAction(t.Context(), file); actual != expected {
+			t.Fatalf("the action for %s %s is %d, expected %d", run, description, actual, expected)
+		}
+	}
+	restoreFirst, restoreSecond := backUpGroup(t, cluster, 0), backUpGroup(t, cluster, 1)
+	for _, run := range runs {
+		if err := admin.Remove(t.Context(), run); err != nil {
+			t.Fatal(err)
+		}
+		requireAction(run, "after its removal", &spoolFile{isRecovered: true}, spoolDiscard)
+	}
+	restoreFirst()
+	heldCount := 0
+	for _, run := range runs {
+		listing, err := admin.GetRun(t.Context(), run)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expected := spoolSend
+		if len(listing.Streams) == 0 {
+			expected, heldCount = spoolHold, heldCount+1
+		}
+		requireAction(run, "after the first restore", &spoolFile{isRecovered: true}, expected)
+		requireAction(run, "after its release", &spoolFile{isRecovered: true, path: heldspool.ReleasedSuffix}, spoolSend)
+		requireAction(run, "of the running agent", &spoolFile{}, spoolSend)
+	}
+	if heldCount == 0 {
+		t.Fatal("the second group has no stream")
+	}
+	restoreSecond()
+	for _, run := range runs {
+		requireAction(run, "after the second restore", &spoolFile{isRecovered: true}, spoolSend)
+	}
+}
