@@ -5,4 +5,4 @@
 - **Cause:** the wait ended at the kill, although the connection stayed open.
 - **Fix:** it ends when the last recorded holder closes the socket or ends, which `Resolver.FindReleaseTimes` finds. A holder that got the socket through `SCM_RIGHTS` is not seen.
 - **Rejected:** leaving it unbounded after any fork would make `undecided` the answer for every worker that has run a subprocess.
-- **Test:** `TestUnansweredPopWaitsWhileItsSocketIsOpen`.
+- **Tests:** `TestFixedIssues` and `TestUnansweredPopWaitsWhileItsSocketIsOpen`.

@@ -5,4 +5,4 @@
 - **Cause:** such a pop was on time for only 100 ms. Without the search for outcomes it was not examined at all.
 - **Fix:** a pop is on time while its socket is open. Without the search it is examined if a write of its keys came in that time.
 - **Cost:** the holders of such a socket are read once more. A push between a kill and the moment at which the agent noticed it gives `undecided`. The pop's own timeout is not considered.
-- **Tests:** `TestUnansweredPopWaitsWhileItsSocketIsOpen` and `TestUnreadPopWithoutASearchIsUndecidedAfterAPush`.
+- **Tests:** `TestFixedIssues`, `TestUnansweredPopWaitsWhileItsSocketIsOpen` and `TestUnreadPopWithoutASearchIsUndecidedAfterAPush`.

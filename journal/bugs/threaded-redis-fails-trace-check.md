@@ -25,4 +25,4 @@ A gate can still be needlessly late if the lookaheads of a window exceed 64 time
 It takes the requests of one send as one effect, and does not know that two sends on one connection take effect in order.
 
 **Test.** `TestGateMovesToTheReplyOnlyForARemainingCycle`, `TestChainOfEffectsShowsAnOvertaking`, `TestAccessThatNeverReturnsIsGatedAtItsEntry`, `TestPeerOrderEdgeIsJudgedByTheOrderOfItsSends`.
-- **Fault check:** its concurrent writers have one thread each, so it keeps the check that accepts no edge at a later reply.
+- **Fault check:** its concurrent writers have one thread each, so it keeps the check that accepts no edge at a later reply. So do the tests of the workers.

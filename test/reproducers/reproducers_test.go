@@ -17,14 +17,17 @@ import (
 
 var isEnabled = flag.Bool("reproducers", false, "run the scripts, which need idle cores")
 
-func listDirectories(t *testing.T) (directories []string) {
+// listDirectories returns the directories of the open bugs, which have an expected.txt, or those of the fixed ones.
+func listDirectories(t *testing.T, isOpen bool) (directories []string) {
 	t.Helper()
 	scripts, err := filepath.Glob("testdata/*/*/run.sh")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, script := range scripts {
-		directories = append(directories, filepath.Dir(script))
+		if _, err := os.Stat(filepath.Join(filepath.Dir(script), "expected.txt")); (err == nil) == isOpen {
+			directories = append(directories, filepath.Dir(script))
+		}
 	}
 	return directories
 }
@@ -39,7 +42,7 @@ func readText(t *testing.T, path string) string {
 }
 
 // runReproducer returns the end of the output as an error if the bug shows.
-func runReproducer(t *testing.T, directory string) error {
+func runReproducer(t *testing.T, directory string, environment ...string) error {
 	t.Helper()
 	const timeoutSeconds, maxReportSize = "400", 2000
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
@@ -51,6 +54,7 @@ func runReproducer(t *testing.T, directory string) error {
 	// In its own network namespace, no other test can take a port that the script has found free.
 	command := exec.Command("timeout", "--kill-after=10", timeoutSeconds, "unshare", "--net", "sh", "-c", `ip link set lo up && exec bash "$0"`, script)
 	command.Env = append(os.Environ(), "REPRISE="+testcluster.GetBinary(t), "PYTHONDONTWRITEBYTECODE=1")
+	command.Env = append(command.Env, environment...)
 	command.Stdout, command.Stderr = output, output
 	if err = command.Run(); err == nil {
 		return nil
@@ -62,11 +66,30 @@ func runReproducer(t *testing.T, directory string) error {
 	return errors.New(report[max(len(report)-maxReportSize, 0):])
 }
 
-func TestKnownIssues(t *testing.T) {
+func skipUnlessEnabled(t *testing.T) {
+	t.Helper()
 	if !*isEnabled || os.Geteuid() != 0 {
 		t.Skip("the scripts run only with -reproducers, as root")
 	}
-	for _, directory := range listDirectories(t) {
+}
+
+func TestFixedIssues(t *testing.T) {
+	skipUnlessEnabled(t)
+	for _, directory := range listDirectories(t, false) {
+		for _, control := range []string{"CONTROL=0", "CONTROL=1"} {
+			t.Run(filepath.Base(directory)+"/"+control, func(t *testing.T) {
+				t.Parallel()
+				if err := runReproducer(t, directory, control); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
+
+func TestKnownIssues(t *testing.T) {
+	skipUnlessEnabled(t)
+	for _, directory := range listDirectories(t, true) {
 		name := filepath.Base(directory)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,7 +100,7 @@ func TestKnownIssues(t *testing.T) {
 
 func TestManualListsEachKnownIssue(t *testing.T) {
 	page := readText(t, "../../README.md")
-	for _, directory := range listDirectories(t) {
+	for _, directory := range listDirectories(t, true) {
 		if name := filepath.Base(directory); !strings.Contains(page, "`"+name+"`") {
 			t.Errorf("README.md lacks %s", name)
 		}

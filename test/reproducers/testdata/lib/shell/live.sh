@@ -1,27 +1,20 @@
-# shellcheck shell=bash disable=SC2034,SC2154 # Variables are shared with the scripts that source this file.
-# Sourced after common.sh.
-violations=()
-case_count=0
+# shellcheck shell=bash disable=SC2154 # Variables are shared with the scripts that source this file.
+# Sourced after common.sh by the scripts that check the verdict of a live replay.
 
-# check_live_replay RUN REQUEST_NUMBER FAULT COMMANDS records one client, and replays it against an empty Redis.
-check_live_replay() {
-	local proxy_port status fault=$3
-	[ "$CONTROL" = 1 ] && fault=none
-	start_redis
-	proxy_port=$(get_free_port)
-	"$PYTHON" "$LIBRARY/faulty_proxy.py" "$proxy_port" "$redis_port" "$2" "$fault" &
-	background_pids+=($!)
-	wait_for_port "$proxy_port"
-	record_script "$1" client "$PYTHON" "$LIBRARY/redis_client.py" "$proxy_port" "$4" || fail_setup "$1: the client failed"
-	require_no_gap "$1"
-	start_redis
-	timeout 150 "$REPRISE" replay "$1" --live "127.0.0.1:$proxy_port=127.0.0.1:$redis_port" >/dev/null
-	status=$?
-	case_count=$((case_count + 1))
-	[ "$status" = 0 ] || violations+=("$1:$status")
+# wait_for_recorded_kill RUN returns once the agent has dated and saved the SIGKILL of a process.
+wait_for_recorded_kill() {
+	until "$REPRISE" ps "$1" 2>/dev/null | grep -q SIGKILL; do sleep 0.1; done
 }
 
-report_live_replays() {
-	echo "expected: status 0 on an identical server; actual: ${#violations[@]} of $case_count had another (${violations[*]})"
-	[ "${#violations[@]}" = 0 ] || exit 1
+# require_undecided_unless_control EXIT_STATUS RECORDED_PORT QUERY... With CONTROL=1 it requires status 0, and equal replies to QUERY.
+require_undecided_unless_control() {
+	local expected=3
+	[ "$CONTROL" = 1 ] && expected=0
+	if [ "$1" != "$expected" ]; then
+		echo "the replay's exit status is $1, expected $expected"
+		exit 1
+	elif [ "$CONTROL" = 1 ] && [ "$(redis-cli -p "$2" "${@:3}")" != "$(redis-cli -p "$redis_port" "${@:3}")" ]; then
+		echo "reproduced with a false state"
+		exit 1
+	fi
 }
