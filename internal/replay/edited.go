@@ -64,6 +64,9 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 	if recordedTolerance == edit.Replaced {
 		p.editor.RememberStatus(e, p.table)
 	}
+	if actualTolerance == edit.Replaced && p.hasRecordedFailure(actual) {
+		return p.followAllocation(owner, e)
+	}
 	// A served file keeps the recorded failure of a status call, so the recording first catches up with that call.
 	if actualTolerance == edit.Replaced && edit.IsStatusCall(actual) {
 		if recordedTolerance == edit.Replaced && !edit.IsStatusCall(e) && len(p.threads) == 1 {
@@ -259,6 +262,63 @@ func isMemoryCall(call *event.Event) bool {
 	default:
 		return call.Call == unix.SYS_MMAP && call.Arguments[3]&(unix.MAP_ANONYMOUS|unix.MAP_SHARED) == unix.MAP_ANONYMOUS
 	}
+}
+
+// isFailureOf reports whether recorded is an allocation that failed, and actual asks for about as much memory or more.
+func isFailureOf(recorded, actual *event.Event) bool {
+	if recorded.Kind != event.KindInput || recorded.Call != actual.Call {
+		return false
+	}
+	switch recorded.Call {
+	case unix.SYS_BRK: // it returns the old break, which an edit shifts slightly
+		requested, current := recorded.Arguments[0], uint64(recorded.Result)
+		return requested > current && actual.Arguments[0] >= requested-(requested-current)/16
+	case unix.SYS_MMAP:
+		return isMemoryCall(recorded) && recorded.GetErrno() == unix.ENOMEM && actual.Arguments[1] >= recorded.Arguments[1]
+	case unix.SYS_MREMAP:
+		return recorded.GetErrno() == unix.ENOMEM && actual.Arguments[2] >= recorded.Arguments[2]
+	default:
+		return false
+	}
+}
+
+// hasRecordedFailure reports whether the allocation actual fails in the recording before the next call that both sides must make.
+func (p *process) hasRecordedFailure(actual *event.Event) bool {
+	if !isMemoryCall(actual) {
+		return false
+	}
+	p.decodeWholeBlock()
+	if lastIndex := p.batch[len(p.batch)-1].Index; lastIndex == p.alignment.failureFreeIndex {
+		return false
+	} else if !slices.ContainsFunc(p.batch, func(e event.Event) bool { return isFailureOf(&e, &e) }) {
+		p.alignment.failureFreeIndex = lastIndex
+	}
+	for index := range p.batch {
+		switch e := &p.batch[index]; {
+		case e.Thread != actual.Thread:
+			return false
+		case isFailureOf(e, actual):
+			return true
+		case e.Call != event.CallMappedChange && e.Kind != event.KindExit && (e.Kind != event.KindEntry && e.Kind != event.KindInput || p.classifyCall(e) == edit.Required):
+			return false
+		}
+	}
+	return false
+}
+
+// followAllocation skips the recorded event e on the way to the failure that hasRecordedFailure has found.
+// An equal allocation that succeeded before it answers the owner's call, so that the same one of a series fails.
+func (p *process) followAllocation(owner *thread, e *event.Event) (isHandled, isFed bool, err error) {
+	actual := &owner.call
+	switch p.skipEvent(owner, e); {
+	case isFailureOf(e, actual) && e.Call == unix.SYS_BRK:
+		p.finishCall(owner, int64(p.memory.programBreak), nil)
+	case isFailureOf(e, actual):
+		p.finishCall(owner, e.Result, nil)
+	case e.Call == actual.Call && (e.Call == unix.SYS_MMAP && e.Arguments[1] == actual.Arguments[1] || e.Call == unix.SYS_MREMAP && e.Arguments[2] == actual.Arguments[2]):
+		err = p.emulateCall(owner)
+	}
+	return true, true, err
 }
 
 func (p *process) classifyCall(call *event.Event) edit.Tolerance {

@@ -11,7 +11,6 @@ import (
 	"reprise/internal/fleet/testcluster"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
-	"reprise/testbed/knownissue"
 )
 
 func TestEditOfCallWithEffectDiverges(t *testing.T) {
@@ -226,12 +225,32 @@ func TestEditOfFileThatAnotherScriptRenamedIsRefused(t *testing.T) {
 
 func TestEditOfFileThatAnUnselectedScriptRenamedIsNotIgnored(t *testing.T) {
 	cluster := testcluster.Start(t)
-	var err error
-	source := recordRenameAndRead(t, cluster, "job", "mv app/lib.sh new.sh", "echo edited\n")
-	if replayed := cluster.RunCommand("replay", "job", "-p", "reader", "--source", source); replayed.ExitStatus == 0 && !strings.Contains(replayed.Stdout, "edited") {
-		err = fmt.Errorf("reproduced with the output %q", replayed.Stdout)
+	for index, testCase := range []struct {
+		rename, content string
+		isRefused       bool
+	}{
+		{"mv app/lib.sh new.sh", "echo edited\n", true},
+		{"ln app/lib.sh new.sh", "echo ORIGINAL\n", true},
+		{"mv app/lib.sh new.sh", "echo original\n", false},
+		{"mv app/lib.sh new.sh; echo echo data >new.sh", "echo edited\n", false},
+		{"echo echo data >app/lib.sh; mv app/lib.sh new.sh", "echo edited\n", false},
+	} {
+		run := fmt.Sprint("job", index)
+		replayed := cluster.RunCommand("replay", run, "-p", "reader", "--source", recordRenameAndRead(t, cluster, run, testCase.rename, testCase.content))
+		if isRefused := strings.Contains(replayed.Stderr, "has renamed or linked; add "); isRefused != testCase.isRefused || isRefused == (replayed.ExitStatus == 0) {
+			t.Errorf("with %+v the replay is %+v", testCase, replayed)
+		}
 	}
-	knownissue.ExpectFailure(t, "source-ignores-rename-by-unselected-script", "original", err)
+}
+
+func TestRenameAfterTheSelectedScriptIsNoReasonToRefuse(t *testing.T) {
+	cluster := testcluster.Start(t)
+	source := recordRenameAndRead(t, cluster, "job", "echo echo data >new.sh", "echo original\n")
+	directory, _, _ := strings.Cut(source, "/app=")
+	cluster.RequireSuccess("record", "--required", "--run", "job", "--name", "later", "mv", directory+"/app/lib.sh", directory+"/new.sh")
+	if output := cluster.RequireSuccess("replay", "job", "-p", "reader", "--source", source); !strings.HasSuffix(output, "data\n") {
+		t.Errorf("the output is %q, expected the recorded one", output)
+	}
 }
 
 // The changed output makes the replay skip the recorded open of the second file.

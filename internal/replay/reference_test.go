@@ -156,6 +156,28 @@ func TestRemovedOutputKeepsAMonotonicRead(t *testing.T) {
 	knownissue.ExpectIntermittentFailure(t, "source-edit-shifts-monotonic-reads", "the call differs", err)
 }
 
+func TestEditedScriptRunsOutOfMemoryAsRecorded(t *testing.T) {
+	const limit = "resource.setrlimit(resource.RLIMIT_AS, (int(open('/proc/self/statm').read().split()[0]) * 4096 + (40 << 20),) * 2)\nparts = []\n"
+	const report = "\nexcept MemoryError:\n count = len(parts); parts = None; os.access(str(count), 0)"
+	for name, testCase := range map[string][3]string{
+		"one allocation":   {"try: parts.append(bytearray(400 << 20))", "pass", "pass"},
+		"after an edit":    {"try: parts.append(bytearray(400 << 20))", "pass", "print(len(bytearray(3 << 20)))"},
+		"growth":           {"try: parts.append(bytearray(1 << 20)); parts[0] *= 400", "pass", "print(len(bytearray(3 << 20)))"},
+		"series of blocks": {"try:\n while True: parts.append(bytearray(1 << 20))", "pass", "pass"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, err := replayEdit(t, "pass\n"+limit+testCase[0]+report, testCase[1], testCase[2]).Run(t.Context())
+			if requireNoError(t, err); result.Divergence != nil {
+				t.Errorf("divergence %v, expected none", result.Divergence)
+			}
+		})
+	}
+	result, err := replayEdit(t, limit+"try: bytearray(400 << 20)"+report, "400", "4").Run(t.Context())
+	if requireNoError(t, err); result.Divergence == nil {
+		t.Error("no divergence, expected the smaller allocation to succeed")
+	}
+}
+
 func TestAddedClockReadKeepsTheLaterValues(t *testing.T) {
 	result, err := replayEdit(t, "import time\npass; os.access(str([time.time_ns(), time.time_ns()]), 0)", "pass", "time.time()").Run(t.Context())
 	if requireNoError(t, err); result.Divergence != nil {

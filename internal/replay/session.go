@@ -212,6 +212,7 @@ func Start(options Options) (*Session, error) {
 		return nil, errors.Join(err, session.Close())
 	}
 	if options.Sources != nil {
+		session.addUnselectedRenames()
 		if err := session.startReference(); err != nil {
 			return nil, errors.Join(err, session.Close())
 		}

@@ -108,6 +108,8 @@ type alignment struct {
 	wakeCount  int // the attempts of wakeThread
 	// answeredIndexes has, by call and first argument, the last event whose answer rememberNextQuery has used.
 	answeredIndexes map[[2]uint64]uint64
+	// failureFreeIndex is the event.Event.Index that ends a block without a further failed allocation.
+	failureFreeIndex uint64
 }
 
 // checkAlignment reports a script that keeps making added calls, which checkLiveness takes for

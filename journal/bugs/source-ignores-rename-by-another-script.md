@@ -6,5 +6,5 @@
 - **Fix:** an open or a read of a file that is not served looks up its path among the names that the host's other scripts have given. If the local file's size or content differs from the recorded one, the replay ends with an error that names the `--source` to add.
 - **Rejected:** serving the file. A third script may have overwritten it, and its output would then be false.
 - **Cost:** in that case, and for a backup copy that the user did not mean to edit, the error is needless.
-- **Open:** `source-ignores-rename-by-unselected-script`. The rename of a script that is not replayed is not seen. Finding it needs a pass over the whole recording, which was not attempted.
-- **Tests:** `TestEditOfFileThatAnotherScriptRenamedIsRefused`. `TestEditOfFileThatAnUnselectedScriptRenamedIsNotIgnored` is expected to fail.
+- **Fixed later:** [the rename by a script that is not replayed](source-ignores-rename-by-unselected-script.md).
+- **Tests:** `TestEditOfFileThatAnotherScriptRenamedIsRefused`.

@@ -60,6 +60,16 @@ func ParseSources(arguments, workingDirectories []string) (*Sources, error) {
 	return sources, nil
 }
 
+// HasDirectory reports whether any LOCAL_PATH is a directory.
+func (s *Sources) HasDirectory() bool {
+	for _, mapping := range s.mappings {
+		if status, err := os.Stat(mapping.localPath); err == nil && status.IsDir() {
+			return true
+		}
+	}
+	return false
+}
+
 // ListUnused returns the arguments that no replayed process has read so far.
 func (s *Sources) ListUnused() []string {
 	var unused []string
