@@ -31,4 +31,6 @@ type Recorded struct {
 type Expiration struct {
 	Namespace, Key string
 	Limit          time.Time
+	// FoundTime, if set, is when a request last found the key. An earlier end of its etcd lease is therefore false.
+	FoundTime time.Time
 }

@@ -112,6 +112,8 @@ type Protocol struct {
 	// CompareReplies reports whether two Reply.Bytes of the same request are equivalent.
 	// Both are whole replies that the decoder framed.
 	CompareReplies func(request, recorded, actual []byte) bool
+	// ListReplyParts is set in SQL. It returns the rows and results that CompareReplies compares, also of an incomplete reply.
+	ListReplyParts func(request, reply []byte) [][]byte
 	// ReplyCodec may be nil. An experiment then edits replies as text.
 	ReplyCodec *ReplyCodec
 	// Trials is nil unless the protocol is that of a database.

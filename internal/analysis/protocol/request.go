@@ -159,7 +159,8 @@ type Request struct {
 	HasUnknownEffects bool
 	// FormatStandalone is set in HTTP/2. It returns the request and its reply, if any, as HTTP/1.1 messages.
 	FormatStandalone func() (sent, reply []byte)
-	// IsAborted marks an HTTP/2 request that did not end, because its client gave up or its server refused it early.
+	// IsAborted marks an HTTP/2 request that did not end, because its client gave up or its server refused it early,
+	// or that the server did not process, as GOAWAY and REFUSED_STREAM show.
 	IsAborted bool
 	// IsFragment marks a message of a gRPC call whose other messages share its reply or its request.
 	IsFragment bool

@@ -106,6 +106,8 @@ type Connection struct {
 	IsSecondary bool
 	// HasUnrecordedSend is true if a request has unrecordedPayload in place of its bytes.
 	HasUnrecordedSend bool
+	// HasOnlyHandshake is true if the client has sent no data after its TLS handshake. It is final with Statistics.
+	HasOnlyHandshake bool
 	// KillTime is the monotonic time at which the process ended during a wait for a peer, or 0.
 	KillTime int64
 	// RequestCount, Statistics and KillTime are final when Handler.OnClose is called.

@@ -56,6 +56,7 @@ func (l *tlsLibraries) formatNames() string {
 func (d *Decoder) addEncryption(connection *Connection, statistics decode.Statistics) decode.Statistics {
 	statistics.IsEncrypted = statistics.IsEncrypted || connection.IsTLS
 	state := connection.tls
+	connection.HasOnlyHandshake = state != nil && state.decryption != nil && !connection.IsTLS && !state.hasSentData && !state.hasInterruptedWrite
 	switch {
 	case !statistics.IsEncrypted || connection.ssh != nil:
 	case state != nil && state.hasInterruptedWrite:

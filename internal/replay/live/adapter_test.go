@@ -27,8 +27,12 @@ import (
 
 // addTimedCommand lets the command start at a number of seconds.
 func addTimedCommand(client *eventtest.Process, seconds int, command, reply string) {
+	addTimedArguments(client, seconds, strings.Fields(command), reply)
+}
+
+func addTimedArguments(client *eventtest.Process, seconds int, arguments []string, reply string) {
 	start := time.Duration(seconds) * time.Second
-	client.SendPayload(socketDescriptor, encodeCommand(command)).SetInterval(start, start+1)
+	client.SendPayload(socketDescriptor, encodeArguments(arguments)).SetInterval(start, start+1)
 	client.ReceivePayload(socketDescriptor, reply+"\r\n").SetInterval(start+2, start+time.Millisecond)
 }
 

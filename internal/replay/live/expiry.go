@@ -1,11 +1,16 @@
 package live
 
 import (
+	"bytes"
 	"cmp"
+	"context"
+	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/redis"
 )
 
 // A key with a time to live disappears without a request. The replay deletes it before the first
@@ -124,4 +129,136 @@ func findStates[T any](uses []keyUse, keys map[keyName]T) map[keyName]protocol.S
 		}
 	}
 	return states
+}
+
+// listFinalExpirations returns one effect for each login to a route. Its Expirations have the keys that may have
+// expired by the last reply, and its request shows the adapter how to address the service. It must precede addExpirations.
+func listFinalExpirations(effects []*effect) (finals []*effect) {
+	type session struct {
+		route *route
+		login redis.SessionSetup
+	}
+	type sessionKey struct {
+		session
+		keyName
+	}
+	var endTime time.Time
+	foundTimes := map[keyName]time.Time{}
+	for _, current := range effects {
+		if current.getReplyTime().After(endTime) {
+			endTime = current.getReplyTime()
+		}
+		for _, use := range current.keyUses {
+			if use.state == protocol.StateExists && current.SendTime.After(foundTimes[use.keyName]) {
+				foundTimes[use.keyName] = current.SendTime
+			}
+		}
+	}
+	bySession, isListed := map[session]*effect{}, map[sessionKey]bool{}
+	for _, current := range effects {
+		if len(current.ExpiringKeys) == 0 || current.connection.adapter == nil || current.login == nil && (!current.hasReply || current.isOpaque) {
+			continue
+		}
+		owner, request := session{route: current.connection.route}, protocol.Recorded{Sent: current.Sent}
+		if current.login != nil {
+			owner.login, request.Sent = *current.login, []byte(redis.PingCommand)
+		}
+		if bySession[owner] == nil {
+			bySession[owner] = &effect{Recorded: request, connection: current.connection, login: current.login, isMultiplexed: current.isMultiplexed, hasReply: true}
+			finals = append(finals, bySession[owner])
+		}
+		for _, key := range current.ExpiringKeys {
+			if name := (sessionKey{owner, keyName{key.Namespace, key.Key}}); !isListed[name] {
+				const maxLeaseDelay = time.Second // etcd revokes an ended lease at its next check
+				key.Limit, key.FoundTime, isListed[name] = endTime.Add(time.Millisecond), foundTimes[name.keyName].Add(-maxLeaseDelay), true
+				bySession[owner].Expirations = append(bySession[owner].Expirations, key)
+			}
+		}
+	}
+	return finals
+}
+
+// applyFinalExpirations does nothing after a failure.
+func (s *StandIn) applyFinalExpirations() {
+	for _, final := range s.finalExpirations {
+		if s.lifetime.Err() == nil {
+			s.recordFailure(s.deleteExpiredKeys(final))
+		}
+	}
+}
+
+// deleteExpiredKeys takes a result of listFinalExpirations, and sends what the adapter puts before its request.
+func (s *StandIn) deleteExpiredKeys(final *effect) (err error) {
+	const maxBatchSize = 1000
+	connection := &scratchConnection{route: final.connection.route, protocol: final.connection.protocol}
+	defer connection.closeSocket()
+	for batch := range slices.Chunk(final.Expirations, maxBatchSize) {
+		recorded := final.Recorded
+		recorded.Expirations = batch
+		requests, comparedIndex := final.connection.adapter.AdaptRequest(&recorded)
+		if comparedIndex == 0 {
+			continue
+		}
+		var transport *http.Transport
+		if requests = requests[:comparedIndex]; final.isMultiplexed {
+			transport = connection.route.getHTTP2Transport(s.lifetime)
+		}
+		if connection.socket == nil && transport == nil {
+			if err = connection.openSocket(s.lifetime); err == nil && final.login != nil {
+				login := append(final.login.ListCommands(), []byte(redis.PingCommand))
+				if err = connection.exchangeRequests(s.lifetime, nil, final, login, s.options.ReplyTimeout); err == nil &&
+					bytes.HasPrefix(connection.replies[len(login)-1].content, []byte("-NOAUTH")) { // the run has changed the password
+					return nil
+				}
+			}
+		}
+		if err == nil {
+			err = connection.exchangeRequests(s.lifetime, transport, final, requests, s.options.ReplyTimeout)
+		}
+		if err == nil && final.login != nil {
+			err = connection.retryExpiryCall(s.lifetime, requests, s.options.ReplyTimeout)
+		}
+		if err != nil {
+			return fmt.Errorf("delete the expired keys from the scratch service for %q: %w", connection.route.component.Name, err)
+		}
+	}
+	return nil
+}
+
+// exchangeExpiryCalls is exchangeRequests for Redis, whose adapter puts scripts around the request. A named user may lack the permission for those.
+func (c *scratchConnection) exchangeExpiryCalls(ctx context.Context, current *effect, requests [][]byte, timeout time.Duration) error {
+	parts := [][][]byte{requests}
+	if len(current.Expirations) > 0 && len(requests) > 1 && current.login.HasNamedUser() {
+		parts = [][][]byte{requests[:1], requests[1:]}
+	}
+	var replies []scratchReply
+	for _, part := range parts {
+		if err := c.exchangeRequests(ctx, nil, current, part, timeout); err != nil {
+			return err
+		}
+		if err := c.retryExpiryCall(ctx, part, timeout); err != nil {
+			return err
+		}
+		replies = append(replies, c.replies[:len(part)]...)
+	}
+	c.replies = replies
+	return nil
+}
+
+// retryExpiryCall repeats the last of the exchanged requests as the default user, if it is a script of the adapter that Redis has refused.
+func (c *scratchConnection) retryExpiryCall(ctx context.Context, requests [][]byte, timeout time.Duration) error {
+	last := len(requests) - 1
+	if !redis.IsRefusedExpiryCall(requests[last], c.replies[last].content) {
+		return nil
+	}
+	session := &scratchConnection{route: c.route, protocol: c.protocol}
+	defer session.closeSocket()
+	if err := session.openSocket(ctx); err != nil {
+		return err
+	}
+	// A server may close a connection that sends a long request before its login.
+	if session.exchangeRequests(ctx, nil, &effect{hasReply: true}, requests[last:], timeout) != nil || redis.IsRefusedExpiryCall(requests[last], session.replies[0].content) {
+		c.route.hasRefusedExpiry.Store(true)
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/redis"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
@@ -71,6 +72,12 @@ type effect struct {
 	// followsSessionEnd marks a disconnect that stands for a request to a session that the server had closed, which was idle since idleStartTime.
 	followsSessionEnd bool
 	idleStartTime     time.Time
+	// isFramed marks a request whose boundaries a decoder has found, and hasUnreadRows a read whose client left within the reply.
+	isFramed, hasUnreadRows bool
+	// hidesChoice marks a Redis script that may store a choice of the server which its reply does not show.
+	hidesChoice bool
+	// login is that of its connection to Redis.
+	login *redis.SessionSetup
 	// endsStream marks an opaque request after whose Reply the script read the end of the stream.
 	endsStream bool
 
@@ -102,7 +109,7 @@ type connectionLoader struct {
 }
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
-	if l.hasFragment = l.hasFragment || request.IsFragment; request.IsAborted { // sending it would complete it
+	if l.hasFragment = l.hasFragment || request.IsFragment; request.IsAborted { // the recorded server has not executed it
 		return
 	}
 	isOpaque := request.IsOpaque || request.ReplyEnd == protocol.EndPrompt
@@ -137,6 +144,8 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 	added.isDisconnect, added.hasPartialReply = request.Role == protocol.RoleDisconnect, request.ReplyEnd == protocol.EndUnread
 	added.statement, added.unknown = newStatementInfo(request.Request), newUnknownWrite(request.Request, added.hasReply)
 	added.hasUnknownEffects = request.IsOpaque || request.HasUnknownEffects
+	added.isFramed = request.Pairing == protocol.PairingFramed && request.ReplyEnd != protocol.EndPrompt
+	added.hasUnreadRows = request.Outcome == protocol.OutcomeUnknown && request.ErrorClass == protocol.ErrorNone && !mayWrite(request.Request)
 	for _, watched := range request.Watches {
 		key := protocol.Operation{Namespace: bytes.Clone(watched.Namespace), Key: bytes.Clone(watched.Key)}
 		added.watches = append(added.watches, watch{key, l.getTime(watched.SendTime), l.getTime(watched.ReplyTime), l.hasFoundKey(&key, l.getTime(watched.SendTime))})
@@ -192,6 +201,9 @@ func mergeSharedLoaders(loaders []*connectionLoader) (merged []*connectionLoader
 // linkEffects orders the requests of a stream. Each datagram and each HTTP/2 request is independent.
 func (l *connectionLoader) linkEffects(target *route, processes []*process, findScript func(hash string) []byte) error {
 	recorded := l.recorded
+	if recorded.HasOnlyHandshake && !recorded.HasUnrecordedSend && !slices.ContainsFunc(l.effects, func(current *effect) bool { return len(current.keyUses) > 0 }) {
+		return nil
+	}
 	if recorded.Statistics.IsEncrypted && !recorded.IsTLS {
 		return newRefusal("some traffic with %q is encrypted, so it cannot be sent to another server", target.component.Name)
 	}
@@ -212,10 +224,16 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 	if selected.Trials == nil || recorded.SharedID != (descriptor.ID{}) {
 		l.effects = slices.DeleteFunc(l.effects, func(current *effect) bool { return current.isDisconnect })
 	}
+	if selected.Name == redis.Protocol.Name {
+		completeRedisEffects(l.effects, findScript)
+	}
 	connectionID := len(target.effects)
 	target.effects = append(target.effects, l.effects...)
 	for index, current := range l.effects {
 		current.Connection = connectionID
+		if current.isFramed && selected.Traits.HasAny(protocol.TraitResourcePaths) && current.isHTTP() && !bytes.HasPrefix(current.Sent, []byte("CONNECT ")) {
+			current.isOpaque = false // only its effects are unknown
+		}
 		isIndependent := recorded.Endpoint.IsDatagram || current.isMultiplexed
 		if index == 0 || isIndependent {
 			current.connection = &scratchConnection{route: target, protocol: selected, adapter: target.adapters[adapterName], isDatagram: recorded.Endpoint.IsDatagram}
@@ -234,6 +252,25 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 	}
 	completeUnknownWrites(l.effects, recorded.GetEnding(), killTime)
 	return nil
+}
+
+// completeRedisEffects takes the effects of one connection, and adds what their operations do not show.
+func completeRedisEffects(effects []*effect, findScript func(hash string) []byte) {
+	login := new(redis.SessionSetup)
+	for _, current := range effects {
+		current.login = login
+		current.hidesChoice = redis.HidesChoice(&current.Recorded, findScript) &&
+			(current.hasUnknownEffects || slices.ContainsFunc(current.keyUses, func(use keyUse) bool { return use.isMutation }))
+		used, expiring := redis.ListTransferredKeys(&current.Recorded, login.Database)
+		for _, key := range used {
+			current.keyUses, current.isOpaque = append(current.keyUses, keyUse{keyName: keyName{key.Namespace, key.Key}, isMutation: true}), false
+		}
+		current.ExpiringKeys = append(current.ExpiringKeys, expiring...)
+		next := *login
+		if next.AddRequest(&current.Recorded); next != *login {
+			login = new(next)
+		}
+	}
 }
 
 // newTimeConverter returns the common clock of the recording, set once to the wall clock of its first process.

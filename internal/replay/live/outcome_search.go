@@ -368,11 +368,8 @@ func (s *outcomeSearch) exchangeCommands(setup redis.SessionSetup, commands [][]
 			return nil, err
 		}
 		s.connections[setup] = connection
-		for _, command := range slices.Backward(setup.Commands[:]) {
-			if command != "" {
-				commands, replyIndex = slices.Insert(commands, 0, []byte(command)), replyIndex+1
-			}
-		}
+		login := setup.ListCommands()
+		commands, replyIndex = slices.Concat(login, commands), replyIndex+len(login)
 	}
 	s.exchangeCount++
 	connection.replies, connection.requestCount = nil, len(commands)

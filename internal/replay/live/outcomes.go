@@ -59,8 +59,7 @@ type unknownWrite struct {
 // newUnknownWrite returns nil unless the request may change stored data, and its server may not have executed it.
 // hasReply is false for a reply that cannot be compared, such as the reset of an HTTP/2 stream.
 func newUnknownWrite(request *protocol.Request, hasReply bool) *unknownWrite {
-	mayWrite := request.IsOpaque || request.HasUnknownEffects || slices.ContainsFunc(request.Operations, isStoredChange)
-	if !mayWrite || !request.MayTakeEffectLater() {
+	if !mayWrite(request) || !request.MayTakeEffectLater() {
 		return nil
 	}
 	switch request.ErrorClass {
@@ -77,6 +76,10 @@ func newUnknownWrite(request *protocol.Request, hasReply bool) *unknownWrite {
 		return &unknownWrite{ending: decode.EndingPeerClose}
 	}
 	return &unknownWrite{}
+}
+
+func mayWrite(request *protocol.Request) bool {
+	return request.IsOpaque || request.HasUnknownEffects || slices.ContainsFunc(request.Operations, isStoredChange)
 }
 
 // isStoredChange reports whether the request spells out the operation, and its effect outlasts the session.
@@ -221,7 +224,20 @@ func (s *StandIn) ListUnknownWrites() (withheld, unconfirmed []causal.AccessID) 
 func (s *StandIn) ListUndecidedWrites() []causal.AccessID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.listWrites((*unknownWrite).leavesStateUndecided)
+	return s.listUndecidedWrites()
+}
+
+// listUndecidedWrites requires s.mutex.
+func (s *StandIn) listUndecidedWrites() []causal.AccessID {
+	sends := s.listWrites((*unknownWrite).leavesStateUndecided)
+	for _, client := range s.clients {
+		for _, script := range client.effects {
+			if script.hidesChoice && script.isComplete && !script.isWithheld() && (script.unknown == nil || !script.unknown.leavesStateUndecided()) {
+				sends = append(sends, causal.AccessID{Process: client.index, Number: script.sendAccess})
+			}
+		}
+	}
+	return sends
 }
 
 // leavesStateUndecided is false for a write that was withheld together with an earlier one of its pipeline.

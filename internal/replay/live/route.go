@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -40,6 +41,8 @@ type route struct {
 	// adapters has the protocol.Adapter, or nil, of each protocol in use.
 	adapters map[string]protocol.Adapter
 	http2    http2Client
+	// hasRefusedExpiry means that Redis has executed a script for times to live in no session.
+	hasRefusedExpiry atomic.Bool
 }
 
 func (r *route) dialScratch(ctx context.Context, network string) (socket net.Conn, err error) {

@@ -149,10 +149,10 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 		timeout = unansweredTimeout
 	}
 	var err error
-	if c.replies, c.requestCount = nil, len(requests); transport != nil {
-		err = c.exchangeStreams(ctx, transport, current, requests, timeout)
+	if current.login != nil && !current.isOpaque && len(current.Expirations)+len(current.ExpiringKeys) > 0 {
+		err = c.exchangeExpiryCalls(ctx, current, requests, timeout)
 	} else {
-		err = c.exchangeBytes(current, slices.Concat(requests...), timeout)
+		err = c.exchangeRequests(ctx, transport, current, requests, timeout)
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -170,12 +170,39 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 	}
 }
 
+// exchangeRequests sets c.replies. transport is nil unless the requests are sent in HTTP/2.
+func (c *scratchConnection) exchangeRequests(ctx context.Context, transport *http.Transport, current *effect, requests [][]byte, timeout time.Duration) error {
+	if c.replies, c.requestCount = nil, len(requests); transport != nil {
+		return c.exchangeStreams(ctx, transport, current, requests, timeout)
+	}
+	return c.exchangeBytes(current, slices.Concat(requests...), timeout)
+}
+
+// hasRecordedRows reports whether actual has each row of an incomplete reply.
+func (c *scratchConnection) hasRecordedRows(current *effect, actual []byte) bool {
+	if c.protocol.ListReplyParts == nil {
+		return false
+	}
+	counts := map[string]int{}
+	for _, part := range c.protocol.ListReplyParts(current.Sent, actual) {
+		counts[string(part)]++
+	}
+	return !slices.ContainsFunc(c.protocol.ListReplyParts(current.Sent, current.Reply), func(part []byte) bool {
+		counts[string(part)]--
+		return counts[string(part)] < 0
+	})
+}
+
 func (c *scratchConnection) compareReply(current *effect, actual scratchReply) error {
 	c.comparedOperations = actual.operations
 	isEqual := c.protocol.CompareReplies(slices.Concat(current.Queued, current.Sent), current.Reply, actual.content) ||
-		current.hasPartialReply && http1.ComparePartialReply(current.Sent, current.Reply, actual.content)
+		current.hasPartialReply && http1.ComparePartialReply(current.Sent, current.Reply, actual.content) ||
+		current.hasUnreadRows && c.hasRecordedRows(current, actual.content)
 	if !isEqual && current.isAnsweredByGateway() {
 		return errNotCompared
+	}
+	if !isEqual && len(current.Expirations) > 0 && c.route.hasRefusedExpiry.Load() {
+		return &mismatchError{actual: actual.summary.String() + ", and keys cannot expire as recorded, since neither the recorded nor the default user may run scripts", hasReply: true}
 	}
 	if !isEqual {
 		return describeMismatch(current, actual.summary.String(), actual.content)

@@ -87,6 +87,8 @@ type StandIn struct {
 	clients    []*process // the processes that use a routed component
 	sequencers []*sequencer
 	mutations  *mutationIndex
+	// finalExpirations are the result of listFinalExpirations.
+	finalExpirations []*effect
 	// brokenEdge is the first proven or likely edge that no order of whole requests can follow.
 	brokenEdge *dependency
 
@@ -165,6 +167,7 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
 		return !current.connection.protocol.Traits.HasAny(protocol.TraitTimeToLive | protocol.TraitResourcePaths)
 	})
+	s.finalExpirations = listFinalExpirations(effects)
 	further = slices.Concat(further, addExpirations(effects), orderListings(effects), s.orderWatchers(effects), s.orderUnansweredWrites(effects))
 	if !options.UseInferred {
 		return s, nil
@@ -464,6 +467,7 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 	}
 	s.running.Wait()
 	s.closeConnections()
+	s.applyFinalExpirations()
 	s.cancel()
 	s.mutex.Lock() // watchForStall may still be running
 	defer s.mutex.Unlock()
@@ -489,7 +493,7 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 	if s.failure == nil && completeCount < requestCount {
 		return forwardedCount, fmt.Errorf("only %d of %d requests were forwarded to the scratch service", completeCount, requestCount)
 	}
-	if len(s.listWrites((*unknownWrite).leavesStateUndecided)) > 0 {
+	if len(s.listUndecidedWrites()) > 0 {
 		result.Status = replay.StatusUndecided
 	}
 	return forwardedCount, s.failure

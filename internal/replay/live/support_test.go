@@ -26,8 +26,9 @@ func addClient(log *eventtest.Log, name string) *eventtest.Process {
 	return log.AddScript(name, "192.0.2.1").ConnectSocket(socketDescriptor, localAddress, recordedPeer)
 }
 
-func encodeCommand(command string) string {
-	arguments := strings.Fields(command)
+func encodeCommand(command string) string { return encodeArguments(strings.Fields(command)) }
+
+func encodeArguments(arguments []string) string {
 	encoded := fmt.Sprintf("*%d\r\n", len(arguments))
 	for _, argument := range arguments {
 		encoded += encodeBulk(argument) + "\r\n"

@@ -275,7 +275,7 @@ func (t *trial) undoSnapshot() error {
 
 // forwardCopy forwards a request and leaves its connection open.
 func (t *trial) forwardCopy(original *effect) error {
-	copied := effect{Recorded: original.Recorded, summary: original.summary, hasReply: true, recordedDuration: original.recordedDuration}
+	copied := effect{Recorded: original.Recorded, summary: original.summary, hasReply: true, hasUnreadRows: original.hasUnreadRows, recordedDuration: original.recordedDuration}
 	return t.connection.forwardRequest(t.lifetime, &copied, t.replyTimeout)
 }
 

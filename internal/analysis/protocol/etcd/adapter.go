@@ -210,7 +210,8 @@ func (a *adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, 
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, expiration := range recorded.Expirations {
-		if held, isKnown := a.leases[a.keyLeases[expiration.Key]]; isKnown && expiration.Namespace == "" && !held.deadline.After(expiration.Limit) {
+		if held, isKnown := a.leases[a.keyLeases[expiration.Key]]; isKnown && expiration.Namespace == "" && !held.deadline.After(expiration.Limit) &&
+			!held.deadline.Before(expiration.FoundTime) {
 			requests = append(requests, parsed.formatRequest("/v3/kv/deleterange", "/etcdserverpb.KV/DeleteRange", parsed.sent.newKeyMessage([]byte(expiration.Key))))
 		}
 	}

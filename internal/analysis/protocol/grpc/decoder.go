@@ -218,6 +218,7 @@ func (c *call) emitRequest(requestIndex int, response message, outcome protocol.
 		c.openRequests, c.openSize = c.openRequests[1:], c.openSize-requestOverhead-len(sent.content)
 	}
 	request := protocol.Request{Send: sent.position, Reply: response.position, Outcome: outcome, IsNotification: requestIndex < 0}
+	request.IsAborted = outcome == protocol.OutcomeFailed && c.status == ""
 	if response.content == nil && response.position.IsPresent() {
 		request.ErrorClass = cmp.Or(classifyStatus(c.status), protocol.ErrorOther)
 	}

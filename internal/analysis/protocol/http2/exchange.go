@@ -102,7 +102,7 @@ func (s *exchangeStream) End(position protocol.Message, reason string, outcome p
 		request.Reply, request.ErrorClass = position, protocol.ErrorOther
 		request.Summarize = func(request *protocol.Request) protocol.Summary { return protocol.NewSummary(request, sent, reason) }
 		if request.Outcome = outcome; outcome == protocol.OutcomeFailed {
-			request.Operations, request.HasUnknownEffects = nil, false
+			request.Operations, request.HasUnknownEffects, request.IsAborted = nil, false, true
 		}
 	}
 	s.emitRequest(request)

@@ -26,6 +26,11 @@ func compareReplies(request, recorded, actual []byte) bool {
 	return slices.EqualFunc(recordedPackets, actualPackets, bytes.Equal)
 }
 
+func listReplyParts(request, reply []byte) [][]byte {
+	code, _ := findCommand(request)
+	return filterReply(code, reply)
+}
+
 // findCommand returns the code of the command that a request's reply answers. isCommand is false during authentication.
 func findCommand(request []byte) (code byte, isCommand bool) {
 	for {

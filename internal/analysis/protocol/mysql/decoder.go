@@ -22,7 +22,7 @@ var Protocol = protocol.Protocol{
 	Name: "mysql", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS |
 		protocol.TraitUntransactedTables,
 	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter, Trials: &trials,
-	ReplyCodec: &replyCodec,
+	ReplyCodec: &replyCodec, ListReplyParts: listReplyParts,
 }
 
 // The commands that the decoder frames.

@@ -18,6 +18,11 @@ func compareReplies(_, recorded, actual []byte) bool {
 	return slices.EqualFunc(filterReply(recorded), filterReply(actual), bytes.Equal)
 }
 
+func listReplyParts(_, reply []byte) [][]byte { return filterReply(reply) }
+
+// binaryCopyHeader shares its message with the first row.
+const binaryCopyHeader = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00" + "\x00\x00\x00\x00"
+
 // filterReply sorts the rows of each result, whose order depends on where the server has stored them.
 func filterReply(reply []byte) (filtered [][]byte) {
 	for firstRowIndex := 0; ; {
@@ -30,10 +35,12 @@ func filterReply(reply []byte) (filtered [][]byte) {
 		switch messageType, body, _ := cutMessage(reply); {
 		case messageType == 'D':
 			filtered = append(filtered, reply[:size])
+		case messageType == 'd':
+			filtered = append(filtered, bytes.TrimPrefix(body, []byte(binaryCopyHeader)))
 		case messageType == 'E' && response.Decode(body) == nil: // the rows before an error are no result
 			filtered = append(filtered[:firstRowIndex], []byte(response.Code))
 			firstRowIndex = len(filtered)
-		case strings.IndexByte("CdRV", messageType) >= 0:
+		case strings.IndexByte("CRV", messageType) >= 0:
 			slices.SortFunc(filtered[firstRowIndex:], bytes.Compare)
 			filtered = append(filtered, reply[:size])
 			firstRowIndex = len(filtered)

@@ -23,7 +23,7 @@ import (
 // Protocol is PostgreSQL.
 var Protocol = protocol.Protocol{
 	Name: "postgres", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS,
-	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, Trials: &trials,
+	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, ListReplyParts: listReplyParts, Trials: &trials,
 	ReplyCodec: &replyCodec,
 }
 

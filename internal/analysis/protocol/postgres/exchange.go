@@ -402,5 +402,8 @@ func (x *exchange) summarizeRequest(request *protocol.Request) protocol.Summary 
 	for _, current := range x.results {
 		received = append(received, sql.FormatResult(current.tag, current.firstRow))
 	}
+	if len(received) == 0 && len(sent) > 0 && !x.isAnswered && request.Outcome == protocol.OutcomeUnknown {
+		received = []string{"(incomplete reply)"}
+	}
 	return protocol.NewSummary(request, cmp.Or(strings.Join(sent, "; "), x.label), cmp.Or(x.errorText, x.fatalText, strings.Join(received, "; "), "OK"))
 }

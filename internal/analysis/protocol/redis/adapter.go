@@ -30,6 +30,9 @@ const (
 	end`
 )
 
+// PingCommand has no effect.
+const PingCommand = "*1\r\n$4\r\nPING\r\n"
+
 // adapter is the protocol.Adapter of Redis.
 type adapter struct{ findScript func(hash string) []byte }
 
@@ -86,12 +89,23 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 		return formatCommand(name, arguments...)
 	}
 	switch name {
+	case "EVAL", "EVAL_RO":
+		if script := addLifetimePrelude(arguments[0], reply, sendTime); len(script) != len(arguments[0]) {
+			arguments[0] = script
+			return formatCommand(name, arguments...)
+		}
+	case "RESTORE":
+		if index := slices.IndexFunc(arguments[min(3, len(arguments)):], func(option []byte) bool { return bytes.EqualFold(option, []byte("ABSTTL")) }); index >= 0 && string(arguments[1]) != "0" && !reply.isError() {
+			arguments[1] = convertDeadline(arguments[1], false, sendTime, 1)
+			return formatCommand(name, slices.Delete(arguments, 3+index, 4+index)...)
+		}
 	case "EVALSHA", "EVALSHA_RO":
 		if reply.isError() && bytes.HasPrefix(reply.content, []byte("NOSCRIPT")) { // whichever scripts the scratch server has by now
 			arguments[0] = bytes.Repeat([]byte("0"), len(arguments[0]))
 			return formatCommand(name, arguments...)
 		}
 		if arguments[0] = a.findScript(strings.ToLower(string(arguments[0]))); arguments[0] != nil {
+			arguments[0] = addLifetimePrelude(arguments[0], reply, sendTime)
 			return formatCommand(strings.Replace(name, "SHA", "", 1), arguments...)
 		}
 	case "SPOP":
@@ -186,6 +200,56 @@ func formatScriptCall(script string, keys []protocol.Expiration, commonTime time
 		arguments = append(arguments, fmt.Append(nil, ParseDatabase(key.Namespace)), []byte(key.Key), fmt.Append(nil, key.Limit.UnixMilli()))
 	}
 	return formatCommand("EVAL", arguments...)
+}
+
+// IsRefusedExpiryCall reports whether request calls postponeScript or expireScript, and reply is an error.
+func IsRefusedExpiryCall(request, reply []byte) bool {
+	if !bytes.HasPrefix(reply, []byte("-")) {
+		return false
+	}
+	name, arguments, _ := parseCommand(request)
+	return name == "EVAL" && len(arguments) > 0 && (string(arguments[0]) == postponeScript || string(arguments[0]) == expireScript)
+}
+
+// visitCommands visits the command of a request, or the commands of the transaction that it ends, with their replies.
+func visitCommands(recorded *protocol.Recorded, visit func(name string, arguments [][]byte, reply value)) {
+	var reply value
+	if recorded.IsQueued {
+		return
+	} else if len(recorded.Reply) > 0 {
+		reply, _ = parseValue(recorded.Reply)
+	}
+	if len(recorded.Queued) == 0 {
+		name, arguments, _ := parseCommand(recorded.Sent)
+		visit(name, arguments, reply)
+	}
+	for queued := recorded.Queued; len(queued) > 0 && (reply.childCount > 0 || len(recorded.Reply) == 0); {
+		name, arguments, rest := parseCommand(queued)
+		visit(name, arguments, reply.takeChild())
+		queued = rest
+	}
+}
+
+// ListTransferredKeys returns the keys that a MOVE uses, and those to which it or a RESTORE may give a time to live.
+// database is the one that the connection has selected.
+func ListTransferredKeys(recorded *protocol.Recorded, database int) (used, expiring []protocol.Expiration) {
+	selected := int64(database)
+	visitCommands(recorded, func(name string, arguments [][]byte, reply value) {
+		newKey := func(database int64) protocol.Expiration {
+			return protocol.Expiration{Namespace: string(getNamespace(database)), Key: string(arguments[0])}
+		}
+		switch {
+		case reply.isError():
+		case name == "SELECT" && len(arguments) == 1:
+			selected, _ = parseInteger(arguments[0])
+		case name == "MOVE" && len(arguments) == 2:
+			target, _ := parseInteger(arguments[1])
+			used, expiring = append(used, newKey(selected), newKey(target)), append(expiring, newKey(target))
+		case name == "RESTORE" && len(arguments) > 2 && string(arguments[1]) != "0":
+			expiring = append(expiring, newKey(selected))
+		}
+	})
+	return used, expiring
 }
 
 // ParseDatabase returns the number of the database that has namespace.

@@ -139,6 +139,23 @@ func (s *SessionSetup) AddRequest(recorded *protocol.Recorded) {
 	}
 }
 
+// ListCommands returns the commands that give a new connection this state.
+func (s *SessionSetup) ListCommands() (commands [][]byte) {
+	for _, command := range s.Commands {
+		if command != "" {
+			commands = append(commands, []byte(command))
+		}
+	}
+	return commands
+}
+
+// HasNamedUser reports whether the login has named a user.
+func (s *SessionSetup) HasNamedUser() bool {
+	_, loginArguments, _ := parseCommand([]byte(s.Commands[0]))
+	_, helloArguments, _ := parseCommand([]byte(s.Commands[1]))
+	return len(loginArguments) > 1 || slices.ContainsFunc(helloArguments, func(option []byte) bool { return bytes.EqualFold(option, []byte("AUTH")) })
+}
+
 // Scope is what a request may use, whatever the content of the server.
 type Scope struct {
 	Keys []Key
