@@ -105,6 +105,9 @@ func (c *Client) GetStreamState(ctx context.Context, run, name string) (StreamSt
 	}
 }
 
+// errUnconfirmedTombstone makes probeStream wait for the other stores of a group, which refuse a merged backup's tombstone of a pinned run.
+var errUnconfirmedTombstone = errors.New("no second store has the stream's tombstone")
+
 // probeStream goes on after a tombstone: a backup may have restored the stream in another group, or a merge may have copied it to a later generation.
 func (c *Client) probeStream(ctx context.Context, run, name string) (tombstoneGroupCount int, isPresent bool, err error) {
 	if storerpc.GetOwner(name) == "" {
@@ -117,10 +120,14 @@ func (c *Client) probeStream(ctx context.Context, run, name string) (tombstoneGr
 	err = c.visitGroups(ctx, func(group *group) error {
 		for key := firstKey; ; key.Generation++ {
 			var hasStream atomic.Bool
+			var firstWitness atomic.Pointer[member]
 			err := c.writeToQuorum(ctx, group, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 				response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}))
 				if errors.Is(err, storerpc.CodeBehind) { // the store has neither the stream nor a tombstone
 					return response, nil
+				}
+				if errors.Is(err, ErrRemoved) && (firstWitness.CompareAndSwap(nil, member) || firstWitness.Load() == member) {
+					return nil, errUnconfirmedTombstone
 				}
 				if err == nil {
 					hasStream.Store(true)

@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -84,5 +85,22 @@ func TestRestoredStreamIsPresentDespiteTheTombstoneOfAnotherGroup(t *testing.T) 
 			expected = quorum.StreamPresent
 		}
 		requireStreamState(t, f.client, run, expected)
+	}
+}
+
+// The other two stores refuse such a tombstone if it came with a merged backup, and the run is pinned.
+func TestTombstoneOnOneStoreDoesNotShowThatAStreamIsRemoved(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	saveSegments(t, f.client, "run", "stream", quorum.Position{}, generateSegments(1, 10))
+	f.saveRun("run")
+	earlier := f.createBackups()
+	requireSuccess(t, f.client.Remove(t.Context(), "run"))
+	f.WaitUntilReplicated()
+	f.restoreBackups(earlier[:2]) // they stay stopped
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if isRemoved, err := f.client.IsStreamRemoved(ctx, "run", "stream"); isRemoved || err == nil {
+		t.Errorf("IsStreamRemoved is %t with the error %v, expected false with an error", isRemoved, err)
 	}
 }
