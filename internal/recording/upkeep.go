@@ -49,6 +49,33 @@ type Start struct {
 	Scripts     []ScriptKey
 	// ScriptIDs omits the script that stands for lost ones, which no removal can have named.
 	ScriptIDs []event.ScriptID
+	// Uptimes has, by boot ID, the span of the starts and ends of its processes on CLOCK_MONOTONIC, as times since the Unix epoch.
+	Uptimes map[string]Interval
+}
+
+func computeUptimes(scans []*streamScan) map[string]Interval {
+	uptimes := map[string]Interval{}
+	for _, scan := range scans {
+		addTime := func(nanoseconds int64) {
+			if nanoseconds == 0 {
+				return
+			}
+			span := Interval{time.Unix(0, nanoseconds), time.Unix(0, nanoseconds)}
+			if known, isKnown := uptimes[scan.Stream.BootID]; isKnown {
+				span = computeSpan([]Interval{known, span})
+			}
+			uptimes[scan.Stream.BootID] = span
+		}
+		for _, process := range scan.Processes {
+			if process.Start != nil {
+				addTime(process.Start.Time)
+			}
+			if process.End != nil {
+				addTime(process.End.Time)
+			}
+		}
+	}
+	return uptimes
 }
 
 // ScriptKey is the same for two starts of one command.
@@ -116,7 +143,7 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 			state.loss = storeLossDetail
 		}
 		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: c.newLivenessTest(ages.Saved)})
-		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs}
+		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs, Uptimes: computeUptimes(scans)}
 		if needsResources && len(groups) > 1 { // a single start has the fate of its run
 			if err := c.addLegacyResources(ctx, manifest, &start.Summary); err != nil {
 				return nil, err

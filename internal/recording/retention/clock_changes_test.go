@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording/recordingtest"
 )
@@ -63,6 +64,39 @@ func TestPassingRunWhoseClockIsSetBackOverlapsOthersByTheStoresTimes(t *testing.
 			f.expireRuns()
 			f.requireRuns("other", "stepped")
 			requireEqual(t, "remaining script", f.openRecording(f.newCatalog(), "stepped").ListProcesses()[0].Script.ID, script.Script.ID)
+		})
+	}
+}
+
+func TestClockStepDoesNotSeparateStartsFromTheirFailure(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		clockOffset, failureUptime time.Duration
+		failureBootID              string
+		expectedCount              int
+	}{
+		"set back":                  {-2 * time.Hour, 5*time.Hour + time.Minute, "first", 3},
+		"set forward":               {2 * time.Hour, 5*time.Hour + time.Minute, "first", 3},
+		"set back in a reboot":      {-2 * time.Hour, time.Minute, "second", 3},
+		"saved late":                {2 * time.Hour, 7 * time.Hour, "first", 1},
+		"saved late after a reboot": {3 * time.Hour, 2 * time.Hour, "second", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			saveStart := func(id byte, exitCode int, clockOffset, uptime time.Duration, bootID string) {
+				script := eventtest.NewLog().AddScript("job", "10.0.0.1").ExitProcess(exitCode)
+				script.Script.ID, script.Script.BootID, script.Script.StartTime = event.ScriptID{id}, bootID, script.Script.StartTime.Add(clockOffset)
+				script.Key.Script = script.Script.ID
+				for index := range script.Events {
+					script.Events[index].Time += int64(uptime)
+				}
+				stream := &recordingtest.StreamBuilder{Name: fmt.Sprint("stream", id), Time: recordingtest.EndTime.Add(clockOffset)}
+				f.SaveStream("cron", stream.AddScript(script).AddEvents(script, 0, len(script.Events), len(script.Events)))
+			}
+			saveStart(1, 0, 0, 5*time.Hour, "first")
+			saveStart(2, 0, time.Second, 5*time.Hour+time.Second, "first")
+			saveStart(3, 1, testCase.clockOffset, testCase.failureUptime, testCase.failureBootID)
+			f.expireRuns()
+			requireEqual(t, "script count", len(f.listScripts(f.newCatalog(), "cron")), testCase.expectedCount)
 		})
 	}
 }

@@ -180,6 +180,9 @@ func (f *fixture) saveScript(run, name string, exitCode int, clockOffset time.Du
 		script.ConnectSocket(3, "10.0.0.1:40000", peer)
 	}
 	script.ExitProcess(exitCode)
+	for index := range script.Events { // a later script has a later monotonic time too, or it would follow a step of the wall clock
+		script.Events[index].Time += int64(max(clockOffset, 0))
+	}
 	stream := &recordingtest.StreamBuilder{Name: rand.Text(), Time: recordingtest.EndTime.Add(clockOffset)}
 	f.SaveStream(run, stream.AddScript(script).AddEvents(script, 0, len(script.Events), len(script.Events)))
 }

@@ -52,13 +52,27 @@ func (s *start) listLifetimes() []recording.Interval {
 	return related.ListLifetimes(&s.Summary, s.savedTime.Sub(s.EndTime), s.savedLifetime)
 }
 
-// isWithin reports whether two starts were at most margin apart. Those of one host share its clock, which then needs no correction.
+// isWithin reports whether two starts were at most margin apart. Those of one host share its clock, which then needs no correction unless it may have been stepped.
 func (s *start) isWithin(other *start, margin time.Duration) bool {
 	own, others := s.listLifetimes(), other.listLifetimes()
-	if len(s.Hosts) == 1 && slices.Equal(s.Hosts, other.Hosts) {
+	if len(s.Hosts) == 1 && slices.Equal(s.Hosts, other.Hosts) && !s.mayBeWithinByUptime(other, margin) {
 		own, others = own[:1], others[:1]
 	}
 	return related.HasOverlap(own, others, margin)
+}
+
+// mayBeWithinByUptime reports whether the monotonic clock allows that two starts of one host were at most margin apart.
+// Across a reboot, only the uptime of the later start is known, which may be either.
+func (s *start) mayBeWithinByUptime(other *start, margin time.Duration) bool {
+	for bootID, own := range s.Uptimes {
+		for otherBootID, others := range other.Uptimes {
+			if bootID == otherBootID && related.HasOverlap([]recording.Interval{own}, []recording.Interval{others}, margin) ||
+				bootID != otherBootID && min(own.Start.UnixNano(), others.Start.UnixNano()) <= int64(margin) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isNeededBy reports whether the start may have raced with f.

@@ -30,6 +30,9 @@ func saveStart(a actor, run string, index, exitCode int) {
 	script := eventtest.NewLog().AddScript("job", "10.0.0.1").ExitProcess(exitCode)
 	script.Script.ID[0], script.Script.ID[1], script.Script.StartTime = byte(index), byte(len(run)), script.Script.StartTime.Add(offset)
 	script.Key.Script = script.Script.ID
+	for eventIndex := range script.Events { // otherwise the offset would be a step of the wall clock
+		script.Events[eventIndex].Time += int64(offset)
+	}
 	saveEvents(a, run, &recordingtest.StreamBuilder{Name: fmt.Sprint("start", index), Time: script.Script.StartTime}, script, 0, len(script.Events), "job")
 }
 
