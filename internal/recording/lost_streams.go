@@ -76,6 +76,9 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 	if !c.hasSeveralGroups() {
 		return nil, nil
 	}
+	if restored, err := c.client.GetRestoredCoverage(ctx, run); err != nil || !restored.IsEmpty() {
+		return run.ListObjects(), err
+	}
 	for _, summary := range listSummaries(run, summaryPrefix) {
 		if isLost, err := c.isLostFrom(ctx, summary.Recording, run); isLost || err != nil && !errors.Is(err, quorum.ErrNotFound) {
 			return run.ListObjects(), err

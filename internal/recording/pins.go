@@ -91,7 +91,11 @@ func (c *Catalog) markRun(ctx context.Context, found *target, name string) error
 	if err != nil {
 		return err
 	}
-	mark := object.Key{Run: name, Kind: object.KindRecord, Name: markRecord + "/" + rand.Text()}
+	restoredTag, err := c.client.GetRestoredTag(ctx, before)
+	if err != nil {
+		return err
+	}
+	mark := object.Key{Run: name, Kind: object.KindRecord, Name: markRecord + "/" + restoredTag + rand.Text()}
 	if err := c.client.PutRecord(ctx, name, mark.Name, before.EncodeCoverage()); err != nil {
 		return err
 	}

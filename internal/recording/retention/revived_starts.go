@@ -67,21 +67,35 @@ func (m *Maintainer) planCollection(ctx context.Context, current *index, known *
 	return garbage, remainders, isPending, err
 }
 
-// findRestoredKeys returns the keys of the listed objects that have a tombstone in another group.
+// findRestoredKeys returns the keys of the listed objects that have a tombstone in another group, or are copies of a link that has one.
 func (m *Maintainer) findRestoredKeys(ctx context.Context, objects []quorum.Object) (map[object.Key]bool, error) {
 	if len(m.client.GetGroups()) == 1 {
 		return nil, nil
 	}
 	candidates := map[object.Key]object.Info{} // SelectRemoved would count the copy in each group
 	for _, listed := range objects {
-		candidates[listed.Key] = listed.Info
+		original := getOriginalLink(listed.Info)
+		candidates[listed.Key], candidates[original.Key] = listed.Info, original
 	}
 	restored, err := m.client.SelectRemoved(ctx, slices.Collect(maps.Values(candidates)))
-	isRestored := map[object.Key]bool{}
+	isRemoved, isRestored := map[object.Key]bool{}, map[object.Key]bool{}
 	for _, info := range restored {
-		isRestored[info.Key] = true
+		isRemoved[info.Key] = true
+	}
+	for _, listed := range objects {
+		if isRemoved[listed.Key] || isRemoved[getOriginalLink(listed.Info).Key] {
+			isRestored[listed.Key] = true
+		}
 	}
 	return isRestored, err
+}
+
+// getOriginalLink returns generation 0 of a link, which the merge of a backup may have copied, and any other object unchanged.
+func getOriginalLink(info object.Info) object.Info {
+	if info.Kind == object.KindLink {
+		info.Generation = 0
+	}
+	return info
 }
 
 func (m *Maintainer) awaitsRestore(known *entry) bool {

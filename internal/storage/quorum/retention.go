@@ -43,7 +43,10 @@ func (c *Client) PinWithPrefix(ctx context.Context, name, namePrefix string) (*R
 	for saved := before; ; {
 		err := c.repairData(ctx, saved)
 		if err == nil {
-			return before, c.checkNotExpired(ctx, saved)
+			if err = c.checkNotExpired(ctx, saved); err == nil {
+				err = c.saveRestoredPin(ctx, before, namePrefix)
+			}
+			return before, err
 		}
 		unsaved, isUnsaved := errors.AsType[unsavedError](err)
 		if !isUnsaved {

@@ -54,6 +54,7 @@ func (w *StreamWriter) SaveWitness(ctx context.Context) error {
 
 // FindLostCopies returns those of names, which are absent streams of run, that were copied to a later generation and not removed since. The merge
 // of a backup copies a stream together with its links and its witness, and leaves a tombstone of the earlier generation in each group that has such a copy.
+// It also returns those whose pin or mark has followed their tombstone (restored_pins.go).
 func (c *Client) FindLostCopies(ctx context.Context, run *Run, names []string) (map[string]bool, error) {
 	generations, otherGroups := map[string]uint64{}, slices.Clone(c.getGroups())
 	if len(otherGroups) == 1 {
@@ -70,7 +71,9 @@ func (c *Client) FindLostCopies(ctx context.Context, run *Run, names []string) (
 			generations[listed.GetLabel()] = max(generations[listed.GetLabel()], listed.Generation)
 		}
 	}
+	isPresent := map[string]bool{}
 	for _, stream := range run.Streams {
+		isPresent[stream.Name] = true
 		delete(generations, stream.Name)
 	}
 	var originals, copies []object.Info
@@ -87,7 +90,16 @@ func (c *Client) FindLostCopies(ctx context.Context, run *Run, names []string) (
 	for _, stream := range slices.Concat(removedOriginals, removedCopies) {
 		delete(isLost, stream.Name)
 	}
-	return isLost, cmp.Or(originalErr, err)
+	if !slices.ContainsFunc(names, func(name string) bool { return !isPresent[name] }) {
+		return isLost, nil
+	}
+	restored, coverageErr := c.GetRestoredCoverage(ctx, run)
+	for _, name := range names {
+		if !isPresent[name] && restored.Includes(name) {
+			isLost[name] = true
+		}
+	}
+	return isLost, cmp.Or(originalErr, err, coverageErr)
 }
 
 // FindExpiredCopies returns the names of the streams of run of which an earlier generation has expired in a group without a copied stream of run.
