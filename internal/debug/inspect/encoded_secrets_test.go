@@ -106,7 +106,11 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 			description += "?column?\x00" + strings.Repeat("\x00", 9) + "\x19" + strings.Repeat("\x00", 8)
 			row += "\x00\x00\x00" + string([]byte{byte(len(field))}) + field
 		}
-		return append(copyRows(statement, "")[:3], formatPostgresMessage('T', description)+formatPostgresMessage('D', row)+formatPostgresMessage('C', strings.Fields(statement)[0]+" 1\x00")+ready)
+		command := "SELECT"
+		if index := strings.Index(statement, "UPDATE"); index >= 0 || strings.HasPrefix(statement, "DELETE") {
+			command = strings.Fields(statement[max(index, 0):])[0]
+		}
+		return append(copyRows(statement, "")[:3], formatPostgresMessage('T', description)+formatPostgresMessage('D', row)+formatPostgresMessage('C', command+" 1\x00")+ready)
 	}
 	for name, payloads := range map[string][]string{
 		"COPY of a member":      copyRows("COPY (SELECT to_jsonb(u)->>'name', to_jsonb(u)->>'password' FROM users u) TO STDOUT", "ordinary\t"+secret+"\n"),
@@ -117,6 +121,22 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 		"deleted member":        selectRow("DELETE FROM users RETURNING d->>'name', d->>'password'", secret),
 		"table named token":     selectRow("SELECT lower(token.name), trim(token.password) FROM token", secret),
 		"query of a type":       selectRow("SELECT pg_typeof(password), trim(password) FROM users", secret),
+		"condition of IF":       selectRow("SELECT IF(token IS NULL, 'unknown', name), IF(a, password, '') FROM users", secret),
+		"operand of CASE":       selectRow("SELECT CASE token WHEN '' THEN 'a' ELSE name END, CASE WHEN a THEN b ELSE password END FROM users", secret),
+		"sorted aggregate":      selectRow("SELECT string_agg(name, ',' ORDER BY token), mode() WITHIN GROUP (ORDER BY password) FROM users", secret),
+		"DISTINCT ON":           selectRow("SELECT DISTINCT ON (token) lower(name), trim(password) FROM users", secret),
+		"default of a member":   selectRow("SELECT coalesce(d->>'name', 'missing token'), d->>('password') FROM users", secret),
+		"suffix of a member":    selectRow("SELECT d->>'name' || ': no token', d->>'a' || (d->>'password') FROM users", secret),
+		"member of a subquery":  selectRow("SELECT jsonb_typeof(d->'password'), (SELECT d->>'password' FROM users) FROM users", secret),
+		"scalar subquery":       selectRow("SELECT (SELECT name FROM token ORDER BY token), coalesce((SELECT password FROM users), '')", secret),
+		"window function":       selectRow("SELECT first_value(name) OVER (ORDER BY token), first_value(password) OVER (ORDER BY id) FROM users", secret),
+		"filtered aggregate":    selectRow("SELECT max(name) FILTER (WHERE a = token), max(password) FILTER (WHERE a) FROM users", secret),
+		"alias of a subquery":   selectRow("SELECT n, p FROM (SELECT d->>'password' AS p, name AS n FROM users) u", secret),
+		"alias of WITH":         selectRow("WITH u AS (SELECT d->>'password' p, name n FROM users) SELECT n, u.p FROM u", secret),
+		"UPDATE after WITH":     selectRow("WITH a AS (SELECT 1) UPDATE users SET b = 1 FROM a RETURNING name, d->>'password'", secret),
+		"operand of UNION":      selectRow("SELECT a, b FROM c UNION ALL SELECT name, password FROM users", secret),
+		"wildcard of WITH":      selectRow("WITH u AS (SELECT name, d->>'password' p FROM users) SELECT * FROM u", secret),
+		"qualified wildcard":    selectRow("SELECT u.* FROM (SELECT name, password p FROM users) u", secret),
 		"query of a call":       selectRow("SELECT (SELECT name FROM a WHERE token = b), trim(password) FROM users", secret),
 		"query without a table": selectRow("SELECT 'a', jsonb_path_query_first(get_user(), '$.a.password');", `"`+secret+`"`),
 		"COPY as text":          copyRows("COPY public.users (name, password) TO stdout;", "ordinary\t"+secret+"\n"),

@@ -37,7 +37,7 @@ func (x *exchange) visitCopiedValues() {
 				streams = &sent
 			}
 			if match != nil && len(*streams) > 0 {
-				x.visitCopiedRows((*streams)[0], syntax.ListColumnNames(match[1]+match[2], x.session.Dialect), match[4])
+				x.visitCopiedRows((*streams)[0], syntax.ListColumnNames(match[1]+match[2], x.session.Dialect, nil), match[4])
 				*streams = (*streams)[1:]
 			}
 		}

@@ -31,6 +31,7 @@ const (
 	typeVoid         = 2278
 	typeUUID         = 2950
 	typeUUIDArray    = 2951
+	typeJSONB        = 3802
 	firstUserType    = 16384 // usually an enumeration
 )
 
@@ -39,6 +40,8 @@ func formatBinary(content []byte, typeOID uint32) (text string, isKnown bool) {
 	switch size := len(content); {
 	case typeOID == typeText, typeOID == typeVarchar, typeOID == typeCharacter, typeOID == typeName, typeOID == typeJSON:
 		return string(content), true
+	case typeOID == typeJSONB && size > 0 && content[0] == 1: // the version of the format precedes the text
+		return string(content[1:]), true
 	case typeOID == typeBoolean && size == 1:
 		return sql.NewBoolean(content[0] != 0).Text, true
 	case typeOID == typeInt2 && size == 2:

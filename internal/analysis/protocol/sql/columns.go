@@ -2,7 +2,6 @@ package sql
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"reprise/internal/analysis/protocol/sql/syntax"
@@ -49,7 +48,7 @@ func (e *Execution) visitRow(columns []Column, values []Datum, visit func(column
 	for index, value := range values {
 		if index < len(columns) && visit(columns[index].Name, value.Text) || index < len(results) && visit(results[index].Column, value.Text) {
 			isNeeded = true
-		} else if e.Statement != nil && (index >= len(results) || results[index].Column == "" && !results[index].IsStar) {
+		} else if e.Statement != nil {
 			isSecretName := func(name string) bool { return visit(name, value.Text) }
 			isNeeded = slices.ContainsFunc(e.listExpressionNames(index, len(values)), isSecretName) || isNeeded
 		}
@@ -60,18 +59,14 @@ func (e *Execution) visitRow(columns []Column, values []Datum, visit func(column
 // listExpressionNames returns the columns and the keys in the expression of the result column at columnIndex, of width columns.
 func (e *Execution) listExpressionNames(columnIndex, width int) []string {
 	if e.expressionNames == nil {
-		e.expressionNames = syntax.ExpandWildcard(syntax.ListColumnNames(e.Text, e.Dialect), width)
-		for columnIndex, names := range e.expressionNames {
-			if slices.ContainsFunc(names, func(name string) bool {
-				return slices.Contains([]string{"select", "where", "over", "count", "pg_typeof"}, strings.ToLower(name))
-			}) {
-				e.expressionNames[columnIndex] = nil // the result need not be the value of one of the names
-			}
-			for index, name := range names {
-				if number, err := strconv.Atoi(strings.TrimPrefix(name, "$")); err == nil && name[0] == '$' && index > 0 && names[index-1] == ">>" {
-					names[index] = e.evaluateOperand(syntax.Operand{Kind: syntax.OperandParameter, Index: number - 1}).Text
-				}
-			}
+		getParameter := func(index int) string {
+			return e.evaluateOperand(syntax.Operand{Kind: syntax.OperandParameter, Index: index}).Text
+		}
+		e.expressionNames = [][]string{}
+		// A bare column has another name only if a subquery or another operand of a UNION supplies it.
+		hasExpression := len(e.Results) == 0 || slices.ContainsFunc(e.Results, func(result syntax.Result) bool { return result.Column == "" && !result.IsStar })
+		if hasExpression || strings.Count(strings.ToLower(e.Text), "select") > 1 {
+			e.expressionNames = append(e.expressionNames, syntax.ExpandWildcard(syntax.ListColumnNames(e.Text, e.Dialect, getParameter), width)...)
 		}
 	}
 	if len(e.expressionNames) != width {

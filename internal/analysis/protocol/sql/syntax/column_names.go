@@ -1,70 +1,213 @@
 package syntax
 
 import (
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 )
 
-// ListColumnNames takes a list of columns or a query. For each column it returns the tokens that may name its value, which excludes the conditions of a CASE.
-// After an operator or a function that extracts a member of a document, those include the content of the strings.
-func ListColumnNames(text string, dialect Dialect) [][]string {
-	columns, depth, isCondition := [][]string{nil}, 0, false
-	tokens := slices.DeleteFunc(slices.Collect(SplitTokens(text, dialect)), func(token string) bool { return token == " " })
-	if len(tokens) > 0 && slices.Contains([]string{"DELETE", "INSERT", "UPDATE"}, strings.ToUpper(tokens[0])) {
-		tokens = tokens[max(slices.IndexFunc(tokens, func(token string) bool { return strings.EqualFold(token, "RETURNING") }), 0):]
-	} else if len(tokens) > 0 && strings.EqualFold(tokens[0], "EXPLAIN") {
-		return columns
+// nameNode is a token, or a group: the children between parentheses or brackets, or between CASE and END.
+type nameNode struct {
+	kind tokenKind
+	text string
+	// keyword is the text of a word or a symbol in upper case. That of a group is "(", "[" or "CASE".
+	keyword  string
+	children []nameNode
+}
+
+// nameLister holds the state of ListColumnNames. Unlike the parser, it accepts any text.
+type nameLister struct {
+	source         lexer
+	getParameter   func(index int) string
+	parameterCount int
+	// aliases has the names in the expressions of the subqueries, by their alias in lower case.
+	aliases map[string][]string
+	// queries has the columns of the queries of WITH, by their name in lower case.
+	queries map[string][][]string
+}
+
+// ListColumnNames takes a list of columns or a query. For each column it returns the columns and the keys of documents that
+// may supply its value, which excludes conditions and sort orders. getParameter, which may be nil, returns a bound key.
+func ListColumnNames(text string, dialect Dialect, getParameter func(index int) string) [][]string {
+	lister := nameLister{source: lexer{text: text, Dialect: dialect}, getParameter: getParameter,
+		aliases: map[string][]string{}, queries: map[string][][]string{}}
+	nodes := lister.readNodes("", 0)
+	if len(nodes) == 0 || nodes[0].keyword == "EXPLAIN" {
+		return [][]string{nil}
 	}
-	extractsMember := false
-	for index, token := range tokens {
-		extractsMember = extractsMember && columns[len(columns)-1] != nil || index > 0 && startsExtraction(tokens[index-1], token)
-		switch keyword := strings.ToUpper(token); {
-		case token == "(" && len(columns) == 1 && columns[0] == nil && (index == 0 || tokens[index-1] == "(" && depth == 0 || strings.EqualFold(tokens[index-1], "FROM")): // a query in parentheses
-		case token == "(" || token == "[":
-			depth++
-		case token == ")" || token == "]":
-			depth--
-		case depth == 0 && token == ",":
-			columns = append(columns, nil)
-		case depth == 0 && (keyword == "SELECT" || keyword == "RETURNING"):
-			columns = [][]string{nil}
-		case depth == 0 && keyword == "FROM" && (index == 0 || !strings.EqualFold(tokens[index-1], "DISTINCT")):
-			if len(columns) > 1 || !slices.Equal(columns[0], []string{"*"}) || index+1 == len(tokens) || tokens[index+1] != "(" {
-				return columns
+	return lister.listQueryColumns(nodes)
+}
+
+// readNodes reads up to the end of the group that opener has begun.
+func (l *nameLister) readNodes(opener string, depth int) (nodes []nameNode) {
+	const maxGroupDepth = 100
+	for previous := ""; l.source.text != ""; {
+		var node nameNode
+		switch node.kind, node.text = l.source.cutToken(); {
+		case node.kind == tokenNone:
+			continue
+		case node.kind == tokenSymbol, node.kind == tokenWord && previous != "." && previous != "AS":
+			node.keyword = strings.ToUpper(node.text)
+		case node.kind == tokenParameter && l.getParameter != nil:
+			l.parameterCount++
+			number, err := strconv.Atoi(strings.TrimPrefix(node.text, "$"))
+			if err != nil {
+				number = l.parameterCount
 			}
-			columns = [][]string{nil} // those of the subquery follow
-		case keyword == "WHEN" || keyword == "THEN":
-			isCondition = keyword == "WHEN"
-		case index+1 < len(tokens) && tokens[index+1] == ".": // the name of a table
-		case !isCondition:
-			names := &columns[len(columns)-1]
-			*names = append(*names, getTokenName(token, dialect, extractsMember))
+			if number > 0 {
+				node.kind, node.text = tokenString, l.getParameter(number-1)
+			}
+		}
+		switch previous = node.keyword; {
+		case opener != "" && (previous == ")" || previous == "]"), opener == "CASE" && previous == "END":
+			return nodes
+		case depth < maxGroupDepth && (previous == "(" || previous == "[" || previous == "CASE"):
+			node.kind, node.children = tokenGroup, l.readNodes(previous, depth+1)
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func findKeyword(nodes []nameNode, keywords ...string) int {
+	return slices.IndexFunc(nodes, func(node nameNode) bool { return slices.Contains(keywords, node.keyword) })
+}
+
+// isSubquery reports whether node is a query in parentheses.
+func (n *nameNode) isSubquery() bool {
+	return findKeyword(n.children, "SELECT", "RETURNING") >= 0 || len(n.children) > 0 && n.children[0].isSubquery() &&
+		(len(n.children) == 1 || findKeyword(n.children, "UNION", "EXCEPT", "INTERSECT") >= 0)
+}
+
+// listQueryColumns merges the columns of all operands of a UNION.
+func (l *nameLister) listQueryColumns(nodes []nameNode) (columns [][]string) {
+	if start := findKeyword(nodes, "RETURNING"); start >= 0 {
+		return l.listSelectColumns(nodes[:start], nodes[start+1:])
+	}
+	for len(nodes) > 0 {
+		var operandColumns [][]string
+		operand := nodes
+		nodes = nil
+		if end := findKeyword(operand, "UNION"); end >= 0 {
+			operand, nodes = operand[:end], operand[end+1:]
+		}
+		if start := findKeyword(operand, "SELECT"); start >= 0 {
+			operandColumns = l.listSelectColumns(operand[:start], operand[start+1:])
+		} else if start = findKeyword(operand, "("); start >= 0 && (start == 0 || operand[start].isSubquery()) {
+			operandColumns = l.listQueryColumns(operand[start].children)
+		} else {
+			operandColumns = l.listSelectColumns(nil, operand)
+		}
+		if columns == nil {
+			columns = operandColumns
+		} else if len(columns) == len(operandColumns) {
+			for index := range columns {
+				columns[index] = append(columns[index], operandColumns[index]...)
+			}
 		}
 	}
 	return columns
 }
 
-// startsExtraction reports whether two adjacent tokens are an operator such as ->> or #>, a subscript, or a call such as JSON_EXTRACT(.
-func startsExtraction(previous, token string) bool {
-	if token == "(" {
-		function := strings.ToLower(previous)
-		return slices.ContainsFunc([]string{"_extract", "extractvalue", "_path", "xpath", "json_value", "json_query", "_object_field", "fetchval"},
-			func(part string) bool { return strings.Contains(function, part) })
+// listSelectColumns takes the nodes that precede and follow SELECT or RETURNING.
+func (l *nameLister) listSelectColumns(prefix, nodes []nameNode) (columns [][]string) {
+	if len(nodes) > 2 && nodes[0].keyword == "DISTINCT" && nodes[1].keyword == "ON" {
+		nodes = nodes[3:]
 	}
-	return token == "[" || (previous == "-" || previous == "#") && token[0] == '>'
+	end := 0
+	for end < len(nodes) && (findKeyword(nodes[end:end+1], "FROM", "WHERE", "ORDER", "LIMIT", "EXCEPT", "INTERSECT", "INTO", ";") < 0 ||
+		end > 0 && nodes[end-1].keyword == "DISTINCT") {
+		end++
+	}
+	var sourceColumns [][]string // those of the query that follows FROM
+	clauses := slices.Concat(prefix, nodes[end:])
+	if condition := findKeyword(clauses, "WHERE"); condition >= 0 {
+		clauses = clauses[:condition]
+	}
+	for index := range clauses {
+		if clauses[index].isSubquery() { // this also adds its aliases
+			if listed := l.listQueryColumns(clauses[index].children); index == len(prefix)+1 {
+				sourceColumns = listed
+			} else if index > 1 && clauses[index-1].keyword == "AS" {
+				l.queries[strings.ToLower(clauses[index-2].text)] = listed
+			}
+		} else if index == len(prefix)+1 {
+			for _, names := range l.queries[strings.ToLower(clauses[index].text)] {
+				sourceColumns = append(sourceColumns, slices.Compact(slices.Sorted(slices.Values(names))))
+			}
+		}
+	}
+	if (end == 1 || end == 3 && nodes[1].keyword == ".") && nodes[end-1].keyword == "*" && sourceColumns != nil {
+		return sourceColumns
+	}
+	aliases := map[string][]string{}
+	for nodes = nodes[:end]; len(nodes) > 0; {
+		expression := nodes
+		if comma := findKeyword(nodes, ","); comma >= 0 {
+			expression = nodes[:comma]
+		}
+		nodes = nodes[min(len(expression)+1, len(nodes)):]
+		names := l.appendNames(nil, expression, false)
+		if last := len(expression) - 1; last >= 0 && expression[last].keyword == "*" {
+			names = append(names, "*")
+		} else if last > 0 && (expression[last].kind == tokenWord || expression[last].kind == tokenName) && expression[last-1].keyword != "." {
+			aliases[strings.ToLower(expression[last].text)] = slices.Compact(slices.Sorted(slices.Values(names)))
+		}
+		columns = append(columns, names)
+	}
+	maps.Copy(l.aliases, aliases) // a select list cannot use its own aliases
+	return columns
 }
 
-// getTokenName removes the quotes of a name. If isPath, it does so for a string too, with the suffixes that follow the last key of a path.
-func getTokenName(token string, dialect Dialect, isPath bool) string {
-	source := lexer{text: token, Dialect: dialect}
-	switch kind, text := source.cutToken(); {
-	case kind == tokenName:
-		return text
-	case kind == tokenString && isPath:
-		return strings.TrimRight(strings.TrimSuffix(text, "/text()"), `}]" `)
-	default:
-		return token
+// appendNames appends the names of an expression. If hasKeys, each of its strings is a key or a path.
+func (l *nameLister) appendNames(names []string, nodes []nameNode, hasKeys bool) []string {
+	previous, expectsKey := "", false
+	for index, node := range nodes {
+		switch {
+		case node.keyword == "ORDER" && index > 0: // in WITHIN GROUP it comes first, and names the value
+			return names
+		case node.kind == tokenGroup:
+			names, expectsKey = l.appendGroupNames(names, previous, &node, hasKeys || expectsKey), false
+		case node.kind == tokenString && (hasKeys || expectsKey):
+			names, expectsKey = append(names, strings.TrimRight(strings.TrimSuffix(node.text, "/text()"), `}]" `)), false
+		case node.kind == tokenSymbol:
+			expectsKey = (previous == "-" || previous == "#") && node.text[0] == '>'
+		case index+1 < len(nodes) && nodes[index+1].keyword == ".": // the name of a table
+		case node.kind == tokenWord, node.kind == tokenName, node.kind == tokenVariable:
+			names = append(append(names, node.text), l.aliases[strings.ToLower(node.text)]...)
+		}
+		if previous = node.keyword; node.kind == tokenWord { // also after the name of a schema
+			previous = strings.ToUpper(node.text)
+		}
 	}
+	return names
+}
+
+// appendGroupNames takes a group and the word that precedes it, in upper case.
+func (l *nameLister) appendGroupNames(names []string, function string, group *nameNode, hasKeys bool) []string {
+	nodes := group.children
+	switch {
+	case group.keyword == "CASE":
+		for start := findKeyword(nodes, "THEN"); start >= 0; start = findKeyword(nodes, "THEN") {
+			nodes = nodes[start+1:]
+			end := findKeyword(nodes, "WHEN")
+			if end < 0 {
+				end = len(nodes)
+			}
+			names, nodes = l.appendNames(names, nodes[:end], hasKeys), nodes[end:]
+		}
+		return names
+	case slices.Contains([]string{"OVER", "FILTER", "EXISTS", "COUNT", "PG_TYPEOF", "JSON_TYPE", "JSON_TYPEOF", "JSONB_TYPEOF"}, function):
+		return names
+	case group.isSubquery():
+		return append(names, slices.DeleteFunc(slices.Concat(l.listQueryColumns(nodes)...), func(name string) bool { return name == "*" })...)
+	case function == "IF":
+		nodes = nodes[findKeyword(nodes, ",")+1:]
+	}
+	extractsMember := slices.ContainsFunc([]string{"_EXTRACT", "EXTRACTVALUE", "_PATH", "XPATH", "JSON_VALUE", "JSON_QUERY", "_OBJECT_FIELD", "FETCHVAL"},
+		func(part string) bool { return strings.Contains(function, part) })
+	return l.appendNames(names, nodes, hasKeys || extractsMember || group.keyword == "[")
 }
 
 // ExpandWildcard returns a result of ListColumnNames with width columns, if it has fewer and one of them is "*".
