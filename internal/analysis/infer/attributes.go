@@ -64,16 +64,17 @@ func (a *attributes) hasFinding(finding findings) bool { return a.findings&findi
 type trait uint8
 
 const (
-	traitDecrement       trait = iota + 1 // a counter with a negative delta
-	traitHasReply                         // an opaque request received something, even if its End is unknown
-	traitOnlyStrings                      // protocol.Operation.ReadsOnlyStrings
-	traitLogin                            // protocol.Operation.IsLogin
-	traitInserts                          // protocol.Operation.InsertsRow
-	traitSharedCommit                     // protocol.Operation.IsSharedCommit
-	traitUncacheable                      // protocol.Operation.IsUncacheable
-	traitCheck                            // an input, which precedes the Entry of its access
-	traitSupersededCheck                  // such an input, if a later one before that Entry showed a change
-	traitMayBeRolledBack                  // protocol.Operation.MayBeRolledBack
+	traitDecrement          trait = iota + 1 // a counter with a negative delta
+	traitHasReply                            // an opaque request received something, even if its End is unknown
+	traitOnlyStrings                         // protocol.Operation.ReadsOnlyStrings
+	traitLogin                               // protocol.Operation.IsLogin
+	traitInserts                             // protocol.Operation.InsertsRow
+	traitSharedCommit                        // protocol.Operation.IsSharedCommit
+	traitUncacheable                         // protocol.Operation.IsUncacheable
+	traitCheck                               // an input, which precedes the Entry of its access
+	traitSupersededCheck                     // such an input, if a later one before that Entry showed a change
+	traitMayBeRolledBack                     // protocol.Operation.MayBeRolledBack
+	traitPresumedRolledBack                  // protocol.Operation.IsPresumedRolledBack, or a read has shown the rollback
 )
 
 func (a *attributes) setTrait(added trait, isSet bool) {

@@ -92,6 +92,7 @@ func (o *Operation) setAttributes(request *protocol.Request, source *protocol.Op
 	o.setTrait(traitLogin, source.IsLogin)
 	o.setTrait(traitInserts, source.InsertsRow)
 	o.setTrait(traitMayBeRolledBack, source.MayBeRolledBack)
+	o.setTrait(traitPresumedRolledBack, source.IsPresumedRolledBack)
 	o.setTrait(traitSharedCommit, source.IsSharedCommit)
 	if source.Kind == protocol.KindRead {
 		o.appendedSize = uint16(min(source.Age/time.Second, math.MaxUint16))

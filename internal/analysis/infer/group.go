@@ -151,7 +151,11 @@ func (o *Orderer) prepareComponent(operations []Operation, review *PartReview) *
 	}
 	switch {
 	case own.isSQL():
-		o.excludeRolledBackWrites()
+		if slices.ContainsFunc(operations, func(operation Operation) bool { return operation.mayBeRolledBack() }) {
+			o.addRegionOverlaps(own)
+			o.excludeRolledBackWrites()
+			o.divideGroup(operations)
+		}
 		o.forgetSharedKeys()
 	case own.isDevice():
 		o.applySharedCandidate()

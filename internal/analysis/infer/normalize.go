@@ -43,33 +43,95 @@ func forgetUntypedAbsence(operations []Operation) {
 	}
 }
 
-// excludeRolledBackWrites treats the writes of a request that have traitMayBeRolledBack like those without a reply,
-// if the next read of one of them still found the state before it.
+func (o *Operation) mayBeRolledBack() bool {
+	return o.hasTrait(traitMayBeRolledBack) || o.hasTrait(traitPresumedRolledBack)
+}
+
+// excludeRolledBackWrites lets the reads decide which writes a transaction has kept. It needs the overlaps, and invalidates the regions.
 func (o *Orderer) excludeRolledBackWrites() {
-	isRolledBack := map[[2]uint32]bool{} // by Process and Request
-	for index := range o.group.regions {
-		operations := o.group.getOperations(&o.group.regions[index])
-		for position := range operations {
-			write := &operations[position]
-			if !write.hasTrait(traitMayBeRolledBack) || write.hasFlag(flagWide|flagUncertain) {
-				continue
-			}
-			later := operations[position+1 : min(position+maxScanCount, len(operations))]
-			next := slices.IndexFunc(later, func(other Operation) bool {
-				return other.IsMutation() || other.Observed != digestUnknown && !other.hasFlag(flagMayBeStale) && isBefore(write, &other)
-			})
-			if next >= 0 && !later[next].IsMutation() && !matchDigests(write.Installed, later[next].Observed) &&
-				(position == 0 || matchDigests(operations[position-1].getState(), later[next].Observed)) {
-				isRolledBack[[2]uint32{write.Process, write.Request}] = true
+	visitWrites := func(selected trait, visit func(current *region, write *Operation, position int)) {
+		for index := range o.group.regions {
+			current := &o.group.regions[index]
+			operations := o.group.getOperations(current)
+			for position := range operations {
+				if write := &operations[position]; write.hasTrait(selected) && !write.hasFlag(flagWide) && write.End != NoEnd {
+					visit(current, write, position)
+				}
 			}
 		}
 	}
-	for index := 0; len(isRolledBack) > 0 && index < len(o.group.operations); index++ {
-		write := &o.group.operations[index]
-		if write.hasTrait(traitMayBeRolledBack) && !write.hasFlag(flagWide) && isRolledBack[[2]uint32{write.Process, write.Request}] {
-			write.End = NoEnd
+	o.group.listMutations()
+	isRolledBack, isKept := map[requestName]bool{}, map[requestName]bool{}
+	visitWrites(traitMayBeRolledBack, func(current *region, write *Operation, position int) {
+		earlier, later := splitRegion(o.group.getOperations(current), position)
+		next := slices.IndexFunc(later, func(other Operation) bool {
+			return other.IsMutation() || other.hasFreshValue() && isBefore(write, &other)
+		})
+		if write.hasFlag(flagUncertain) || next < 0 || later[next].IsMutation() || o.hasOverlapBetween(current, write, &later[next]) {
+			return
+		}
+		name, observed := requestName{write.Process, write.Request}, later[next].Observed
+		switch isNew, isOld := matchDigests(write.Installed, observed), earlier == nil || matchDigests(earlier.getState(), observed); {
+		case isOld && !isNew:
+			isRolledBack[name] = true
+		case isNew && !isOld:
+			isKept[name] = true
+		}
+	})
+	visitWrites(traitMayBeRolledBack, func(_ *region, write *Operation, _ int) {
+		name := requestName{write.Process, write.Request}
+		write.setTrait(traitPresumedRolledBack, isRolledBack[name] && !isKept[name])
+	})
+	visitWrites(traitPresumedRolledBack, o.decidePresumedRollback)
+}
+
+func (o *Operation) hasFreshValue() bool {
+	return o.Observed != digestUnknown && !o.hasFlag(flagMayBeStale)
+}
+
+// splitRegion returns the last operation before position that changed or showed the state, or nil, and up to maxScanCount after position.
+func splitRegion(operations []Operation, position int) (earlier *Operation, later []Operation) {
+	for index := position - 1; index >= max(position-maxScanCount, 0) && earlier == nil; index-- {
+		if other := &operations[index]; other.End != NoEnd && !other.isSpeculative() && (other.IsMutation() || other.hasFreshValue()) {
+			earlier = other
 		}
 	}
+	return earlier, operations[position+1 : min(position+maxScanCount, len(operations))]
+}
+
+// decidePresumedRollback keeps a write, with the interval of its request, if it is needed to explain the next value that was read.
+// If no read has its value, it counts as a write without a reply, which a listing may show. Otherwise it has no effect.
+func (o *Orderer) decidePresumedRollback(current *region, write *Operation, position int) {
+	operations := o.group.getOperations(current)
+	earlier, later := splitRegion(operations, position)
+	next := slices.IndexFunc(later, func(other Operation) bool {
+		return other.Observed != digestUnknown && !isSameRequest(write, &other) && matchDigests(write.Installed, other.Observed)
+	})
+	if next < 0 && position+1+len(later) == len(operations) {
+		write.End = NoEnd
+		return
+	}
+	if next < 0 || !o.needsWrite(current, earlier, write, later[:next+1]) {
+		field := write.Field
+		write.resetContent(write.Key, protocol.KindRead, 0)
+		write.Field, write.End = field, NoEnd
+		return
+	}
+	write.setFinding(findingRecovered, true)
+	write.setFinding(findingAssumed, earlier == nil || !earlier.getState().isDefinite() || !write.Installed.isDefinite() ||
+		o.hasOverlapBetween(current, earlier, &later[next]))
+}
+
+// needsWrite reports whether the last operation of later shows write, and not the state of earlier or that of another write.
+func (o *Orderer) needsWrite(current *region, earlier, write *Operation, later []Operation) bool {
+	observer := &later[len(later)-1]
+	if earlier != nil && earlier.getState() != digestUnknown && matchDigests(earlier.getState(), observer.Observed) {
+		return false
+	}
+	return !o.hasOverlapBetween(current, write, observer) && !slices.ContainsFunc(later[:len(later)-1], func(other Operation) bool {
+		replacesValue := other.IsMutation() && !other.isSpeculative() && !other.mayBeRolledBack() || other.hasFreshValue()
+		return replacesValue && isBefore(write, &other) && isBefore(&other, observer)
+	})
 }
 
 // forgetSharedKeys ignores the values of a key under which a row was inserted while another had it, as with one column of a composite key.

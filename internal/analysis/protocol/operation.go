@@ -145,6 +145,8 @@ type Operation struct {
 	IsUncertain bool
 	// MayBeRolledBack is true for a mutation of which only a later read can show whether its transaction has kept it.
 	MayBeRolledBack bool
+	// IsPresumedRolledBack is true for such a mutation if it counts only once a read shows its value.
+	IsPresumedRolledBack bool
 	// IsIndirect is true for a mutation that the request does not spell out, and that the component may
 	// have made by a trigger, a cascade or a generated column. If it has a Value, the key had that value
 	// after the request, and may have had it before.

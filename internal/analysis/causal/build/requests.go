@@ -130,12 +130,7 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		}
 	}
 	for index := range request.PossibleOperations {
-		end := operation.End
-		if request.PossibleOperations[index].MayBeRolledBack { // like a write without a reply, it counts once a read shows its value
-			operation.End = infer.NoEnd
-		}
 		previous = s.addOperation(request, &request.PossibleOperations[index], previous)
-		operation.End = end
 	}
 	if request.HasUnknownEffects && !request.IsOpaque && !slices.ContainsFunc(request.Operations, func(source protocol.Operation) bool {
 		return source.Extent == protocol.ExtentComponent && source.Kind.IsMutation() && !source.IsIndirect

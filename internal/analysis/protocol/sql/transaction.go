@@ -124,7 +124,7 @@ func (s *Session) addPossibleWrites(writes []protocol.Operation) {
 		case write.IsWide():
 			write.IsUncertain, write.IsIndirect, write.MayBeRolledBack = true, true, false
 		default:
-			write.MayBeRolledBack = true
+			write.MayBeRolledBack, write.IsPresumedRolledBack = true, true
 		}
 		s.request.PossibleOperations = append(s.request.PossibleOperations, write)
 	}

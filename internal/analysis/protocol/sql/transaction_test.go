@@ -32,7 +32,7 @@ CREATE TABLE imports (id int); INSERT INTO imports VALUES (NULL); CREATE SEQUENC
 type transactionCase struct {
 	statements string
 	// expectedWrite is the statement that has the write of updateRow, with the suffix " (uncertain)" if the replies leave it open.
-	// The suffix " (possible)" stands for one of its PossibleOperations.
+	// The suffix " (possible)" stands for one of its PossibleOperations. A final ", rolled back" means that the server has not kept the write.
 	expectedWrite string
 }
 
@@ -46,7 +46,7 @@ func appendRowWrites(writes []string, text string, operations []protocol.Operati
 	return writes
 }
 
-// checkTransactionCase checks the decoded writes, and compares the certain ones with the row.
+// checkTransactionCase checks the decoded writes, and compares them with the row.
 func checkTransactionCase(t *testing.T, server *sqltest.Server, current transactionCase) error {
 	t.Helper()
 	client, other := server.Connect(t), server.Connect(t)
@@ -73,12 +73,12 @@ func checkTransactionCase(t *testing.T, server *sqltest.Server, current transact
 	}
 	row := other.RequireStatement("SELECT RELEASE_ALL_LOCKS(); UNLOCK TABLES; ROLLBACK; " + selectRow).Summary
 	client.RequireStatement("SELECT RELEASE_ALL_LOCKS(); ROLLBACK")
-	if !strings.HasSuffix(current.expectedWrite, "(uncertain)") && !strings.HasSuffix(current.expectedWrite, "(possible)") &&
-		strings.HasSuffix(row, `["7"]`) != (current.expectedWrite != "") {
+	expectedWrite, isRolledBack := strings.CutSuffix(current.expectedWrite, ", rolled back")
+	if strings.HasSuffix(row, `["7"]`) != (expectedWrite != "" && !isRolledBack) {
 		t.Errorf("%s: %s contradicts the expected write %q", current.statements, row, current.expectedWrite)
 	}
-	if actual := strings.Join(writes, ", "); actual != current.expectedWrite {
-		return fmt.Errorf("%s: the write belongs to %q, expected %q", current.statements, actual, current.expectedWrite)
+	if actual := strings.Join(writes, ", "); actual != expectedWrite {
+		return fmt.Errorf("%s: the write belongs to %q, expected %q", current.statements, actual, expectedWrite)
 	}
 	return nil
 }
@@ -129,8 +129,8 @@ func TestMariaDBWriteBelongsToTheStatementThatCommitsIt(t *testing.T) {
 		{"SET autocommit = 0; SAVEPOINT a; " + updateRow + "; ROLLBACK TO SAVEPOINT a; COMMIT", ""},
 		{"SET autocommit = 0; SAVEPOINT a; SAVEPOINT b; ROLLBACK TO b; " + updateRow + "; ROLLBACK TO b; " + updateRow + "; ROLLBACK TO a; COMMIT", ""},
 		{"SET autocommit = 0; SAVEPOINT a; " + updateRow + "; RELEASE SAVEPOINT a; COMMIT", "COMMIT"},
-		{"BEGIN; CREATE TEMPORARY TABLE scratch (id int); SAVEPOINT a; " + updateRow + "; ROLLBACK TO a; COMMIT", "ROLLBACK TO a (possible)"},
-		{"BEGIN; SAVEPOINT a; " + updateRow + "; UPDATE plain SET id = id + 1; ROLLBACK TO a; COMMIT", "ROLLBACK TO a (possible)"},
+		{"BEGIN; CREATE TEMPORARY TABLE scratch (id int); SAVEPOINT a; " + updateRow + "; ROLLBACK TO a; COMMIT", "ROLLBACK TO a (possible), rolled back"},
+		{"BEGIN; SAVEPOINT a; " + updateRow + "; UPDATE plain SET id = id + 1; ROLLBACK TO a; COMMIT", "ROLLBACK TO a (possible), rolled back"},
 		{"SET NAMES utf8mb4; " + begin + "SAVEPOINT étape; ROLLBACK TO etape; COMMIT", "COMMIT (uncertain)"},
 		{begin + "EXECUTE IMMEDIATE 'SAVEPOINT a'; ROLLBACK TO a; COMMIT", "COMMIT (uncertain)"},
 
@@ -140,10 +140,10 @@ func TestMariaDBWriteBelongsToTheStatementThatCommitsIt(t *testing.T) {
 		{begin + "other waits; !SELECT GET_LOCK('b', 600) FROM u; ROLLBACK" + release, ""},
 		{begin + "other waits; !EXECUTE IMMEDIATE 'SELECT GET_LOCK(\"b\", 600)'" + release + "; COMMIT", "COMMIT (uncertain)"},
 
-		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; BEGIN; COMMIT", "BEGIN (possible) (uncertain)"},
-		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; COMMIT", "COMMIT (possible) (uncertain)"},
+		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; BEGIN; COMMIT", "BEGIN (possible) (uncertain), rolled back"},
+		{begin + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; COMMIT", "COMMIT (possible) (uncertain), rolled back"},
 		{"SET autocommit = 0; " + updateRow + "; " + rowDeadlock + "!UPDATE u SET v = 2 WHERE id = 1; other resumes; SELECT LASTVAL(numbers); COMMIT", ""},
-		{"SET autocommit = 0; " + updateRow + "; " + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; SELECT PREVIOUS VALUE FOR numbers; COMMIT", "COMMIT (possible) (uncertain)"},
+		{"SET autocommit = 0; " + updateRow + "; " + rowDeadlock + "!EXECUTE IMMEDIATE 'UPDATE u SET v = 2 WHERE id = 1'; other resumes; SELECT PREVIOUS VALUE FOR numbers; COMMIT", "COMMIT (possible) (uncertain), rolled back"},
 
 		{"BEGIN; " + timeout + "SELECT 1", ""},
 		{"BEGIN; " + timeout + "!SELECT v FROM missing; UPDATE u SET v = 3 WHERE id = 2", ""},
