@@ -1,12 +1,14 @@
 package live
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/netip"
 	"slices"
 	"sync"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/redis"
 )
@@ -175,6 +177,47 @@ func decideUnplannedPops(effects []*effect) {
 				getIndex().examineWrite(current)
 			}
 			current.unknown = nil
+		}
+	}
+}
+
+// examinePopsOfFilledKeys follows the last request. It examines each remaining blocking pop that had an element to take:
+// the scratch server still has one of its keys, which no later request may have created.
+func (s *StandIn) examinePopsOfFilledKeys() {
+	var effects []*effect
+	for _, client := range s.clients {
+		effects = append(effects, client.effects...)
+	}
+	isRemaining := func(current *effect) bool {
+		return current.unknownPop != nil && !current.unknownPop.isPlanned && len(current.unknownPop.changes) == 0
+	}
+	if !slices.ContainsFunc(effects, isRemaining) {
+		return
+	}
+	getIndex := sync.OnceValue(func() witnessIndex { return indexWitnesses(effects) })
+	for _, pop := range listKeyRequests(slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return !current.isRedis() })) {
+		if !isRemaining(pop.effect) {
+			continue
+		}
+		sources, query := redis.ListPopSources(pop.Sent)
+		session := outcomeSearch{keyGroup: &keyGroup{requests: []*keyRequest{pop}}, lifetime: s.lifetime, replyTimeout: s.options.ReplyTimeout,
+			connections: map[redis.SessionSetup]*scratchConnection{}}
+		reply, err := session.exchangeCommands(pop.setup, [][]byte{query}, 0)
+		if session.closeConnections(); err != nil || !bytes.HasPrefix(reply, []byte(":")) || redis.IsEmptyReply(reply) {
+			continue
+		}
+		mayCreateSource := func(change protocol.Operation) bool {
+			return isStoredChange(change) && change.Kind != protocol.KindPop && change.Kind != protocol.KindDelete && change.Kind != protocol.KindExpire &&
+				(change.IsWide() || slices.ContainsFunc(sources, func(source []byte) bool { return bytes.Equal(source, change.Key) }))
+		}
+		if _, later, _ := getIndex().listWitnesses(pop.effect); !slices.ContainsFunc(later, func(witness *effect) bool {
+			return slices.ContainsFunc(witness.statement.footprints, mayCreateSource)
+		}) {
+			s.mutex.Lock()
+			pop.unknown = pop.unknownPop
+			getIndex().examineWrite(pop.effect)
+			pop.unknown = nil
+			s.mutex.Unlock()
 		}
 	}
 }

@@ -22,13 +22,15 @@ type redisSession struct {
 	t *testing.T
 	net.Conn
 	reader *bufio.Reader
+	// lossErrno is the result of the receive of a lost reply.
+	lossErrno syscall.Errno
 }
 
 func openRedisSession(t *testing.T, server scratchRedis) *redisSession {
 	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", string(server))
 	requireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
-	return &redisSession{t, connection, bufio.NewReader(connection)}
+	return &redisSession{t, connection, bufio.NewReader(connection), syscall.EAGAIN}
 }
 
 // runCommands takes commands that are separated by semicolons.
@@ -82,7 +84,7 @@ func (s *redisSession) replayHistory(commands []string) (result *replay.Result, 
 			for part := range strings.SplitSeq(pipeline, ";") {
 				sent += encodeCommand(part)
 			}
-			client.loseReply(sent, "", syscall.EAGAIN)
+			client.loseReply(sent, "", s.lossErrno)
 			s.runCommands("SELECT 0")
 		}
 	}

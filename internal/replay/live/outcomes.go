@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -50,6 +51,8 @@ type unknownWrite struct {
 	isUndecided bool
 	// hasUnknownChoice means that the write stores a choice of the server that no reply shows, such as the ID of an XADD.
 	hasUnknownChoice bool
+	// hasProbeEffect means that a probe has changed the scratch service, and hasLastingProbeEffect that the write does not replace that change.
+	hasProbeEffect, hasLastingProbeEffect atomic.Bool
 	// isPlanned means that an outcomeSearch has made the decision.
 	isPlanned bool
 	// isWithheld is the decision, which a sequencer makes again in each pass.
@@ -250,7 +253,7 @@ func (w *unknownWrite) leavesStateUndecided() bool {
 	default:
 		isUndecided = isUndecided && !w.isWithheld
 	}
-	return isUndecided || w.hasUnknownChoice && !w.isWithheld
+	return isUndecided || w.hasUnknownChoice && !w.isWithheld || w.hasLastingProbeEffect.Load()
 }
 
 // listWrites requires s.mutex.

@@ -467,6 +467,9 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 	}
 	s.running.Wait()
 	s.closeConnections()
+	if isReproduced {
+		s.examinePopsOfFilledKeys()
+	}
 	s.applyFinalExpirations()
 	s.cancel()
 	s.mutex.Lock() // watchForStall may still be running

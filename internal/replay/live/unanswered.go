@@ -79,10 +79,11 @@ func (s *StandIn) forwardDeferredWrites(reader *effect) (err error) {
 }
 
 // deferWrite reports whether the decision on write is left to its readers, none of which may have started.
+// After a probe with an effect, the next one would match although the write is needed.
 func (w *unknownWrite) deferWrite() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.mayBeDeferred && !w.isWithheld && w.probedCount == 0 {
+	if w.mayBeDeferred && !w.isWithheld && w.probedCount == 0 && !w.hasProbeEffect.Load() {
 		w.isDeferred, w.isWithheld = true, true
 	}
 	return w.isDeferred
@@ -111,7 +112,31 @@ func (s *StandIn) probeReader(write, reader *effect) bool {
 		connection = &scratchConnection{route: original.route, protocol: original.protocol, adapter: original.adapter}
 		connection.isDatagram, probe.closesConnection = original.isDatagram, true
 	}
-	return connection.forwardRequest(s.lifetime, &probe, s.options.ReplyTimeout) == nil
+	if connection.forwardRequest(s.lifetime, &probe, s.options.ReplyTimeout) == nil {
+		return true
+	}
+	// A request such as DEL is a reader if it had no recorded effect, but with another reply it may have had one.
+	if changes := slices.DeleteFunc(slices.Clone(connection.comparedOperations), isNoStoredChange); write.unknown != nil && len(changes) > 0 {
+		write.unknown.hasProbeEffect.Store(true)
+		isRetry := bytes.Equal(write.Sent, reader.Sent) && bytes.Equal(write.Queued, reader.Queued)
+		if !isRetry && (len(reader.Expirations) > 0 || !deletesKeysOf(write, changes)) {
+			write.unknown.hasLastingProbeEffect.Store(true)
+		}
+	}
+	return false
+}
+
+func isNoStoredChange(operation protocol.Operation) bool { return !isStoredChange(operation) }
+
+// deletesKeysOf reports whether write only deletes, and includes all that changes have changed.
+func deletesKeysOf(write *effect, changes []protocol.Operation) bool {
+	deletions := write.unknown.changes
+	return !slices.ContainsFunc(deletions, func(change protocol.Operation) bool { return change.Kind != protocol.KindDelete || change.IsUncertain }) &&
+		!slices.ContainsFunc(changes, func(change protocol.Operation) bool {
+			return change.IsWide() || !slices.ContainsFunc(deletions, func(deletion protocol.Operation) bool {
+				return protocol.MayOverlap(&deletion, &change) && (len(deletion.Field) == 0 || bytes.Equal(deletion.Field, change.Field))
+			})
+		})
 }
 
 // probeUnknownWrite decides whether write is withheld. It is called when its prerequisites are complete.

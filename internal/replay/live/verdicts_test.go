@@ -132,12 +132,23 @@ func TestOnlyAReadThatTellsTheOutcomesApartDecidesAFlush(t *testing.T) {
 		"lost:MULTI;FLUSHALL;EXEC,GET initial",
 		"dropped:MULTI;FLUSHDB;EXEC,GET initial",
 		"dropped:MULTI;FLUSHDB;SET text a;EXEC,GET text",
+		"lost:FLUSHDB,KEYS init*",
+		"lost:FLUSHDB,KEYS *,SET count 1",
+		"lost:FLUSHDB,SCAN 0",
+		"dropped:FLUSHDB,KEYS init*",
+		"dropped:FLUSHDB,SCAN 0 MATCH init*",
+		"SET text a,lost:FLUSHDB,KEYS te*,SET count 1",
 	}, replay.StatusUndecided: {
 		"lost:FLUSHDB,GET text",
 		"lost:FLUSHALL,MGET text copy,LLEN list,SMEMBERS set,TTL text,SISMEMBER pool 9",
 		"dropped:FLUSHDB,GET text,SET count 1",
 		"dropped:FLUSHDB,SET count 1,GET count",
 		"lost:MULTI;FLUSHDB;EXEC,GET text",
+		"lost:FLUSHDB,KEYS missing*",
+		"lost:FLUSHDB,SCAN 0 MATCH missing*",
+		"SET text a,lost:FLUSHDB,KEYS *missing",
+		"SET text a,lost:FLUSHDB,KEYS te*missing*",
+		"dropped:FLUSHDB,SET count 1,KEYS count*",
 	}} {
 		for _, history := range histories {
 			for _, history := range []string{history, "SWAPDB 2 3," + history} { // with and without the search for outcomes
@@ -145,6 +156,63 @@ func TestOnlyAReadThatTellsTheOutcomesApartDecidesAFlush(t *testing.T) {
 					t.Errorf("%s: status %s, expected %s; isStateEqual %v", history, result.Status, expected, isStateEqual)
 				}
 			}
+		}
+	}
+}
+
+// The connection closes instead of a reply, so the write may be deferred to its reader. SWAPDB prevents the search for outcomes.
+func TestProbeWithAnEffectWithholdsNoWrite(t *testing.T) {
+	session := openRedisSession(t, startRedis(t))
+	for expected, histories := range map[replay.Status][]string{replay.StatusReproduced: {
+		"SETNX lock 1,lost:FLUSHDB,DEL lock",
+		"RPUSH list a,lost:FLUSHALL,LPOP list",
+		"lost:FLUSHDB,SREM pool 1",
+		"dropped:FLUSHDB,SADD pool 1",
+		"RPUSH list a,lost:LPOP list,LPOP list",
+		"RPUSH list a,lost:DEL list unused,LPOP list",
+	}, replay.StatusUndecided: {
+		"RPUSH list a,lost:RPOPLPUSH list active,LPOP list",
+	}} {
+		for _, history := range histories {
+			for _, errno := range []syscall.Errno{syscall.EAGAIN, syscall.ECONNRESET} {
+				session.lossErrno = errno
+				if result, isStateEqual := session.replayHistory(strings.Split("SWAPDB 2 3,"+history, ",")); result.Status != expected || !isStateEqual && expected == replay.StatusReproduced {
+					t.Errorf("%s with %v: status %s, expected %s; isStateEqual %v; divergence %+v", history, errno, result.Status, expected, isStateEqual, result.Divergence)
+				}
+			}
+		}
+	}
+}
+
+// The consumer exits without a receive. SWAPDB prevents the search for outcomes.
+func TestUnreadPopWithoutASearchIsUndecidedIfItsKeyHasAnElement(t *testing.T) {
+	session := openRedisSession(t, startRedis(t))
+	for _, testCase := range []struct {
+		earlier, pop, later string
+		expected            replay.Status
+	}{
+		{"RPUSH jobs a", "BLPOP jobs 0", "PING", replay.StatusUndecided},
+		{"RPUSH jobs a b c,LPOP jobs", "BRPOP other jobs 0", "EXPIRE jobs 1000", replay.StatusUndecided},
+		{"PING", "BLMOVE initial active LEFT LEFT 0", "PING", replay.StatusUndecided},
+		{"ZADD scores 1 a", "BZPOPMIN scores 0", "PING", replay.StatusUndecided},
+		{"RPUSH jobs a,LPOP jobs", "BLPOP jobs 0", "PING", replay.StatusReproduced},
+		{"PING", "BLMOVE jobs initial LEFT LEFT 0", "PING", replay.StatusReproduced},
+		{"PING", "BZPOPMIN scores 0", "ZADD scores 1 a", replay.StatusReproduced},
+		{"SELECT 1,RPUSH jobs a", "BLPOP jobs 0", "PING", replay.StatusReproduced},
+	} {
+		const reset = "SELECT 0;FLUSHALL;RPUSH initial a"
+		session.runCommands(reset)
+		log := eventtest.NewLog()
+		consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
+		for index, command := range strings.Split("SWAPDB 2 3,"+testCase.earlier, ",") {
+			addTimedCommand(producer, 990+index, command, strings.TrimSuffix(session.runCommands(command), "\r\n"))
+		}
+		consumer.SendPayload(socketDescriptor, encodeCommand(testCase.pop)).SetInterval(1000*time.Second, 1000*time.Second+1).SetTime(1001 * time.Second).ExitProcess(0)
+		addTimedCommand(producer, 1003, testCase.later, strings.TrimSuffix(session.runCommands(testCase.later), "\r\n"))
+		session.runCommands(reset)
+		result, _, err := simulateReplay(t, newOptions(t, log, session.RemoteAddr().String(), 0, 1))
+		if requireNoError(t, err); result.Status != testCase.expected {
+			t.Errorf("%+v: status %s", testCase, result.Status)
 		}
 	}
 }

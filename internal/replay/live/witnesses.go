@@ -222,8 +222,21 @@ func isWideDeletion(operation protocol.Operation) bool {
 func fitsBothOutcomesOfFlush(reader *effect, earlier []*effect, isWritten map[keyName]bool) bool {
 	isEmpty := redis.IsEmptyReply(reader.Reply)
 	return !slices.ContainsFunc(reader.statement.footprints, func(read protocol.Operation) bool {
-		isAbsent := isEmpty || read.Value.State == protocol.StateAbsent
-		return read.IsWide() || !isWritten[getKeyName(&read)] && (!isAbsent || findLastState(earlier, &read).State > protocol.StateAbsent)
+		if read.IsWide() { // each key that a listing has found is a footprint of its own
+			isListing, isExhaustive := redis.ClassifyListing(reader.Sent)
+			return !isListing || isExhaustive && (len(read.Key) == 0 || coversExistingKey(read, earlier, isWritten))
+		}
+		isAbsent := isEmpty && read.Value.State == protocol.StateUnknown || read.Value.State == protocol.StateAbsent
+		return !isWritten[getKeyName(&read)] && (!isAbsent || findLastState(earlier, &read).State > protocol.StateAbsent)
+	})
+}
+
+// coversExistingKey reports whether the range of listing has a key that existed after earlier, and that is not in isWritten.
+func coversExistingKey(listing protocol.Operation, earlier []*effect, isWritten map[keyName]bool) bool {
+	return slices.ContainsFunc(earlier, func(witness *effect) bool {
+		return slices.ContainsFunc(witness.statement.footprints, func(key protocol.Operation) bool {
+			return !isWritten[getKeyName(&key)] && protocol.MayOverlap(&listing, &key) && findLastState(earlier, &key).State > protocol.StateAbsent
+		})
 	})
 }
 

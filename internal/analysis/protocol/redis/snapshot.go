@@ -230,6 +230,27 @@ func IsBlockingPop(command []byte) bool {
 	return name == "BLMOVE" || strings.HasPrefix(name, "B") && strings.Contains(name, "POP")
 }
 
+// ListPopSources returns the keys from which a blocking pop may take an element, and a command that counts the existing ones.
+func ListPopSources(command []byte) (keys [][]byte, query []byte) {
+	for _, key := range GetScope(&protocol.Recorded{Sent: command}, 0).Keys {
+		keys = append(keys, []byte(key.Name))
+	}
+	if name, arguments, _ := parseCommand(command); name == "BLMOVE" || name == "BRPOPLPUSH" {
+		keys = arguments[:min(1, len(arguments))]
+	}
+	return keys, formatCommand("EXISTS", keys...)
+}
+
+// ClassifyListing reports whether command is KEYS or SCAN, and whether its reply has every key with the literal prefix of its pattern.
+func ClassifyListing(command []byte) (isListing, isExhaustive bool) {
+	name, arguments, _ := parseCommand(command)
+	if name == "KEYS" && len(arguments) == 1 {
+		prefix, hasWildcard := bytes.CutSuffix(arguments[0], []byte("*"))
+		return true, hasWildcard && !bytes.ContainsAny(prefix, `*?[\`)
+	}
+	return name == "SCAN", false
+}
+
 var emptyReplyPattern = regexp.MustCompile(`^(([*%~]\d+|[$*]-1|_|:0|:-2|\$0\r\n|\+none)\r\n)+$`)
 
 // IsEmptyReply reports whether reply is one that a read of missing keys gets, such as nil, 0 or an empty array.
