@@ -30,6 +30,7 @@ type timePlanner struct {
 	streamErr   *error
 	lastEntered *plannedProcess
 	updated     []*plannedProcess
+	visit       EventVisitor // may be nil
 }
 
 // plannedProcess has the common time of next as its hostTime, so that one heap serves all hosts.
@@ -59,6 +60,18 @@ func (o *Options) OrdersAccesses() bool {
 
 // StreamTimeGates is options.StreamGates with gates for the order of the recorded times. They hold every event after until, which may be nil.
 func StreamTimeGates(ctx context.Context, options *Options, until *Until, deliver func([]plan.GateUpdate) error) error {
+	return planTimeOrder(ctx, options, until, deliver, nil)
+}
+
+// EventVisitor takes an Entry or an Exit.
+type EventVisitor func(processIndex int, access uint32, phase causal.Phase) error
+
+// VisitTimeOrder passes the events to visit in the order that StreamTimeGates would enforce.
+func VisitTimeOrder(ctx context.Context, options *Options, visit EventVisitor) error {
+	return planTimeOrder(ctx, options, nil, func([]plan.GateUpdate) error { return nil }, visit)
+}
+
+func planTimeOrder(ctx context.Context, options *Options, until *Until, deliver func([]plan.GateUpdate) error, visit EventVisitor) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	batches, streamErr := make(chan []plan.GateUpdate), error(nil)
@@ -69,7 +82,7 @@ func StreamTimeGates(ctx context.Context, options *Options, until *Until, delive
 			return ctx.Err()
 		})
 	}()
-	planner := &timePlanner{options: options, source: access.NewSource(options.Log), batches: batches, streamErr: &streamErr}
+	planner := &timePlanner{options: options, source: access.NewSource(options.Log), batches: batches, streamErr: &streamErr, visit: visit}
 	defer func() {
 		cancel()
 		for range batches { // the stream uses the index until it returns
@@ -137,6 +150,11 @@ func (t *timePlanner) visitEvent(ctx context.Context, p *plannedProcess, until *
 	}
 	if isOpen, err := t.passGates(p); !isOpen {
 		return false, err
+	}
+	if t.visit != nil {
+		if err := t.visit(p.index, p.next.Access, p.next.Phase); err != nil {
+			return false, err
+		}
 	}
 	isUntilReached = until != nil && until.Process == p.index && until.Access == uint64(p.next.Access) && (p.next.Phase == causal.PhaseExit || until.HasNoExit)
 	if last := t.lastEntered; last != nil && last != p && (!p.isSendExit || isUntilReached) {

@@ -15,7 +15,6 @@ import (
 
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
-	"reprise/testbed/knownissue"
 )
 
 const channelScriptCount, channelStepCount = 4, 24
@@ -81,8 +80,7 @@ func (f *fleet) requireWrites(writes []tracedAccess, exitStatus int, arguments .
 // requireTracedWrites is requireWrites, and also checks the order of their entries and exits in the trace.
 func (f *fleet) requireTracedWrites(writes []tracedAccess, exitStatus int, arguments ...string) {
 	f.t.Helper()
-	isDistributedTrace := slices.Contains(arguments, "--all-workers") && !slices.Contains(arguments, "--run-ahead") && !slices.Contains(arguments, "--until")
-	if err := f.checkTracedWrites(writes, exitStatus, arguments...); err != nil && !isDistributedTrace { // see TestTraceOnAllWorkersKeepsOrderWithoutEdges
+	if err := f.checkTracedWrites(writes, exitStatus, arguments...); err != nil {
 		f.t.Error(err)
 	}
 }
@@ -110,8 +108,7 @@ func (f *fleet) checkTracedWrites(writes []tracedAccess, exitStatus int, argumen
 
 func TestTraceOnAllWorkersKeepsOrderWithoutEdges(t *testing.T) {
 	f := startFixture(t).startFleet(t)
-	err := f.checkTracedWrites(f.recordChannelRun("job", 0), 0, f.addWorkerFlags("replay", "job")...)
-	knownissue.ExpectIntermittentFailure(t, "all-workers-trace-follows-only-edges", "has the writes", err)
+	f.requireTracedWrites(f.recordChannelRun("job", 0), 0, f.addWorkerFlags("replay", "job")...)
 }
 
 func (f *fleet) listReplayModes(run string) [][]string {

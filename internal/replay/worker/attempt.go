@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -37,6 +38,7 @@ type attempt struct {
 	merger       reportMerger
 	committer    *epochCommitter // nil unless the scripts run ahead
 	hasCommitted sync.Cond
+	sorter       *traceSorter // nil unless the gates leave out the order of the times
 	// observed is reused, since an argument of Observe escapes.
 	observed       event.Event
 	divergence     *replay.Divergence // the first that was merged
@@ -61,6 +63,8 @@ func (c *Coordinator) newAttempt(local replay.Options) *attempt {
 		local.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
 			return replay.StreamTimeGates(ctx, &planned, c.options.Until, deliver)
 		}
+	} else if local.OrdersAccesses() && local.Observe != nil {
+		a.sorter = newTraceSorter(&planned, len(processes), &a.mutex)
 	}
 	a.options.Replay, a.settle, a.hasCommitted.L = local, sync.OnceFunc(func() { close(a.isSettled) }), &a.mutex
 	_, _ = rand.Read(a.id[:]) // never fails
@@ -82,7 +86,7 @@ func (c *Coordinator) newAttempt(local replay.Options) *attempt {
 }
 
 func (a *attempt) run(ctx context.Context) (*replay.Result, error) {
-	err := a.runWorkers(ctx)
+	err := a.runWorkersAndSorter(ctx)
 	if err != nil {
 		a.stopWorkers(ctx)
 	} else if a.committer != nil {
@@ -107,6 +111,20 @@ func (a *attempt) buildResult(processes []event.Process) (*replay.Result, error)
 		return &replay.Result{Status: replay.StatusStopped, Processes: statuses}, nil // the other workers were stopped, and hold no process
 	}
 	return replay.NewResult(processes, statuses, a.divergence)
+}
+
+func (a *attempt) runWorkersAndSorter(ctx context.Context) error {
+	if a.sorter == nil {
+		return a.runWorkers(ctx)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.sorter.writeEvents(groupContext) })
+	group.Go(func() error {
+		err := a.runWorkers(groupContext)
+		a.sorter.closeInput(err != nil)
+		return err
+	})
+	return group.Wait()
 }
 
 func (a *attempt) runWorkers(ctx context.Context) error {
@@ -235,6 +253,13 @@ func (a *attempt) handleRecord(ordinal int, merged *record) error {
 		return a.addOutputTime(process, merged.content)
 	case a.committer != nil:
 		return a.committer.addRecord(merged)
+	case isEvent && a.sorter != nil:
+		phase := causal.PhaseEntry
+		if merged.kind == recordExit {
+			phase = causal.PhaseExit
+		}
+		a.sorter.addEvent(process, getEventKey(merged.value, phase))
+		return nil
 	case isEvent && local.Observe != nil:
 		a.observed.Kind, a.observed.Access = event.KindEntry, merged.value
 		if merged.kind == recordExit {
