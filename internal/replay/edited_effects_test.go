@@ -2,15 +2,18 @@ package replay_test
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
+	"reprise/testbed/knownissue"
 )
 
 func TestEditOfCallWithEffectDiverges(t *testing.T) {
@@ -221,6 +224,63 @@ func TestEditOfFileThatAnotherScriptRenamedIsRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEditOfFileThatSeveralScriptsRenamedIsRefused(t *testing.T) {
+	cluster := testcluster.Start(t)
+	// Each case has the commands of its scripts, the local lib.sh, and the expected output, which is empty for a refusal.
+	for index, testCase := range [][3]string{
+		{"mv app/lib.sh a.sh|mv a.sh b.sh; . ./b.sh", "echo edited\n", ""},
+		{"mv app/lib.sh a.sh|mv a.sh b.sh|mv b.sh c.sh; mv c.sh d.sh|. ./d.sh", "echo edited\n", ""},
+		{"mv app/lib.sh a.sh|mv a.sh b.sh; . ./b.sh", "echo original\n", "original\n"},
+		{"mv app/lib.sh a.sh|mv a.sh b.sh; echo echo data >b.sh|. ./b.sh", "echo edited\n", "data\n"},
+		{"mv app/lib.sh a.sh|mv a.sh b.sh; rm b.sh; echo echo data >b.sh; . ./b.sh", "echo edited\n", "data\n"},
+		{"mv app/lib.sh a.sh|mv a.sh app/lib.sh; . $0/app/lib.sh", "echo edited\n", "edited\n"},
+		{"mv app/lib.sh app/current.sh|. $0/app/current.sh", "echo edited\n", ""},
+		{"mv app/lib.sh a.sh|mv a.sh app/current.sh|. $0/app/current.sh", "echo edited\n", ""},
+		{"mv app/lib.sh a.sh|mv a.sh app/current.sh; . $0/app/current.sh", "echo edited\n", ""},
+		{"mv app/lib.sh app/current.sh|. $0/app/current.sh", "echo previous\n", "previous\n"},
+		{". $0/app/current.sh|mv app/lib.sh app/current.sh", "echo edited\n", "previous\n"},
+		{"mv app/lib.sh a.sh|. $0/app/current.sh", "echo edited\n", "previous\n"},
+	} {
+		run, directory := fmt.Sprint("job", index), t.TempDir()
+		for name, content := range map[string]string{"/app": "echo original\n", "/edited": testCase[1]} {
+			writeFile(t, directory+name+"/current.sh", "echo previous\n")
+			writeFile(t, directory+name+"/lib.sh", content)
+			writeFile(t, directory+name+"/main.sh", `cd "$1"; eval "$2"`)
+		}
+		for commands := range strings.SplitSeq(testCase[0], "|") {
+			cluster.RequireSuccess("record", "--required", "--run", run, "bash", "-e", directory+"/app/main.sh", directory, strings.ReplaceAll(commands, "$0", directory))
+		}
+		// With equal sizes and times it would pass for the file that was opened.
+		requireNoError(t, os.Chtimes(directory+"/edited/current.sh", time.Time{}, time.Unix(1, 0)))
+		replayed := cluster.RunCommand("replay", run, "--source", directory+"/app="+directory+"/edited")
+		isRefused := strings.Contains(replayed.Stderr, "another script has renamed or linked")
+		if expected := testCase[2]; isRefused != (expected == "") || isRefused == (replayed.ExitStatus == 0) || !strings.HasSuffix(replayed.Stdout, expected) {
+			t.Errorf("with %q the replay is %+v, expected the output %q", testCase[:2], replayed, expected)
+		}
+	}
+}
+
+// The renames of the scripts that are not replayed are read before the first rename is applied.
+func TestSecondRenameByAnUnselectedScriptIsNotIgnored(t *testing.T) {
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	for name, content := range map[string]string{"/app": "echo original\n", "/edited": "echo edited\n"} {
+		writeFile(t, directory+name+"/main.sh", ". ${0%/*}/../b.sh\n")
+		writeFile(t, directory+name+"/lib.sh", content)
+	}
+	cluster.RequireSuccess("record", "--required", "--run", "job", "--name", "first", "mv", directory+"/app/lib.sh", directory+"/a.sh")
+	cluster.RequireSuccess("record", "--required", "--run", "job", "--name", "second", "mv", directory+"/a.sh", directory+"/b.sh")
+	cluster.RequireSuccess("record", "--required", "--run", "job", "--name", "reader", "bash", directory+"/app/main.sh")
+	arguments := []string{"replay", "job", "--source", directory + "/app=" + directory + "/edited", "-p", "reader"}
+	if replayed := cluster.RunCommand(arguments...); !strings.Contains(replayed.Stderr, "has renamed or linked") {
+		t.Errorf("the replay of only the reader is %+v, expected a refusal", replayed)
+	}
+	var err error
+	if replayed := cluster.RunCommand(append(arguments, "-p", "first")...); replayed.ExitStatus == 0 && !strings.Contains(replayed.Stdout, "edited") {
+		err = fmt.Errorf("reproduced with the output %q", replayed.Stdout)
+	}
+	knownissue.ExpectFailure(t, "source-ignores-second-rename-by-unselected-script", "original", err)
 }
 
 func TestEditOfFileThatAnUnselectedScriptRenamedIsNotIgnored(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
+	"reprise/internal/replay/edit"
 	"reprise/internal/replay/shm"
 )
 
@@ -216,6 +217,12 @@ func (p *process) feedEntry(owner *thread, e *event.Event) bool {
 	if child != nil && p.output.deferFork() {
 		p.state = StateHeld
 		return false
+	}
+	if p.editor != nil && !p.isLoading && edit.ChangesName(e.Call) {
+		p.decodeWholeBlock()
+		if index := slices.IndexFunc(p.batch, func(other event.Event) bool { return other.Kind == event.KindExit && other.Access == e.Access }); index >= 0 {
+			p.editor.ApplyNameChange(e, &p.batch[index], p.table)
+		}
 	}
 	owner.fedEntry, p.fedCount = *e, e.Access
 	p.queueComparison(owner, e)

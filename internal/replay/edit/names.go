@@ -18,6 +18,8 @@ type nameEntry struct {
 	isLink     bool // the file may still have its other name
 	isSymbolic bool // path is the target of the link
 	isSwitched bool // it is a link, and has taken the name of an earlier file
+	// time is that of the Entry of the rename or link.
+	time int64
 }
 
 // fileNames has the changes that a script has made to the names of served files. It is safe for concurrent use.

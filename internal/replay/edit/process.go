@@ -54,6 +54,10 @@ type Process struct {
 	links         map[string]string
 	uneditedPaths map[string]bool
 	statuses      map[statusKey]recordedStatus
+	// callTime is the recorded time of the call that is being applied or checked. Later renames of other scripts do not concern it.
+	callTime int64
+	// appliedAccesses are those between ApplyNameChange and their Exit.
+	appliedAccesses []uint64
 }
 
 // NewProcess returns the state of a script's first process.
@@ -65,7 +69,7 @@ func (s *Sources) NewProcess(pid uint32, bootID string) *Process {
 // Fork returns the state of a child.
 func (p *Process) Fork(pid uint32) *Process {
 	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, p.files, maps.Clone(p.recordedAnswers), maps.Clone(p.links), maps.Clone(p.uneditedPaths),
-		maps.Clone(p.statuses)}
+		maps.Clone(p.statuses), p.callTime, nil}
 }
 
 // target is what a call operates on.

@@ -113,8 +113,11 @@ func (p *Process) ApplyFileCall(entry, exit *event.Event, table *descriptor.Tabl
 		}
 	}
 	effects, paths := entry.Call.GetEffects(), table.ResolvePaths(entry)
+	if p.callTime = entry.Time; entry.Call.IsOpen() {
+		p.callTime = exit.Time
+	}
 	switch status, hasStatus := exit.GetFileStatus(); {
-	case exit.Result < 0:
+	case p.takeAppliedAccess(entry.Access), exit.Result < 0:
 	case entry.Call.IsRename():
 		p.renameFile(paths[0], paths[1], entry.Call == unix.SYS_RENAMEAT2 && entry.Arguments[4]&unix.RENAME_EXCHANGE != 0)
 	case effects.Paths[0] == event.FileLink:
@@ -145,6 +148,8 @@ func (p *Process) ApplyFileCall(entry, exit *event.Event, table *descriptor.Tabl
 			err = p.checkOpenedFile(paths[0], status)
 			if err == nil && hasStatus && !p.isServed(target{path: paths[0]}) {
 				err = p.checkRenamesOfOthers(resolvedPath, func(content []byte) bool { return int64(len(content)) == status.Size })
+			} else if err == nil && hasStatus {
+				err = p.checkReplacementByOthers(resolvedPath, status)
 			}
 		} else if hasStatus && status.Size == 0 {
 			addKey(&p.files.writtenFiles)
@@ -179,6 +184,7 @@ func (p *Process) removeName(path string) map[string]nameEntry {
 func (p *Process) addName(path string, tree map[string]nameEntry, isRename bool) {
 	entry := tree[""]
 	isRelated := p.isRelated(entry.path) || entry.isSymbolic && p.isRelated(p.files.names.findEntry(entry.path, true).path)
+	isRelated = isRelated || p.findRenamedFile(entry.path).source != nil && entry.generation == 0 && !hasKey(&p.files.writtenFiles, servedFile{key: entry.origin})
 	if !isRelated && !p.isRelated(path) && len(tree) == 1 {
 		if _, isWritten := p.files.writtenFiles.Load(entry.origin); isWritten {
 			p.files.writtenFiles.Store(origin{path: path}, true)
@@ -186,6 +192,7 @@ func (p *Process) addName(path string, tree map[string]nameEntry, isRename bool)
 		return
 	}
 	entry.isSwitched = (entry.isLink || entry.isSymbolic) && p.files.names.findEntry(path, false).generation > 0
+	entry.time = p.callTime
 	tree[""] = entry
 	p.sources.renamers.Store(p.files, true)
 	p.files.names.setEntry(path, entry) // first, since it can replace a symbolic link
@@ -225,26 +232,8 @@ func (p *Process) checkOpenedFile(path string, status event.FileStatus) error {
 
 // CheckRead returns an error if a read that both sides make shows the recorded content of a file that was edited under an earlier name.
 func (p *Process) CheckRead(entry, exit *event.Event, table *descriptor.Table) error {
+	p.callTime = exit.Time
 	return p.checkRenamesOfOthers(p.findTarget(entry, table).path, func(content []byte) bool { return bytes.Contains(content, exit.Buffers.Find(event.RolePayload)) })
-}
-
-// checkRenamesOfOthers returns an error if another script has given path to a file of a served directory, and isUnedited rejects its local content.
-func (p *Process) checkRenamesOfOthers(path string, isUnedited func(content []byte) bool) error {
-	for key := range p.sources.renamers.Range {
-		files, _ := key.(*scriptFiles)
-		if path == "" || files == p.files || files.bootID != p.files.bootID {
-			continue
-		}
-		renamed := (&Process{sources: p.sources, files: files}).findFile(target{path: path})
-		if renamed.source == nil || renamed.localPath == renamed.source.localPath || hasKey(&files.writtenFiles, renamed) || hasKey(&files.modifiedFiles, renamed) {
-			continue
-		}
-		own := p.findFile(target{path: path})
-		if own.source == nil && own.key == (origin{path: path}) && !hasKey(&p.files.writtenFiles, own) && !hasKey(&p.files.modifiedFiles, own) && !isUnedited(p.sources.readFile(renamed.localPath)) {
-			return fmt.Errorf("--source cannot replace %q, which another script has renamed or linked; add --source %s=%s", path, path, renamed.localPath)
-		}
-	}
-	return nil
 }
 
 // passesLink reports whether the part of the local path below directory has a symbolic link.
