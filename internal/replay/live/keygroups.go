@@ -191,7 +191,7 @@ func (s *StandIn) examinePopsOfFilledKeys() {
 	isRemaining := func(current *effect) bool {
 		return current.unknownPop != nil && !current.unknownPop.isPlanned && len(current.unknownPop.changes) == 0
 	}
-	if !slices.ContainsFunc(effects, isRemaining) {
+	if s.lifetime.Err() != nil || !slices.ContainsFunc(effects, isRemaining) {
 		return
 	}
 	getIndex := sync.OnceValue(func() witnessIndex { return indexWitnesses(effects) })

@@ -467,15 +467,12 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 	}
 	s.running.Wait()
 	s.closeConnections()
-	if isReproduced {
-		s.examinePopsOfFilledKeys()
-	}
+	s.examinePopsOfFilledKeys()
 	s.applyFinalExpirations()
 	s.cancel()
 	s.mutex.Lock() // watchForStall may still be running
 	defer s.mutex.Unlock()
-	forwardedCount = s.outcomeCounts[outcomeMatched]
-	if !isReproduced {
+	if forwardedCount = s.outcomeCounts[outcomeMatched]; !isReproduced {
 		return forwardedCount, nil
 	}
 	if edge := s.brokenEdge; edge != nil && s.failure == nil {
