@@ -1,8 +1,7 @@
-# A run without its code had no gap in a fleet of one group
+# Open: `resent-stream-lacks-code`
 
-- **Found by:** Independent test of the stores.
-- **Symptom:** An agent sent a whole stream again to a rebuilt group. `ls` showed no gap, and `replay`, `verify` and `export` failed.
-- **Cause:** Links were checked only with several groups, and nothing checked that a blob exists.
-- **Fix:** Each seal does both. A blob that only another run links gets a link of the recording.
-- **Test:** `TestCodeThatNoStoreHasIsAGapUntilItReturns`, `TestCodeThatOnlyAnotherRunLinksOutlastsThatRun`.
-- **Cost:** One more request for each seal and each opened run. The agent still does not send the code again.
+- **Found by:** a rare failure of `TestSpooledUseOfCodeThatWasSavedEarlier/stores_erased` on busy cores. With one store stopped from the start, it repeats each time.
+- **Symptom:** all three disks of a group are erased while a script runs. Its stream returns, but not the code that was saved before, even for a read after the loss.
+- **Cause, from reading:** a writer retains the segments that one store has not confirmed. If those are all, it sends them again and never returns `ErrStreamLost`, so the agent keeps the stream and takes its blobs for linked.
+- **Not attempted:** linking the blobs again when a writer resends saved segments to a quorum. That would also end the rare failure of the older test.
+- **Test:** `TestStreamThatIsResentToErasedStoresHasItsCode` is expected to fail.
