@@ -8,3 +8,4 @@
 - **Test:** `TestOvertakingExcusesNoOtherCycleOrLateGate`, `TestOnlyAnOvertakenSendMayExitBeforeItsEdge`, `TestCrossedRequestsAreOrderedAtTheReply`.
 - **Cost:** The checker keeps 16 bytes for each edge. It still reports an overtaken request that has no reply, or whose reply is not the next receive of its thread. The recording of the original failure was deleted, so its three reports could not be examined.
 - **Later:** The sweep also [moved gates needlessly](threaded-redis-fails-trace-check.md).
+- **Result at full size:** The same command then had no violation in either trace, among 58.2 million edges. It showed [another bug](unrecorded-increment-loses-edge.md).

@@ -95,15 +95,18 @@ func (o *Orderer) findCandidates(index int32, nextWrite int, ignoredFlags flags)
 }
 
 // findUniqueCandidate replaces findCandidates when too many writes overlap the operation.
-func (o *Orderer) findUniqueCandidate(index int32) candidates {
+// hasUnknownWrite means that an answered write may have installed any value.
+func (o *Orderer) findUniqueCandidate(index int32, hasUnknownWrite bool) candidates {
+	canBeInitial := !isBefore(&o.operations[o.history.writes[0]], &o.operations[index])
 	switch current := &o.history.entries[index]; {
+	case current.isUnexplained && !hasUnknownWrite:
+		return candidates{overwrite: -1, canBeInitial: canBeInitial}
 	case !current.isUnique:
 		return candidates{count: 2, overwrite: -1}
 	case o.history.entries[current.uniqueWrite].isExcluded:
 		return candidates{overwrite: -1}
 	default:
-		return candidates{write: current.uniqueWrite, count: 1, overwrite: -1,
-			canBeInitial: !isBefore(&o.operations[o.history.writes[0]], &o.operations[index])}
+		return candidates{write: current.uniqueWrite, count: 1, overwrite: -1, canBeInitial: canBeInitial}
 	}
 }
 

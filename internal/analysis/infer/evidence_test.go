@@ -2,6 +2,7 @@ package infer_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -217,5 +218,35 @@ func TestCascadeMayExplainAbsentRow(t *testing.T) {
 		if actual != expected {
 			t.Errorf("hasCascade is %v, and the edge from the first write to the delete is %q, expected %s", hasCascade, actual, expected)
 		}
+	}
+}
+
+// The slow request overlaps more writes than the search for a source examines.
+func TestUnrecordedIncrementBesideASlowRequestKeepsTheOrder(t *testing.T) {
+	const lastValue, unrecordedValue = 300, 290
+	r := newRecording(infer.Address{Protocol: "redis"})
+	for value := 1; value <= lastValue; value++ {
+		start, end := 100*int64(value), 100*int64(value)+50
+		switch value {
+		case 1:
+			end = 100 * (lastValue + 1)
+		case unrecordedValue:
+			continue
+		case unrecordedValue + 1: // it is answered after the next request
+			end += 120
+		}
+		increment := newOperation(protocol.KindCounter, "k", strconv.Itoa(value))
+		increment.Previous, increment.Delta = protocol.NewValue([]byte(strconv.Itoa(value-1))), 1
+		r.add(strconv.Itoa(value), value, start, end, increment)
+	}
+	hasEdgeAcross := false
+	for _, edge := range r.inferEdges() {
+		from, to := edge.From.Process, edge.To.Process
+		if hasEdgeAcross = hasEdgeAcross || from == unrecordedValue-1 && to == unrecordedValue+1; from > to {
+			t.Errorf("the increment to %d precedes that to %d", from, to)
+		}
+	}
+	if !hasEdgeAcross {
+		t.Errorf("no edge leads from the increment to %d to that to %d", unrecordedValue-1, unrecordedValue+1)
 	}
 }

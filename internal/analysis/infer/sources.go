@@ -133,6 +133,7 @@ func (o *Orderer) findSources() {
 		return
 	}
 	values := o.findUniqueValues()
+	hasUnknownWrite := slices.ContainsFunc(h.writes, func(index int32) bool { return !o.operations[index].Installed.isDefinite() })
 	o.forEachRange(func(start, end int32) {
 		nextWrite, _ := slices.BinarySearch(h.writes, start)
 		for index := start; index < end; index++ {
@@ -141,7 +142,7 @@ func (o *Orderer) findSources() {
 			}
 			if operation, current := &o.operations[index], &h.entries[index]; operation.Observed != digestUnknown && !current.isExcluded {
 				if current.candidates = o.findCandidates(index, nextWrite, 0); current.candidates.count == tooManyWrites {
-					current.candidates = o.findUniqueCandidate(index)
+					current.candidates = o.findUniqueCandidate(index, hasUnknownWrite)
 				}
 				hasOverlap := len(h.sets) > 0 && o.hasOverlapBetween(h.region, o.getOverwrite(index), operation)
 				current.rivals.addIf(rivalOtherFootprint, hasOverlap || operation.hasFinding(findingContested))
