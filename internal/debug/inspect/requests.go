@@ -33,10 +33,15 @@ type DecodedRequest struct {
 
 // GetSendTime returns the time of the first send, or of the arrival of a notification.
 func (d *DecodedRequest) GetSendTime() time.Time {
+	return d.clock.GetWallTime(d.GetMonotonicSendTime())
+}
+
+// GetMonotonicSendTime is GetSendTime by the CLOCK_MONOTONIC of the host.
+func (d *DecodedRequest) GetMonotonicSendTime() int64 {
 	if d.IsNotification {
-		return d.clock.GetWallTime(d.Reply.Last.Time)
+		return d.Reply.Last.Time
 	}
-	return d.clock.GetWallTime(d.Send.First.Time)
+	return d.Send.First.Time
 }
 
 // GetReplyTime returns the zero time if there is no reply.

@@ -195,7 +195,7 @@ func (p *Player) findRecordHits(ctx context.Context, processIndex int, isMatch f
 	last := target{AccessID: causal.AccessID{Process: processIndex}}
 	err = p.VisitRecords(ctx, processIndex, func(record *inspect.Record) (bool, error) {
 		if record.Access != nil {
-			last.Number, last.time = record.AccessNumber, record.Access.GetEntryTime()
+			last.Number, last.recordedTime = record.AccessNumber, p.limits[processIndex].convertTime(record.Access.Entry.Time)
 		}
 		isHit, err := isMatch(record)
 		if isHit && last.Number != 0 {
@@ -211,7 +211,7 @@ func (p *Player) findKeyHits(ctx context.Context, processIndex int, parsed condi
 		if request.ChangesRangeOf(parsed.operand) || slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
 			return (parsed.kind == "key" || operation.Kind.IsMutation()) && inspect.MatchKey(parsed.operand, operation.FormatTarget())
 		}) {
-			hits = append(hits, target{causal.AccessID{Process: processIndex, Number: request.GetAccess()}, request.GetSendTime()})
+			hits = append(hits, target{causal.AccessID{Process: processIndex, Number: request.GetAccess()}, p.limits[processIndex].convertTime(request.GetMonotonicSendTime())})
 		}
 	})
 	return hits, err
@@ -247,7 +247,7 @@ func (p *Player) findNextTargets(breakpoint *Breakpoint) []target {
 			return nil
 		}
 	}
-	// After a step of the wall clock, the times of a process do not ascend.
+	// Within a process, the access number decides: the times of its threads need not ascend with it.
 	for condition, hits := range breakpoint.hits {
 		for _, hit := range hits {
 			if chosen := &targets[condition]; hit.Process == chosen.Process && hit.Number < chosen.Number && !p.isPassed(hit.AccessID) && !p.isReported[hit.AccessID] {

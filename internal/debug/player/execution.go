@@ -34,6 +34,16 @@ type processLimit struct {
 	causeSearch *causeSearch
 }
 
+// getCommonTime converts a time of the process to the common clock of all hosts, which no step or skew of a wall clock affects.
+func (l *processLimit) getCommonTime(monotonic int64) time.Time {
+	common, _ := l.hostClock.ConvertTime(monotonic)
+	return time.Unix(0, common)
+}
+
+func (l *processLimit) convertTime(monotonic int64) recordedTime {
+	return recordedTime{l.getCommonTime(monotonic), l.clock.GetWallTime(monotonic)}
+}
+
 // processPosition describes the entries and exits that a process has been permitted to pass.
 type processPosition struct {
 	enteredAccess uint64
@@ -88,7 +98,7 @@ func (p *Player) controlEvent(processIndex int, next *event.Event) replay.Decisi
 	}
 	isPermitted := (next.Kind == event.KindExit || next.Access < limit.pin) && limit.awaitedCauses[next.Index] == nil
 	if limit.pin == 0 {
-		isPermitted = next.Index < limit.eventIndex || limit.enteredAccess < limit.requiredAccess || limit.clock.GetWallTime(next.Time).Before(p.timeLimit)
+		isPermitted = next.Index < limit.eventIndex || limit.enteredAccess < limit.requiredAccess || limit.getCommonTime(next.Time).Before(p.timeLimit)
 		isPermitted = isPermitted && (limit.nextHit == 0 || next.Access < limit.nextHit)
 	}
 	isStart := limit.nextIndex == 0 && processIndex == limit.script.processes[0]

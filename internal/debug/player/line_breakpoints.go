@@ -112,9 +112,9 @@ func (p *Player) searchStacks(ctx context.Context, processIndex int, search *lin
 		switch isRequest := mark.Label != ""; {
 		case !isOnLine:
 		case !wasOnLine || isRequest && hasRequest:
-			search.hits, hasRequest = append(search.hits, newTarget(processIndex, mark)), isRequest
+			search.hits, hasRequest = append(search.hits, p.newTarget(processIndex, mark)), isRequest
 		case isRequest:
-			search.hits[len(search.hits)-1], hasRequest = newTarget(processIndex, mark), true
+			search.hits[len(search.hits)-1], hasRequest = p.newTarget(processIndex, mark), true
 		}
 		id.Number, wasOnLine = id.Number+1, isOnLine
 	}

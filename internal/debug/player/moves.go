@@ -34,14 +34,14 @@ func (p *Player) SeekAccess(ctx context.Context, id causal.AccessID) error {
 }
 
 // readEntryTime returns the time of an access, or of the next one if it lies in a gap.
-func (p *Player) readEntryTime(ctx context.Context, id causal.AccessID) (instant time.Time, err error) {
+func (p *Player) readEntryTime(ctx context.Context, id causal.AccessID) (instant recordedTime, err error) {
 	err = p.visitEventsNear(ctx, id, func(entry *event.Event) (bool, error) {
 		if entry.Kind == event.KindEntry && entry.Access >= id.Number {
-			instant = p.GetClock(p.Processes[id.Process].Script).GetWallTime(entry.Time)
+			instant = p.limits[id.Process].convertTime(entry.Time)
 		}
-		return instant.IsZero(), nil
+		return instant.time.IsZero(), nil
 	})
-	if err == nil && instant.IsZero() {
+	if err == nil && instant.time.IsZero() {
 		err = fmt.Errorf("%s lies in a gap", p.FormatAccess(id.Process, id.Number))
 	}
 	return instant, err
@@ -127,7 +127,7 @@ func (p *Player) StepProcessBack(ctx context.Context, count int) error {
 			return nil, err
 		}
 		id.Number = mark.Access - 1
-		return new(newTarget(id.Process, mark)), nil
+		return new(p.newTarget(id.Process, mark)), nil
 	})
 }
 
@@ -178,7 +178,7 @@ func (p *Player) returnToCut(ctx context.Context, previous target, cut []uint64)
 	for _, index := range p.selected {
 		p.limits[index].nextHit = cut[index] + 1
 	}
-	p.stop.time = previous.time
+	p.stop.recordedTime = previous.recordedTime
 	return p.stopAtEarlierHit(p.runToTargets(ctx, []target{previous}, targetsAhead))
 }
 
@@ -205,8 +205,8 @@ func (p *Player) stepBack(ctx context.Context, count int, returnTo func(target) 
 	return nil
 }
 
-func newTarget(processIndex int, mark *timeline.Mark) target {
-	return target{causal.AccessID{Process: processIndex, Number: mark.Access}, time.Unix(0, mark.Start)}
+func (p *Player) newTarget(processIndex int, mark *timeline.Mark) target {
+	return target{causal.AccessID{Process: processIndex, Number: mark.Access}, p.limits[processIndex].convertTime(mark.Monotonic)}
 }
 
 // StepFleet moves to the next access of any process. That is the earliest by recorded time, unless a gate puts another before it.
@@ -278,9 +278,9 @@ func (p *Player) findLatestTarget(ctx context.Context, cut []uint64) (latest *ta
 	return latest, nil
 }
 
-// getLatestTime returns the latest recorded time of the events that a process has passed.
+// getLatestTime returns the latest common time of the events that a process has passed.
 func (p *Player) getLatestTime(processIndex int) time.Time {
-	return p.limits[processIndex].clock.GetWallTime(p.limits[processIndex].latestTime)
+	return p.limits[processIndex].getCommonTime(p.limits[processIndex].latestTime)
 }
 
 // listAdjacentTargets returns the nearest mark of each process, starting at the access in origins, which is indexed by process.
@@ -290,7 +290,7 @@ func (p *Player) listAdjacentTargets(ctx context.Context, processIndexes []int, 
 	})
 	for position, mark := range marks {
 		if mark != nil {
-			targets = append(targets, newTarget(processIndexes[position], mark))
+			targets = append(targets, p.newTarget(processIndexes[position], mark))
 		}
 	}
 	return targets, err
@@ -300,8 +300,11 @@ func (p *Player) listAdjacentTargets(ctx context.Context, processIndexes []int, 
 func (p *Player) RunToEnd(ctx context.Context) error {
 	return p.movePlayer(func() error {
 		_, end := p.GetRunSpan()
-		p.stop.time, p.stop.targets = end.Add(time.Nanosecond), nil
+		p.stop.wallTime, p.stop.targets = end.Add(time.Nanosecond), nil
 		for _, processIndex := range p.selected {
+			if processEnd := p.limits[processIndex].getCommonTime(p.Index.GetSpan(processIndex).LastTime).Add(time.Nanosecond); processEnd.After(p.stop.time) {
+				p.stop.time = processEnd
+			}
 			p.limits[processIndex].eventIndex = math.MaxUint64
 		}
 		return p.runSession(ctx)
@@ -311,7 +314,7 @@ func (p *Player) RunToEnd(ctx context.Context) error {
 // RestartReplay returns to the start.
 func (p *Player) RestartReplay(ctx context.Context) error {
 	return p.movePlayer(func() error {
-		p.stop.time, p.stop.targets = time.Time{}, nil
+		p.stop.recordedTime, p.stop.targets = recordedTime{}, nil
 		return p.rewindSession(ctx, make([]uint64, len(p.Processes)), func(_ int, position processPosition) bool { return position.nextIndex > 0 })
 	})
 }

@@ -50,7 +50,7 @@ type Player struct {
 	// isOutputSuppressed is true while the session repeats what it has shown.
 	isOutputSuppressed bool
 	limits             []processLimit // by process
-	// timeLimit lets every process without a pin pass the events that were recorded before it.
+	// timeLimit lets every process without a pin pass the events that were recorded before it, by processLimit.getCommonTime.
 	timeLimit time.Time
 	statuses  map[int]replay.ProcessStatus
 	scripts   []*script
@@ -75,8 +75,8 @@ type stop struct {
 	cut []uint64
 	// enteredCounts holds, by process, the last access that was entered.
 	enteredCounts []uint64
-	// time is the recorded time of the cut. A process that was stepped alone may be ahead of it.
-	time    time.Time
+	// recordedTime is that of the cut. A process that was stepped alone may be ahead of it.
+	recordedTime
 	targets []causal.AccessID
 	current int
 }
@@ -84,7 +84,13 @@ type stop struct {
 // target is an access before which a process is to stop, with its recorded time.
 type target struct {
 	causal.AccessID
-	time time.Time
+	recordedTime
+}
+
+// recordedTime is an instant by two clocks.
+type recordedTime struct {
+	// time is a result of processLimit.getCommonTime, and decides every order. wallTime is only for display.
+	time, wallTime time.Time
 }
 
 // targetMode refines runToTargets.
@@ -145,8 +151,8 @@ func (p *Player) ListSelected() []int { return p.selected }
 // GetCurrent returns the process that Step and the Python commands act on.
 func (p *Player) GetCurrent() int { return p.stop.current }
 
-// GetTime returns the recorded time of the stop, which is zero at the start.
-func (p *Player) GetTime() time.Time { return p.stop.time }
+// GetTime returns the wall-clock time of the stop, which is zero at the start.
+func (p *Player) GetTime() time.Time { return p.stop.wallTime }
 
 // SetCurrent selects the process that Step and the Python commands act on.
 func (p *Player) SetCurrent(processIndex int) error {
@@ -228,7 +234,7 @@ func (p *Player) runToTargets(ctx context.Context, targets []target, mode target
 		}
 	}
 	if mode != targetsAhead || earliest.time.After(p.stop.time) {
-		p.stop.time = earliest.time
+		p.stop.recordedTime = earliest.recordedTime
 	}
 	p.timeLimit, p.stop.current, p.stop.targets = p.stop.time, earliest.Process, nil
 	for _, current := range targets {

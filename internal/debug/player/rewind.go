@@ -136,7 +136,9 @@ func (p *Player) rewindBefore(ctx context.Context, earliest target, enteredCount
 		if err != nil {
 			return nil, err
 		}
-		mark, err := loaded.FindMarkByTime(earliest.time.UnixNano(), true)
+		mark, err := loaded.FindLastMark(func(monotonic int64) bool {
+			return p.limits[processIndex].getCommonTime(monotonic).Before(earliest.time)
+		})
 		if mark == nil {
 			mark = &timeline.Mark{}
 		}
@@ -147,6 +149,6 @@ func (p *Player) rewindBefore(ctx context.Context, earliest target, enteredCount
 		return err
 	}
 	return p.rewindSession(ctx, enteredCounts, func(processIndex int, position processPosition) bool {
-		return position.nextIndex > 0 && !p.limits[processIndex].clock.GetWallTime(position.latestTime).Before(earliest.time)
+		return position.nextIndex > 0 && !p.limits[processIndex].getCommonTime(position.latestTime).Before(earliest.time)
 	})
 }

@@ -117,8 +117,10 @@ func TestStepBackAmongManyProcessesMatchesAFullSearch(t *testing.T) {
 		var expected target
 		for _, index := range replayer.selected {
 			lane := inspecttest.RequireValue(replayer.GetLane(ctx, index))
-			if mark := inspecttest.RequireValue(lane.FindMarkByTime(replayer.GetTime().UnixNano(), true)); mark != nil {
-				expected = slices.MaxFunc([]target{expected, newTarget(index, mark)}, compareTargetTimes)
+			if mark := inspecttest.RequireValue(lane.FindLastMark(func(monotonic int64) bool {
+				return replayer.limits[index].getCommonTime(monotonic).Before(replayer.stop.time)
+			})); mark != nil {
+				expected = slices.MaxFunc([]target{expected, replayer.newTarget(index, mark)}, compareTargetTimes)
 			}
 		}
 		if err := replayer.StepFleetBack(ctx, 1); err != nil || !slices.Equal(replayer.ListTargets(), []causal.AccessID{expected.AccessID}) {

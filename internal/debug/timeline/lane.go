@@ -29,9 +29,9 @@ type Lane struct {
 
 type laneChunk struct {
 	FirstAccess, LastAccess uint64
-	// Start is that of the first mark. End is the latest time of this and all earlier chunks.
-	Start, End int64
-	MarkCount  int
+	// Start and Monotonic are those of the first mark. End is the latest time of this and all earlier chunks.
+	Start, End, Monotonic int64
+	MarkCount             int
 	// ErrorTime is the time of the first error, or 0.
 	ErrorTime int64
 	// Accesses and Requests are compressed series of appendMark, in any order.
@@ -80,27 +80,17 @@ func (l *Lane) FindMark(accessNumber uint64, isBackward bool) (*Mark, error) {
 	return &marks[position], nil
 }
 
-// FindMarkByTime returns the first mark that starts after instant or, if isBackward is
-// true, the last that starts before it. It returns nil if there is none.
-func (l *Lane) FindMarkByTime(instant int64, isBackward bool) (*Mark, error) {
-	if isBackward {
-		instant--
-	}
-	index := sort.Search(len(l.Chunks), func(index int) bool { return l.Chunks[index].Start > instant })
-	if index == 0 && isBackward {
+// FindLastMark returns the last mark whose Monotonic isBefore accepts, or nil. isBefore must accept all times up to a limit.
+func (l *Lane) FindLastMark(isBefore func(monotonic int64) bool) (*Mark, error) {
+	index := sort.Search(len(l.Chunks), func(index int) bool { return !isBefore(l.Chunks[index].Monotonic) })
+	if index == 0 {
 		return nil, nil
-	} else if index == 0 {
-		return l.FindMark(0, false)
 	}
 	marks, err := l.Chunks[index-1].decodeMarks()
 	if err != nil {
 		return nil, err
 	}
-	last := &marks[max(sort.Search(len(marks), func(index int) bool { return marks[index].Start > instant }), 1)-1]
-	if isBackward {
-		return last, nil
-	}
-	return l.FindMark(last.Access+1, false)
+	return &marks[max(sort.Search(len(marks), func(index int) bool { return !isBefore(marks[index].Monotonic) }), 1)-1], nil
 }
 
 func compareMarkAccess(mark Mark, accessNumber uint64) int {

@@ -26,7 +26,7 @@ type chunkWriter struct {
 func (w *chunkWriter) addMark(mark *Mark) {
 	if number := mark.Access / accessesPerChunk; w.open == nil || w.open.FirstAccess/accessesPerChunk != number {
 		if w.closeChunk(); w.chunks[number] == nil {
-			w.chunks[number] = &laneChunk{FirstAccess: mark.Access, Start: mark.Start}
+			w.chunks[number] = &laneChunk{FirstAccess: mark.Access, Start: mark.Start, Monotonic: mark.Monotonic}
 		}
 		if w.open = w.chunks[number]; w.open.Accesses != nil {
 			w.encoded, _ = snappy.Decode(w.encoded[:cap(w.encoded)], w.open.Accesses) // closeChunk encoded it
@@ -34,7 +34,7 @@ func (w *chunkWriter) addMark(mark *Mark) {
 	}
 	chunk := w.open
 	if mark.Access < chunk.FirstAccess {
-		chunk.FirstAccess, chunk.Start = mark.Access, mark.Start
+		chunk.FirstAccess, chunk.Start, chunk.Monotonic = mark.Access, mark.Start, mark.Monotonic
 	}
 	if mark.Kind == MarkError && chunk.ErrorTime == 0 {
 		chunk.ErrorTime = mark.End
@@ -106,7 +106,8 @@ func (t *Timeline) writeAccessMarks(ctx context.Context, processIndex int, write
 
 func (t *Timeline) newMark(ctx context.Context, record *inspect.Record) (Mark, error) {
 	recorded := record.Access
-	mark := Mark{Access: record.AccessNumber, Start: recorded.GetEntryTime().UnixNano(), Thread: recorded.Entry.Thread, Kind: MarkOther, Call: recorded.Entry.Call}
+	mark := Mark{Access: record.AccessNumber, Start: recorded.GetEntryTime().UnixNano(), Monotonic: recorded.Entry.Time,
+		Thread: recorded.Entry.Thread, Kind: MarkOther, Call: recorded.Entry.Call}
 	if mark.End = mark.Start; recorded.Exit != nil {
 		mark.End += recorded.Exit.Time - recorded.Entry.Time
 	}

@@ -30,10 +30,12 @@ const (
 type Mark struct {
 	Access     uint64
 	Start, End int64
-	Thread     uint32
-	Kind       string
-	Call       event.Call
-	Label      string
+	// Monotonic is Start by the CLOCK_MONOTONIC of the host.
+	Monotonic int64
+	Thread    uint32
+	Kind      string
+	Call      event.Call
+	Label     string
 	// A request to a hidden component has a ChannelID. ReplyTime is 0 without a reply.
 	ChannelID uint64
 	ReplyTime int64
@@ -54,14 +56,14 @@ func (m *Mark) addRequest(request *Mark) {
 
 var markKinds = [...]string{MarkOther, MarkSend, MarkRead, MarkWrite, MarkRequest, MarkOutput, MarkError}
 
-const markNumberCount = 10
+const markNumberCount = 11
 
 // appendMark encodes markNumberCount varints, of which the last is the size of the label, and the label.
 // A lane has hundreds of thousands of marks, for which gob took a fifth of the time to build it.
 func appendMark(encoded []byte, mark *Mark) []byte {
 	for _, number := range [markNumberCount]uint64{
 		mark.Access, uint64(mark.Start), uint64(mark.End - mark.Start), uint64(mark.Thread), uint64(slices.Index(markKinds[:], mark.Kind)),
-		uint64(mark.Call), mark.ChannelID, uint64(mark.ReplyTime), uint64(mark.Outcome), uint64(len(mark.Label)),
+		uint64(mark.Call), mark.ChannelID, uint64(mark.ReplyTime), uint64(mark.Outcome), uint64(mark.Monotonic), uint64(len(mark.Label)),
 	} {
 		encoded = binary.AppendUvarint(encoded, number)
 	}
@@ -80,13 +82,14 @@ func decodeMarks(encoded []byte) (marks []Mark, _ error) {
 			}
 			numbers[index], encoded = number, encoded[size:]
 		}
-		kindIndex, labelSize := numbers[4], numbers[9]
+		kindIndex, labelSize := numbers[4], numbers[10]
 		if kindIndex >= uint64(len(markKinds)) || labelSize > uint64(len(encoded)) {
 			return nil, errInvalidMark
 		}
 		marks = append(marks, Mark{
 			Access: numbers[0], Start: int64(numbers[1]), End: int64(numbers[1] + numbers[2]), Thread: uint32(numbers[3]), Kind: markKinds[kindIndex],
-			Call: event.Call(numbers[5]), ChannelID: numbers[6], ReplyTime: int64(numbers[7]), Outcome: protocol.Outcome(numbers[8]), Label: string(encoded[:labelSize]),
+			Call: event.Call(numbers[5]), ChannelID: numbers[6], ReplyTime: int64(numbers[7]), Outcome: protocol.Outcome(numbers[8]), Monotonic: int64(numbers[9]),
+			Label: string(encoded[:labelSize]),
 		})
 		encoded = encoded[labelSize:]
 	}
