@@ -25,4 +25,6 @@ A gate can still be needlessly late if the lookaheads of a window exceed 64 time
 It takes the requests of one send as one effect, and does not know that two sends on one connection take effect in order.
 
 **Test.** `TestGateMovesToTheReplyOnlyForARemainingCycle`, `TestChainOfEffectsShowsAnOvertaking`, `TestAccessThatNeverReturnsIsGatedAtItsEntry`, `TestPeerOrderEdgeIsJudgedByTheOrderOfItsSends`.
-- **Fault check:** its concurrent writers have one thread each, so it keeps the check that accepts no edge at a later reply. So do the tests of the workers.
+
+**Fault check.** Its concurrent writers have one thread each, so it accepts no edge between processes at a later reply, and neither do the tests of workers.
+Going back to `CheckTrace` for that failed three scenarios in a full CI run: it also rejects an edge into a script's last access, which has no exit. `CheckTraceWithResults` accepts only that.

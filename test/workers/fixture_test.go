@@ -138,7 +138,10 @@ func (f *fleet) requireSameResult(replay driver.Replay, trace string, scriptCoun
 	for index, script := range f.recorded.Scripts[:scriptCount] {
 		requireNoError(f.t, replay.CheckScript(loadgen.GetScriptName(index), script))
 	}
-	verdict, err := tracecheck.CheckTrace(strings.NewReader(trace), strings.NewReader(f.edges))
+	listAccesses := func(accessRange string) ([]byte, error) {
+		return []byte(f.RequireSuccess("dump", loadRun, "--json", accessRange)), nil
+	}
+	verdict, err := tracecheck.CheckTraceWithResults(listAccesses, strings.NewReader(trace), strings.NewReader(f.edges))
 	if err != nil || verdict.ViolationCount > 0 || verdict.DirectCount == 0 {
 		f.t.Fatalf("the trace check gave %+v and %v", verdict, err)
 	}

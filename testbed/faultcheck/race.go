@@ -111,7 +111,11 @@ func (r raceJudge) checkReplay(ctx context.Context, edges []driver.Edge, names [
 	for _, edge := range edges {
 		_ = json.NewEncoder(&lines).Encode(edge) // neither the type nor the buffer can fail
 	}
-	result, err := tracecheck.CheckTrace(bytes.NewReader(trace), &lines)
+	listAccesses := func(accessRange string) ([]byte, error) {
+		listing, err := r.Client.NewCommand("dump", r.recording, "--json", accessRange).RunSuccessfully(ctx)
+		return []byte(listing.Stdout), err
+	}
+	result, err := tracecheck.CheckTraceWithResults(listAccesses, bytes.NewReader(trace), &lines)
 	if err != nil || result.ViolationCount > 0 {
 		r.verdict.addViolation(Order, "%s, in %s: %+v, error %v", description, directory, result, err)
 	}

@@ -62,7 +62,7 @@ func (c *checker) readPage(first accessID) ([]listedAccess, error) {
 // findReply returns the first access up to lastAccess in which the thread of send received from the same peer, or 0.
 func (c *checker) findReply(send accessID, lastAccess uint32) uint32 {
 	expected := c.findAccess(send)
-	if expected.peer == "" || expected.hasReceived {
+	if !c.usesReplies || expected.peer == "" || expected.hasReceived {
 		return 0
 	}
 	expected.hasReceived = true

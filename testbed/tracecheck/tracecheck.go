@@ -115,6 +115,7 @@ type checker struct {
 	// lateEdges do not claim to hold the exit of their targets.
 	lateEdges    []gatedEdge
 	listAccesses AccessLister
+	usesReplies  bool
 	// pages has pageSize accesses by the first of them.
 	pages     map[accessID][]listedAccess
 	listError error
@@ -128,10 +129,18 @@ func CheckTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, erro
 	return CheckTraceWithReplies(nil, trace, edges, orderTraces...)
 }
 
-// CheckTraceWithReplies is like CheckTrace, but with listAccesses it can accept a request that another process has overtaken,
-// and an edge to an access that never returns.
+// CheckTraceWithResults is like CheckTrace, but with listAccesses it can accept an edge to an access that never returns.
+func CheckTraceWithResults(listAccesses AccessLister, trace, edges io.Reader) (Verdict, error) {
+	return (&checker{listAccesses: listAccesses}).checkTrace(trace, edges)
+}
+
+// CheckTraceWithReplies is like CheckTraceWithResults, but can also accept a request that another process has overtaken.
 func CheckTraceWithReplies(listAccesses AccessLister, trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
-	c := &checker{indexes: map[string]uint32{}, listAccesses: listAccesses}
+	return (&checker{listAccesses: listAccesses, usesReplies: true}).checkTrace(trace, edges, orderTraces...)
+}
+
+func (c *checker) checkTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
+	c.indexes = map[string]uint32{}
 	if err := forEachLine(io.MultiReader(orderTraces...), c.addOrderLine); err != nil {
 		return Verdict{}, fmt.Errorf("trace of threaded processes: %w", err)
 	}

@@ -145,6 +145,17 @@ func TestChainOfEffectsShowsAnOvertaking(t *testing.T) {
 	}
 }
 
+func TestCheckWithResultsAcceptsNoOvertaking(t *testing.T) {
+	const trace = "a:1 a:1. a:2 a:2. b:1 b:1. b:2 b:2. a:3 a:3."
+	edges := formatEdge("a:2", "b:1", "b:1", "entry") + formatEdge("b:2", "a:1", "a:3", "exit")
+	if verdict, err := CheckTraceWithReplies(newAccessLister(3), formatTrace(trace), strings.NewReader(edges)); err != nil || verdict.ViolationCount != 0 {
+		t.Errorf("with replies: got %+v and %v, expected no violation", verdict, err)
+	}
+	if verdict, err := CheckTraceWithResults(newAccessLister(3), formatTrace(trace), strings.NewReader(edges)); err != nil || verdict.ViolationCount != 1 {
+		t.Errorf("with results: got %+v and %v, expected one violation", verdict, err)
+	}
+}
+
 func TestOvertakingExcusesNoOtherCycleOrLateGate(t *testing.T) {
 	const serial = "a:1 a:1. a:2 a:2. a:3 a:3. b:1 b:1. b:2 b:2. b:3 b:3. a:4 a:4. a:5 a:5."
 	forward := formatEdge("a:3", "b:1", "b:1", "entry")
