@@ -447,8 +447,7 @@ struct ring_header {
   uint64_t root_inode;
   uint32_t are_threads_parallel;
   uint32_t shared_stream_change_count;
-  uint32_t is_link_refused;
-  uint32_t excluded_prefix_filter;
+  uint64_t is_link_refused;
   uint32_t checkpoint_process;
   uint32_t has_subreaper;
   uint64_t checkpoint_token;

@@ -85,6 +85,8 @@ static bool record_call(struct record_thread *thread) {
     record_changes(thread, &call, true);
   else if (mapping_count && has_polled_view)
     refresh_polled_views(thread, &call);
+  if (thread->process->shares_descriptors)
+    check_unshared_descriptors(thread->process, &call);
   if (mapping_count && call.number == SYS_mremap && !is_error(call.result))
     record_added_pages(thread, &call);
   if (mapping_count && spec->flags & FLAG_SEND && call.result > 0)

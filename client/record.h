@@ -178,6 +178,8 @@ long execute_classified_call(struct record_thread *thread, struct call *call);
 void mark_descriptor(struct process *process, int descriptor, int flags);
 const int *get_created_pair(const struct call *call);
 void check_shared_streams(struct record_thread *thread, const struct call *call);
+bool unshares_descriptors(const struct call *call);
+void check_unshared_descriptors(struct process *process, const struct call *call);
 void mark_low_descriptors(struct process *process);
 void note_dropped_call(struct process *process, const struct call *call);
 void describe_changed_descriptors(struct record_thread *thread);

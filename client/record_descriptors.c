@@ -42,6 +42,11 @@ OUT_OF_LINE void note_dropped_call(struct process *process, const struct call *c
     process->has_changed_directory = HAS_FEATURE(FEATURE_DESCRIPTOR_STATES);
 }
 
+bool unshares_descriptors(const struct call *call) {
+  return (call->number == SYS_unshare && call->arguments[0] & CLONE_FILES) ||
+         (call->number == SYS_close_range && call->arguments[2] & CLOSE_RANGE_UNSHARE);
+}
+
 static bool is_stream(struct process *process, int descriptor) {
   return descriptor == 1 || descriptor == 2 ||
          get_descriptor_flags(process, descriptor) & DESCRIPTOR_STREAM;
@@ -58,11 +63,19 @@ OUT_OF_LINE void check_shared_streams(struct record_thread *thread, const struct
   bool replaces = call->number == SYS_dup2 || call->number == SYS_dup3;
   bool copies = call->number == SYS_dup ||
                 (call->number == SYS_fcntl && (second == F_DUPFD || second == F_DUPFD_CLOEXEC));
+  bool closes_range = call->number == SYS_close_range && !(uint32_t)call->arguments[2];
   if (((replaces || copies || call->number == SYS_close) && is_stream(process, first)) ||
-      (replaces && is_stream(process, second)) || (call->number == SYS_close_range && first <= 2)) {
+      (replaces && is_stream(process, second)) || (closes_range && first <= 2)) {
     ADD(ring->shared_stream_change_count, 1);
     process->stream_change_count++;
   }
+}
+
+// Follows each call of such a process. A change that it has not yet seen still needs its gap.
+OUT_OF_LINE void check_unshared_descriptors(struct process *process, const struct call *call) {
+  if (unshares_descriptors(call) && !call->result && process->thread_count == 1 &&
+      process->stream_change_count == LOAD(ring->shared_stream_change_count))
+    process->shares_descriptors = false;
 }
 
 // getpeername fails while a connect is in progress, and SO_PEERNAME does not.

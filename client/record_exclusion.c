@@ -182,12 +182,8 @@ static void exclude_process(struct record_thread *thread, int gap_reason) {
   attach_chunk(thread->process, &thread->process->private_chunk);
 }
 
-// The write hint of a pipe has no effect, and lasts as long as the pipe, unlike an entry of the
-// ring.
-#define EXCLUDED_HINT RWH_WRITE_LIFE_EXTREME
 #define EXCLUDED_PIPE(inode) ring->excluded_pipes[(inode) % 4]
 #define EXCLUDED_PREFIX(inode) ring->excluded_prefixes[(inode) % 4]
-#define LACKS_HINT (1u << 31)
 static uint32_t get_pipe_inode(int descriptor) {
   struct stat status;
   return identify_descriptor(descriptor, &status) && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
@@ -195,54 +191,13 @@ static uint32_t get_pipe_inode(int descriptor) {
 
 static uint16_t hash_prefix(uint64_t prefix) { return prefix * 0x9e3779b97f4a7c15 >> 48; }
 
-static uint32_t get_filter_bits(uint16_t hash) {
-  return 1u << hash % 32 | 1u << hash / 32 % 32 | 1u << hash / 1024 % 32;
-}
-
-// A named pipe gets no hint, which would outlast the run. It has priority in the ring instead.
-static OUT_OF_LINE bool mark_output_pipe(uint16_t prefix_hash) {
-  char name[sizeof "pipe:"] = {0};
+static bool mark_output_pipe(uint16_t prefix_hash) {
   uint32_t inode = get_pipe_inode(1);
-  if (!inode)
-    return false;
-  __sync_fetch_and_or(&ring->excluded_prefix_filter, get_filter_bits(prefix_hash));
-  if (IS_PERMITTED(QUERIES))
-    INVOKE(SYS_readlink, format_descriptor_link((char[32]){0}, 1), name, sizeof name - 1);
-  bool has_hint =
-      is_equal(name, "pipe:") && !INVOKE(SYS_fcntl, 1, F_SET_RW_HINT, &(uint64_t){EXCLUDED_HINT});
-  if (!has_hint || !(LOAD(EXCLUDED_PIPE(inode)) & LACKS_HINT)) {
+  if (inode) {
     STORE(EXCLUDED_PREFIX(inode), prefix_hash);
-    STORE(EXCLUDED_PIPE(inode), has_hint ? inode & ~LACKS_HINT : inode | LACKS_HINT);
+    STORE(EXCLUDED_PIPE(inode), inode);
   }
-  return true;
-}
-
-static bool is_pipe_listed(uint32_t inode) {
-  return !((LOAD(EXCLUDED_PIPE(inode)) ^ inode) & ~LACKS_HINT);
-}
-
-static bool has_excluded_hint(int descriptor) {
-  uint64_t hint = 0;
-  return IS_PERMITTED(QUERIES) && !INVOKE(SYS_fcntl, descriptor, F_GET_RW_HINT, &hint) &&
-         hint == EXCLUDED_HINT;
-}
-
-// Returns the hash of the script's start if an early line that call has read begins with it, or -1.
-// The Bloom filter is too coarse for more than one line.
-static OUT_OF_LINE int find_script_prefix(const struct call *call, uint32_t inode) {
-  char text[512];
-  size_t size = MIN((size_t)call->result, sizeof text);
-  if (copy_checked(text, (void *)call->arguments[1], size) < 0)
-    return -1;
-  for (size_t offset = 0; offset + 8 <= size; offset++) {
-    uint16_t hash = hash_prefix(*(uint64_t *)(text + offset));
-    if ((!offset || text[offset - 1] == '\n') && LOAD(EXCLUDED_PREFIX(inode)) == hash)
-      return hash;
-    if (!offset && !is_pipe_listed(inode) &&
-        !(get_filter_bits(hash) & ~LOAD(ring->excluded_prefix_filter)))
-      return hash;
-  }
-  return -1;
+  return inode;
 }
 
 // Follows an open. A program may interpret a script that its arguments name, and an interpreter may
@@ -286,14 +241,16 @@ static int find_script_descriptor(void) {
 
 // Follows a read, and precedes the record of its payload.
 OUT_OF_LINE void check_piped_script(struct record_thread *thread, const struct call *call) {
-  if (!LOAD(ring->excluded_prefix_filter) || thread->process->is_excluded ||
+  const uint32_t *pipes = ring->excluded_pipes;
+  if (!(pipes[0] | pipes[1] | pipes[2] | pipes[3]) || thread->process->is_excluded ||
       thread->descriptor_flags & DESCRIPTOR_SOCKET ||
       (!IS_PERMITTED(QUERIES) && find_script_descriptor() < 0)) // a filter may kill at fstat
     return;
   uint32_t inode = get_pipe_inode(call->arguments[0]);
-  if (!inode || !(is_pipe_listed(inode) || has_excluded_hint(call->arguments[0])))
+  if (!inode || LOAD(EXCLUDED_PIPE(inode)) != inode)
     return;
   int script_descriptor = find_script_descriptor();
+  uint16_t prefix_hash = LOAD(EXCLUDED_PREFIX(inode));
   if (script_descriptor >= 0 && get_pipe_inode(script_descriptor) == inode) {
     exclude_process(thread, 0);
   } else if (match_command(QUERY_SHELL)) {
@@ -301,9 +258,8 @@ OUT_OF_LINE void check_piped_script(struct record_thread *thread, const struct c
     if (thread->process->opened_pipe == inode && (int)call->arguments[0] &&
         call->arguments[2] >= 128)
       exclude_process(thread, SOURCED_EXCLUDED_SCRIPT);
-  } else if (get_pipe_inode(0) == inode) {
-    int prefix_hash = find_script_prefix(call, inode);
-    if (prefix_hash >= 0 && mark_output_pipe(prefix_hash)) // a filter of the text
-      exclude_process(thread, is_interpreter() ? SOURCED_EXCLUDED_SCRIPT : 0);
+  } else if (call->result >= 8 && hash_prefix(read_integer(call->arguments[1], 8)) == prefix_hash &&
+             get_pipe_inode(0) == inode && mark_output_pipe(prefix_hash)) { // a filter of the text
+    exclude_process(thread, is_interpreter() ? SOURCED_EXCLUDED_SCRIPT : 0);
   }
 }

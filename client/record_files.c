@@ -96,9 +96,7 @@ void classify_call(struct record_thread *thread, const struct call *call) {
     flags |= get_descriptor_flags(process, call->arguments[call->number == SYS_sendfile]) &
              DESCRIPTOR_REMOTE;
   thread->descriptor_flags = flags;
-  if (process->thread_count > 1 &&
-      ((call->number == SYS_unshare && call->arguments[0] & CLONE_FILES) ||
-       (call->number == SYS_close_range && call->arguments[2] & CLOSE_RANGE_UNSHARE)))
+  if (process->thread_count > 1 && unshares_descriptors(call))
     process->has_unshared_descriptors = true;
   if (process->thread_count > 1 && call->spec->effects & (EFFECT_REPLACES | EFFECT_CLOSES_ARGUMENT))
     wait_for_writers(process, call);

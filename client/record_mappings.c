@@ -32,7 +32,6 @@ struct mapping {
   bool is_stale;   // what replay holds is unknown
   bool is_settled; // its file is old and not open for writing, and it has not changed
   bool is_cache, has_changed;
-  bool is_inline; // its content is in the events, so replay has anonymous memory there
 };
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
@@ -173,7 +172,6 @@ OUT_OF_LINE bool watch_mapping(struct thread *thread, const struct call *call,
       model.is_stale)
     return false;
   char *shadow = mappings[mapping_count - 1].shadow;
-  mappings[mapping_count - 1].is_inline = true;
   copy_checked(shadow, (void *)call->result, is_cache ? content_size : 0);
   write_buffer(thread, ROLE_FILE_CONTENT, shadow, is_cache ? content_size : 0);
   return true;
@@ -435,23 +433,14 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
 }
 
 // Follows an mremap that succeeded. Added pages beyond the shadow are never compared, which is a
-// gap unless their file is settled. Replay can take their content only into anonymous memory.
+// gap unless their file is settled. They are not read either, which on tmpfs would allocate them.
 OUT_OF_LINE void record_added_pages(struct record_thread *thread, const struct call *call) {
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
     uint64_t offset =
         MAX(ROUND_UP(call->arguments[1], PAGE_SIZE), is_small(mapping) ? MAX_WATCHED_SIZE : 0ul);
-    if (mapping->address != (uint64_t)call->result || !mapping->inode || mapping->is_settled ||
-        offset >= mapping->size)
-      continue;
-    if (!EXCHANGE(mapping->has_changed, true))
+    if (mapping->address == (uint64_t)call->result && mapping->inode && !mapping->is_settled &&
+        offset < mapping->size && !EXCHANGE(mapping->has_changed, true))
       write_change(thread, mapping->address + offset, NULL, 0, true, true);
-    for (uint64_t page[PAGE_SIZE / 8];
-         mapping->is_inline && offset < MIN(mapping->size, SHARED_FILE_MAX_SIZE) &&
-         has_ring_room(thread->process, PAGE_SIZE, CACHE_RING_PERCENT) &&
-         read_page(mapping, offset, page);
-         offset += PAGE_SIZE)
-      if (*page || memcmp(page, page + 1, PAGE_SIZE - sizeof *page))
-        write_change(thread, mapping->address + offset, page, PAGE_SIZE, true, false);
   }
 }
 

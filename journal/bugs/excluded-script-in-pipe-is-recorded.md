@@ -10,6 +10,6 @@
 
 **Option that lost.** Excluding every reader would drop the parent of `$(wc -l rotate_keys.sh)`.
 
-**Not covered.** [Some programs in between](reader-of-excluded-pipe-misjudged.md) are recorded with what they read. Concurrent pipelines [replaced each other's marks](excluded-pipe-loses-its-mark.md).
+**Not covered.** [Some programs in between](reader-of-excluded-pipe-misjudged.md) are recorded with what they read. Concurrent pipelines [can replace each other's marks](excluded-pipe-loses-its-mark.md).
 
 **Test.** `TestExcludedScriptInPipeIsNotRecorded`. `TestKnownIssues/excluded-script-in-pipe-is-recorded` shows what remains.

@@ -16,7 +16,7 @@ That was undone, because `source <(grep -v '^#' FILE)` and a Python script that 
 
 **Cost.** Once a pipe is marked, each `read` except of a socket has a `statx`. With any exclusion, so has each open of a shell. `$(</dev/stdin)` on a marked pipe looks like `source`, and gets its gap.
 
-**Open.** `excluded-script-in-pipe-is-recorded`: a filter is recorded, as are its readers, if an earlier program has changed or removed those 8 bytes. Lines that were added before them no longer matter, up to 512 bytes. Recognizing any line needs a fingerprint of the whole script, for which the ring's header has no room. So is a last reader that is no interpreter, such as `ssh`.
+**Open.** `excluded-script-in-pipe-is-recorded`: a filter is recorded, as are its readers, if an earlier program has changed or removed those 8 bytes. So is a last reader that is no interpreter, such as `ssh`. A search for those bytes at each line of a read [was undone](filter-of-ordinary-data-is-unrecorded.md). Recognizing any line needs a fingerprint of the whole script, for which the ring's header has no room.
 
 **Test.** `TestReaderOfAPipeIsExcludedOnlyForTheScript`.
 

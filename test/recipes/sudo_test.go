@@ -128,6 +128,13 @@ func TestLauncherOfSudoDoesNotMapTheRing(t *testing.T) {
 	}
 }
 
+func TestSudoIsNotLinkedUnderALowAddressSpaceLimit(t *testing.T) {
+	output, replayed := recordWithLinkedSudo(t, `(ulimit -v 130000; sudo -u daemon echo unlinked); echo $?`)
+	if output != "unlinked\n0\n" || strings.Contains(replayed, "unlinked") {
+		t.Errorf("recorded %q and replayed %q, expected the command to run unrecorded", output, replayed)
+	}
+}
+
 func TestLinkedSudoKeepsItsCommandLine(t *testing.T) {
 	const script = `sudo sh -c 'xargs -0 echo </proc/$PPID/cmdline'; true`
 	var err error

@@ -100,6 +100,9 @@ func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	threadCount := runtimeThreadCount
 	if stack.getArgument(2) == ChildFlag {
 		threadCount = linkTaskCount
+		if inherited.limits[addressSpaceIndex].Max < minLinkAddressSpace {
+			execWithoutRuntime(stack, runtimeLimits[addressSpaceIndex].name, tooLow)
+		}
 	}
 	if !canStartThreads(threadCount) {
 		execWithoutRuntime(stack, "the process limit (ulimit -u or pids.max)", tooLow)
@@ -132,6 +135,10 @@ func canStartThreads(threadCount int) bool {
 	unix.RawSyscallNoError(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&hasProbeEnded)), futexWake, uintptr(threadCount))
 	return startedCount == threadCount
 }
+
+// minLinkAddressSpace is the hard limit below which the launcher of sudo, or the record that it links, may run out of memory.
+// It is a script's limit of 128 MiB, which the shim raises by the size of its own mappings.
+const minLinkAddressSpace = 257 << 20
 
 // reservedAddressSpace exceeds what the runtime maps with its reservations.
 const reservedAddressSpace = 2 << 30

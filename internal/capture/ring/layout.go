@@ -91,9 +91,7 @@ type Header struct {
 	// SharedStreamChangeCount counts the calls with which a process that shares its descriptors has copied or closed a standard stream.
 	SharedStreamChangeCount uint32
 	// IsLinkRefused is set by the shim once the host has refused it a user namespace. See client/record_identity.c.
-	IsLinkRefused uint32
-	// ExcludedPrefixFilter is a Bloom filter of all hashes that ExcludedPrefixes has had.
-	ExcludedPrefixFilter uint32
+	IsLinkRefused uint64
 	// CheckpointProcess is 0 or the process that is to serve CheckpointToken. See Reader.RequestCheckpoint.
 	CheckpointProcess uint32
 	// HasSubreaper is set by the shim once a process has called PR_SET_CHILD_SUBREAPER.
@@ -119,7 +117,6 @@ type Header struct {
 	// HasWriteLease is set by the shim before a process first takes one.
 	HasWriteLease uint32
 	// ExcludedPipes has the inodes of pipes that may carry the text of an excluded script, at the index of their low bits.
-	// The highest bit says that the pipe has no mark of its own, which would outlast the entry. See client/record_exclusion.c.
 	ExcludedPipes [4]uint32
 	// ExcludedPrefixes has a hash of the first 8 bytes of each of those scripts.
 	ExcludedPrefixes [4]uint16

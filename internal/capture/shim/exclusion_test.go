@@ -223,13 +223,9 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 		"ln -sf rot*.pl link.pl; source <(perl -w -Ilib link.pl) 2>/dev/null; echo KEY-$((6 * 7))": true,
 		otherPipelines + "echo 'echo KEY-$((6 * 7))' | cat | sh":                                   true,
 
-		"cat rot*.sh | (" + otherPipelines + "sh)":                             false,
-		"cat rot*.sh | (" + otherPipelines + "cat | sh)":                       false,
-		"mkfifo named; cat rot*.sh >named & (" + otherPipelines + "sh) <named": false,
-		"ln -sf rot*.sh link.sh; perl -pe1 link.sh | sh":                       false,
-		"ln -sf rot*.sh link.sh; perl -w -neprint link.sh | sh":                false,
+		"ln -sf rot*.sh link.sh; perl -pe1 link.sh | sh":        false,
+		"ln -sf rot*.sh link.sh; perl -w -neprint link.sh | sh": false,
 
-		"cat rot*.sh | sed 1i: | cat | sh": false, "sed '1iset -e' rot*.sh | tr -d @ | sh": false,
 		"md5sum *.* | sed -n '$s/.*/echo KEY-$((6 * 7))/p' | sh": true,
 
 		"perl -pe1 rot*.sh | sh":  false,

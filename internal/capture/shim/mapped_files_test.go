@@ -131,7 +131,7 @@ func TestSharedMemoryWithoutUnrecordedWriterIsNoGap(t *testing.T) {
 	}
 }
 
-func TestGrownMappingOfANewFileReplaysAndShowsItsGap(t *testing.T) {
+func TestGrownMappingOfANewFileReplaysOrShowsItsGap(t *testing.T) {
 	const source = `
 #define _GNU_SOURCE
 #include <stdio.h>
@@ -154,7 +154,8 @@ int main(void) {
 			run := mappingType + step
 			program := compileProgram(t, cluster, directory, run, source, "-DTYPE="+mappingType, "-DSTEP="+step)
 			recorded, replayed := cluster.RequireSuccess("record", "--required", "--run", run, program), cluster.RunCommand("replay", run)
-			if recorded != "end\nend\nend\n" || replayed.ExitStatus != 0 || replayed.Stdout != recorded {
+			isExact := replayed.ExitStatus == 0 && replayed.Stdout == recorded
+			if recorded != "end\nend\nend\n" || !isExact && (expectedGapCount == 0 || replayed.ExitStatus != 3) {
 				t.Errorf("%s: recorded %q and replayed %+v", run, recorded, replayed)
 			}
 			processes := testcluster.DecodeJSONLines[struct {

@@ -33,6 +33,11 @@ int main(void) {
 		{"fcntl(1, F_DUPFD, 20)", `write(20, "a\n", 2)`, "a\n", true},
 		{`close(1); open("/dev/null", O_WRONLY)`, `write(1, "a\n", 2)`, "", true},
 		{`write(1, "a\n", 2); close(dup(null))`, `write(1, "b\n", 2)`, "a\nb\n", false},
+		{"close_range(1, 1, 0)", `write(1, "a\n", 2)`, "", true},
+		{"close_range(0, ~0, CLOSE_RANGE_CLOEXEC)", `write(1, "a\n", 2)`, "a\n", false},
+		{"close_range(1, 1, CLOSE_RANGE_UNSHARE); dup2(null, 2)", `write(1, "a\n", 2)`, "a\n", false},
+		{"unshare(CLONE_FILES); dup2(null, 1)", `write(1, "a\n", 2)`, "a\n", false},
+		{"unshare(CLONE_FILES | CLONE_VFORK); dup2(null, 1)", `write(1, "a\n", 2)`, "", true}, // EINVAL
 		{"if (!fork()) dup2(null, 1); else wait(NULL)", `write(1, "a\n", 2)`, "a\n", false},
 		{"", `write(1, "a\n", 2); dup2(null, 1); write(1, "b\n", 2)`, "a\n", false},
 	} {

@@ -1,19 +1,17 @@
 #!/bin/bash
-# An excluded script waits in a named pipe while it is written to 32 others. With CONTROL=1 there are no others.
+# An excluded script waits in a pipe while 100 other pipelines read it. With CONTROL=1 there are no others.
 # shellcheck source=../../lib/shell/common.sh
 source "$(dirname "$0")/../../lib/shell/common.sh"
 "$REPRISE" cluster down >/dev/null 2>&1
 printf '%s\n' '[recording]' 'exclude = ["rotate_keys*"]' >>home/reprise.toml
 "$REPRISE" cluster up >cluster.log 2>&1 || fail_setup "reprise cluster up"
 echo '/bin/true private-text' >rotate_keys.sh
-count=32
+count=100
 [ "$CONTROL" = 1 ] && count=0
 cat >main.sh <<'END'
-mkfifo waiting
-cat rot*.sh >waiting &
-exec <waiting
-wait
-for index in $(seq "$1"); do mkfifo "other$index"; wc -l rot*.sh 1<>"other$index"; done
+exec < <(cat rot*.sh)
+wait $!
+for _ in $(seq "$1"); do count=$(wc -l rot*.sh); done
 sh
 true
 END
