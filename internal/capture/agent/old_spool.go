@@ -72,6 +72,8 @@ func (s *stream) selectSpoolAction(ctx context.Context, file *spoolFile) (spoolA
 	// The origin of a refusal is its own stream, which is absent until the file is sent. It marks a gap and has no events.
 	case err != nil || state == quorum.StreamPresent || isRefusalStream(file.origin) || file.isReleased():
 		return spoolSend, err
+	case file.isHeld(): // the tombstone that an earlier agent saw may have been lost with its group
+		return spoolHold, nil
 	}
 	mayBeRemoved, err := s.stores.MayHaveForgotten(ctx, file.writeTime, file.epochs)
 	if mayBeRemoved {
@@ -94,6 +96,8 @@ func (s *stream) selectActionAfterRemoval(ctx context.Context, file *spoolFile) 
 		return spoolHold, err
 	}
 }
+
+func (f *spoolFile) isHeld() bool { return strings.HasSuffix(f.path, heldspool.HeldSuffix) }
 
 func (f *spoolFile) isReleased() bool { return strings.HasSuffix(f.path, heldspool.ReleasedSuffix) }
 

@@ -12,6 +12,7 @@ import (
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
+	"reprise/testbed/knownissue"
 )
 
 // backUpGroup returns a function that restores the group with groupIndex to its present state.
@@ -40,11 +41,8 @@ func backUpGroup(t *testing.T, cluster *storetest.Cluster, groupIndex int) (rest
 	}
 }
 
-func TestSpoolIsHeldBetweenTheRestoresOfTwoGroups(t *testing.T) {
-	const runCount = 16 // so that each group has the stream of some
-	cluster := storetest.StartGroups(t, 2, nil)
-	u, admin := &uploader{stores: cluster.NewClient(pki.RoleAgent)}, cluster.NewClient(pki.RoleAdmin)
-	var runs []string
+// saveOrigins creates runCount runs, each with the stream "origin" and its witness.
+func (u *uploader) saveOrigins(t *testing.T, runCount int) (runs []string) {
 	for index := range runCount {
 		runs = append(runs, fmt.Sprint("run", index))
 		writer, err := u.stores.OpenRegistrationStream(runs[index], "origin")
@@ -57,6 +55,14 @@ func TestSpoolIsHeldBetweenTheRestoresOfTwoGroups(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	return runs
+}
+
+func TestSpoolIsHeldBetweenTheRestoresOfTwoGroups(t *testing.T) {
+	const runCount = 16 // so that each group has the stream of some
+	cluster := storetest.StartGroups(t, 2, nil)
+	u, admin := &uploader{stores: cluster.NewClient(pki.RoleAgent)}, cluster.NewClient(pki.RoleAdmin)
+	runs := u.saveOrigins(t, runCount)
 	requireAction := func(run, description string, file *spoolFile, expected spoolAction) {
 		t.Helper()
 		file.origin, file.writeTime = "origin", time.Now()
@@ -92,5 +98,38 @@ func TestSpoolIsHeldBetweenTheRestoresOfTwoGroups(t *testing.T) {
 	restoreSecond()
 	for _, run := range runs {
 		requireAction(run, "after the second restore", &spoolFile{isRecovered: true}, spoolSend)
+		requireAction(run, "that was held", &spoolFile{isRecovered: true, path: heldspool.HeldSuffix}, spoolSend)
 	}
+}
+
+func TestHeldSpoolOfAnAbsentStreamStaysHeld(t *testing.T) {
+	s := &stream{uploader: &uploader{stores: storetest.StartGroups(t, 2, nil).NewClient(pki.RoleAgent)}, run: "run"}
+	for suffix, expected := range map[string]spoolAction{"": spoolSend, heldspool.HeldSuffix: spoolHold, heldspool.ReleasedSuffix: spoolSend} {
+		file := &spoolFile{path: "1.segments" + suffix, origin: "origin", writeTime: time.Now(), isRecovered: true}
+		if actual := s.waitForSpoolAction(t.Context(), file); actual != expected {
+			t.Errorf("the action for %s is %d, expected %d", file.path, actual, expected)
+		}
+	}
+}
+
+func TestSpoolIsKeptBetweenTheRestoresOfThreeGroups(t *testing.T) {
+	const runCount = 48 // so that the first group has neither the stream nor the witness of some
+	cluster := storetest.StartGroups(t, 3, nil)
+	u, admin := &uploader{stores: cluster.NewClient(pki.RoleAgent)}, cluster.NewClient(pki.RoleAdmin)
+	runs := u.saveOrigins(t, runCount)
+	restoreFirst := backUpGroup(t, cluster, 0)
+	for _, run := range runs {
+		if err := admin.Remove(t.Context(), run); err != nil {
+			t.Fatal(err)
+		}
+	}
+	restoreFirst()
+	var err error
+	for _, run := range runs {
+		file := &spoolFile{origin: "origin", writeTime: time.Now(), isRecovered: true}
+		if (&stream{uploader: u, run: run}).waitForSpoolAction(t.Context(), file) == spoolDiscard {
+			err = fmt.Errorf("the spool file of %s is discarded before the restore of its group", run)
+		}
+	}
+	knownissue.ExpectFailure(t, "spool-lost-between-restores", "is discarded", err)
 }
