@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -174,14 +173,12 @@ func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Durat
 	var combined []driver.Recording
 	seals.Go(func() { combined, _ = driver.Query[driver.Recording](ctx, l.Admin, "seal", "all-"+run, "--runs", run) })
 	time.Sleep(delay)
-	notices, err := l.removeRunWithNotices(ctx, run, marker)
-	if err != nil {
+	if err := l.removeRun(ctx, run, marker); err != nil {
 		return err
 	}
 	// If the agent saved the script's end after the removal and that remainder was then combined, it is kept, as documented.
-	// The first rm must have announced the remainder. The agent's log shows that the first removal took effect.
-	// A gap does not: a running script has one, and a remainder may have none.
-	if seals.Wait(); waitsForEnd || len(combined) == 0 || !strings.Contains(notices, "has not ended") || !l.agent.hasLogLine("was removed", strconv.Quote(run)) {
+	// The agent's log shows that the first removal took effect. A gap does not: a running script has one, and a remainder may have none.
+	if seals.Wait(); waitsForEnd || len(combined) == 0 || !l.agent.hasLogLine("the stores rejected a stream", strconv.Quote(run)) {
 		return nil
 	}
 	listing, err := l.Admin.NewCommand("ps", combined[0].ID).Run(ctx)
@@ -215,15 +212,8 @@ func (l *removalLoad) racePublication(ctx context.Context, run string, delay tim
 }
 
 func (l *removalLoad) removeRun(ctx context.Context, run string, marker []byte) error {
-	_, err := l.removeRunWithNotices(ctx, run, marker)
-	return err
-}
-
-// removeRunWithNotices returns the standard error of rm.
-func (l *removalLoad) removeRunWithNotices(ctx context.Context, run string, marker []byte) (string, error) {
-	result, err := l.Admin.NewCommand("rm", run).RunSuccessfully(ctx)
-	if err != nil {
-		return "", err
+	if _, err := l.Admin.NewCommand("rm", run).RunSuccessfully(ctx); err != nil {
+		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -231,7 +221,7 @@ func (l *removalLoad) removeRunWithNotices(ctx context.Context, run string, mark
 		l.markers = map[string][]byte{}
 	}
 	l.markers[run] = marker
-	return result.Stderr, nil
+	return nil
 }
 
 // findMarkers returns, for each run whose marker is in some store's data directory, one file that has it.
