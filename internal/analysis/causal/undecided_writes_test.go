@@ -1,9 +1,12 @@
 package causal_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+
+	"reprise/testbed/knownissue"
 )
 
 const (
@@ -104,4 +107,23 @@ func TestWriteWithoutAKeyDoesNotRefuteACommitAfterALockTimeout(t *testing.T) {
 	if edges := s.describeEdges(t); !slices.ContainsFunc(edges, func(edge string) bool { return strings.HasPrefix(edge, "commit -> kept write_read proven") }) {
 		t.Errorf("expected a proven edge from the commit to the read of 9, got %q", edges)
 	}
+}
+
+func TestRolledBackIncrementHasNoEdge(t *testing.T) {
+	s, p, q, r, addQuery := newMySQLScenario()
+	addQuery(q, "first", "UPDATE t SET v = v + 1 WHERE id = 1", idleOK+matchedRow)
+	addQuery(p, "begin", "BEGIN", transactionOK)
+	addQuery(p, "temporary", "CREATE TEMPORARY TABLE scratch (id int)", transactionOK)
+	addQuery(p, "savepoint", "SAVEPOINT a", transactionOK)
+	addQuery(p, "update", "UPDATE t SET v = v + 10 WHERE id = 1", transactionOK+matchedRow)
+	addQuery(p, "rollback", "ROLLBACK TO a", warningOK)
+	addQuery(p, "commit", "COMMIT", idleOK)
+	addQuery(r, "read", "SELECT v FROM t WHERE id = 1", "\x01", columnDefinition, endOfRows, "\x012", endOfRows)
+	var err error
+	for _, edge := range s.describeEdgeKeys(t) {
+		if writer, _, isFound := strings.Cut(edge, " -> read write_read "); isFound && writer != "first" {
+			err = fmt.Errorf("the rolled-back write has the edge %q", edge)
+		}
+	}
+	knownissue.ExpectFailure(t, "rolled-back-increment-has-edge", "rollback -> read write_read", err)
 }

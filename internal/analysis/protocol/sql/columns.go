@@ -65,7 +65,7 @@ func (e *Execution) listExpressionNames(columnIndex, width int) []string {
 		e.expressionNames = [][]string{}
 		// A bare column has another name only if a subquery or another operand of a UNION supplies it.
 		hasExpression := len(e.Results) == 0 || slices.ContainsFunc(e.Results, func(result syntax.Result) bool { return result.Column == "" && !result.IsStar })
-		if hasExpression || strings.Count(strings.ToLower(e.Text), "select") > 1 {
+		if text := strings.ToLower(e.Text); hasExpression || strings.Count(text, "select")+strings.Count(text, "returning") > 1 {
 			e.expressionNames = append(e.expressionNames, syntax.ExpandWildcard(syntax.ListColumnNames(e.Text, e.Dialect, getParameter), width)...)
 		}
 	}

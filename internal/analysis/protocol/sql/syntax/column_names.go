@@ -114,6 +114,8 @@ func (l *nameLister) listQueryColumns(nodes []nameNode) (columns [][]string) {
 func (l *nameLister) listSelectColumns(prefix, nodes []nameNode) (columns [][]string) {
 	if len(nodes) > 2 && nodes[0].keyword == "DISTINCT" && nodes[1].keyword == "ON" {
 		nodes = nodes[3:]
+	} else if len(nodes) > 1 && findKeyword(nodes[:1], "DISTINCT", "ALL") == 0 {
+		nodes = nodes[1:]
 	}
 	end := 0
 	for end < len(nodes) && (findKeyword(nodes[end:end+1], "FROM", "WHERE", "ORDER", "LIMIT", "EXCEPT", "INTERSECT", "INTO", ";") < 0 ||
@@ -129,8 +131,8 @@ func (l *nameLister) listSelectColumns(prefix, nodes []nameNode) (columns [][]st
 		if clauses[index].isSubquery() { // this also adds its aliases
 			if listed := l.listQueryColumns(clauses[index].children); index == len(prefix)+1 {
 				sourceColumns = listed
-			} else if index > 1 && clauses[index-1].keyword == "AS" {
-				l.queries[strings.ToLower(clauses[index-2].text)] = listed
+			} else if name := findQueryName(clauses[:index]); name != "" {
+				l.queries[name] = listed
 			}
 		} else if index == len(prefix)+1 {
 			for _, names := range l.queries[strings.ToLower(clauses[index].text)] {
@@ -158,6 +160,19 @@ func (l *nameLister) listSelectColumns(prefix, nodes []nameNode) (columns [][]st
 	}
 	maps.Copy(l.aliases, aliases) // a select list cannot use its own aliases
 	return columns
+}
+
+// findQueryName returns the name in lower case if nodes end in "name AS [[NOT] MATERIALIZED]", and otherwise "".
+func findQueryName(nodes []nameNode) string {
+	for _, modifier := range []string{"MATERIALIZED", "NOT"} {
+		if last := len(nodes) - 1; last >= 0 && strings.EqualFold(nodes[last].text, modifier) { // a word after AS has no keyword
+			nodes = nodes[:last]
+		}
+	}
+	if last := len(nodes) - 1; last > 0 && nodes[last].keyword == "AS" {
+		return strings.ToLower(nodes[last-1].text)
+	}
+	return ""
 }
 
 // appendNames appends the names of an expression. If hasKeys, each of its strings is a key or a path.
