@@ -28,6 +28,10 @@ type linker struct {
 	cancelSaving context.CancelFunc
 	// heartbeats ticks while blobs are being saved, and is nil otherwise.
 	heartbeats <-chan time.Time
+	// restartCount is the writer's at the latest relinkBlobs.
+	restartCount int
+	// relinking has the blobs of relinkBlobs until they are saved, and is nil otherwise.
+	relinking *upload
 }
 
 type linkResult struct {
@@ -68,9 +72,7 @@ func (s *stream) listReferencedBlobs(spooled *upload) []*blob {
 		}
 		for _, summary := range header.Ranges {
 			for _, hash := range summary.Blobs {
-				if blobs[hash] = s.sources[hash].Value(); blobs[hash] == nil {
-					blobs[hash] = &blob{hash: hash, isHashOnly: true}
-				}
+				blobs[hash] = s.getSource(hash)
 			}
 		}
 	}
@@ -78,6 +80,37 @@ func (s *stream) listReferencedBlobs(spooled *upload) []*blob {
 		blobs[b.hash] = b
 	}
 	return slices.Collect(maps.Values(blobs))
+}
+
+// getSource returns the cached blob with hash, or one without content.
+func (s *stream) getSource(hash event.Hash) *blob {
+	if b := s.sources[hash].Value(); b != nil {
+		return b
+	}
+	return &blob{hash: hash, isHashOnly: true}
+}
+
+// relinkBlobs saves the linked blobs again, since the writer may have resent its stream to stores that have lost them.
+func (s *stream) relinkBlobs(ctx context.Context) {
+	linked := &upload{}
+	if s.relinking != nil {
+		linked.blobs = s.relinking.blobs
+	}
+	for hash := range s.isLinked {
+		linked.blobs = append(linked.blobs, s.getSource(hash))
+	}
+	for _, next := range s.queue {
+		if next.file != nil && next.isAppended && next.file.action == spoolSend {
+			linked.blobs = append(linked.blobs, s.spool.listBlobs(next.file)...)
+		}
+	}
+	if len(linked.blobs) == 0 {
+		return
+	}
+	s.stopSavingBlobs()
+	clear(s.isLinked)
+	s.relinking = linked
+	s.startSavingBlobs(ctx, []*upload{linked})
 }
 
 func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
@@ -103,7 +136,7 @@ func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
 func (s *stream) stopSavingBlobs() {
 	if s.savingBlobs != nil {
 		s.cancelSaving()
-		s.savingBlobs, s.blobsSaved = nil, nil
+		s.savingBlobs, s.blobsSaved, s.relinking = nil, nil, nil
 	}
 }
 
@@ -136,7 +169,7 @@ func (s *stream) listUnlinked(uploads []*upload) []*blob {
 
 func (s *stream) finishBlobs(result linkResult) {
 	uploads := s.savingBlobs
-	s.savingBlobs, s.heartbeats = nil, nil
+	s.savingBlobs, s.heartbeats, s.relinking = nil, nil, nil
 	for _, b := range result.blobs {
 		s.isLinked[b.hash] = true
 	}

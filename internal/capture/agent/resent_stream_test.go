@@ -1,13 +1,6 @@
 package agent_test
 
-import (
-	"io"
-	"testing"
-
-	"reprise/internal/model/event"
-	"reprise/internal/storage/quorum"
-	"reprise/testbed/knownissue"
-)
+import "testing"
 
 func TestStreamThatIsResentToErasedStoresHasItsCode(t *testing.T) {
 	h, module := startHarness(t), generateBytes(5000)
@@ -22,8 +15,23 @@ func TestStreamThatIsResentToErasedStoresHasItsCode(t *testing.T) {
 		h.EraseNode(name)
 	}
 	h.StartNodes()
-	h.flushRun("run")
-	hash := h.readRun("run").getRootEvents(s)[index].Buffers.Find(event.RolePayload | event.RoleReference)
-	err := h.stores.ReadBlob(t.Context(), quorum.Hash(hash), io.Discard)
-	knownissue.ExpectIntermittentFailure(t, "resent-stream-lacks-code", "not found", err)
+	h.requireSavedPayload(s, index, module)
+	h.requireSavedPayload(s, s.writeFileRead("module.py", module), module)
+}
+
+func TestRestartOfAStoreWhileAnotherIsDownLosesNoCode(t *testing.T) {
+	h, module, laterModule := startHarness(t), generateBytes(5000), generateBytes(6000)
+	h.KillNode(storeNames[2])
+	s := h.admitScript("run")
+	index := s.writeFileRead("module.py", module)
+	h.requireSavedPayload(s, index, module)
+	h.KillNode(storeNames[0])
+	laterIndex := s.writeFileRead("later.py", laterModule)
+	h.waitUntilDurable(s)
+	h.StartNodes()
+	h.requireSavedPayload(s, index, module)
+	h.requireSavedPayload(s, laterIndex, laterModule)
+	if count := h.readMetrics()["lost_blobs_total"]; count != 0 {
+		t.Errorf("lost_blobs_total is %v, expected 0", count)
+	}
 }

@@ -221,7 +221,7 @@ func (s *stream) openWriter() {
 		panic(err) // validateRun has accepted the run's name
 	}
 	s.releaseChain()
-	s.originActions = map[string]spoolAction{}
+	s.originActions, s.restartCount = map[string]spoolAction{}, 0
 	s.writer, s.registered, s.isLinked = writer, map[event.ScriptID]bool{}, map[event.Hash]bool{}
 }
 
@@ -308,6 +308,13 @@ func (s *stream) appendUpload(next *upload) error {
 // removeSaved drops the saved prefix of the queue, and replaces a writer that has failed.
 func (s *stream) removeSaved(ctx context.Context) {
 	saved, err := s.writer.GetSaved()
+	if count := s.writer.GetRestartCount(); err == nil && count != s.restartCount {
+		s.restartCount = count
+		s.relinkBlobs(ctx)
+	}
+	if s.relinking != nil { // an upload is saved only with its blobs
+		saved.Length = s.savedLength
+	}
 	if writer := s.writer; s.savedLength == 0 && saved.Length > 0 && s.isAdmissions && len(s.stores.GetStoreNames()) > quorum.GroupSize {
 		s.goroutines.Go(func() { s.saveWitness(ctx, writer) })
 	}

@@ -119,6 +119,14 @@ func (w *StreamWriter) GetSaved() (Position, error) {
 	return w.window.saved, w.err
 }
 
+// GetRestartCount returns how often a store has restarted between two confirmations while the writer retained all segments. Such a writer
+// never returns ErrStreamLost: it sends them again, but not their blobs. The count rises before GetSaved includes that confirmation.
+func (w *StreamWriter) GetRestartCount() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.window.restartCount
+}
+
 // GetNotifications returns a channel that is ready whenever the result of
 // GetSaved has changed since the last receive.
 func (w *StreamWriter) GetNotifications() <-chan struct{} { return w.saved }

@@ -25,6 +25,10 @@ type window struct {
 	replicas [GroupSize]replica
 	// isRemovalFinal keeps a removed stream from being written again in the next generation.
 	isRemovalFinal bool
+	// incarnations has that of each store's latest confirmation, or 0.
+	incarnations [GroupSize]uint64
+	// restartCount counts the changes of incarnations while base is the start of the stream.
+	restartCount int
 }
 
 type windowEntry struct {
@@ -103,6 +107,10 @@ func (w *window) handleOutcome(sent attempt, response *storerpc.Response, err er
 	replica.failure = err
 	replica.hasLostPrefix = false
 	if err == nil {
+		if earlier := w.incarnations[sent.index]; w.base.Length == 0 && earlier != 0 && earlier != response.View.Own {
+			w.restartCount++
+		}
+		w.incarnations[sent.index] = response.View.Own
 		if replica.isProbing { // the store may have fetched more from its peers
 			replica.sentLength = max(replica.sentLength, w.getLengthAt(response.Size))
 		}
