@@ -8,6 +8,6 @@
 
 **Fix.** The position of the quoted value in the rejected `INSERT` gives its column. The other `INSERT` is ruled out if each of its rows has a different literal there.
 
-**Limit.** It stays an unconfirmed candidate if it has bound parameters or expressions, or if the two values can be spellings of one, as with dates.
+**Limit.** It stays an unconfirmed candidate if it has bound parameters or expressions, or if the two values can be spellings of one, as with dates. So it does if it shares a part of a composite key.
 
 **Test.** `TestInsertOfAnotherKeyExplainsNoDuplicate` in `internal/debug/explain`.

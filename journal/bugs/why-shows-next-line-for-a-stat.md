@@ -10,4 +10,4 @@
 
 **Cost.** A check inside another function, such as `os.makedirs`, has no line.
 
-**Test.** `TestCheckDoesNotGetTheStackOfTheNextAccess` in `internal/debug/explain`.
+**Test.** `TestCheckDoesNotGetTheStackOfTheNextAccess` in `internal/debug/explain`, and `TestFixedIssues/why-shows-next-line-for-a-stat`.

@@ -6,6 +6,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
@@ -73,14 +76,31 @@ func (d *FailureDetector) findPoll(ctx context.Context, read *graph.Operation, i
 	found.SetEvidence(finding.LastObservation,
 		isLast && isWait && (different == nil || d.SaysTimeout() || !d.hadResultBefore(read.Request, different)))
 	if isLast && !d.SaysTimeout() && d.ListPollAttemptsUntil(d.Failure.Time) != nil {
-		// Only a signal between the last attempt and the failure can have ended the loop.
-		radius := d.Failure.Time.Sub(read.SendTime) / 2
-		if signal := d.FindUnknownSignal(ctx, read.ID.Process, read.SendTime.Add(radius), radius+graph.TimeTolerance); signal != 0 {
+		// Only a signal that no attempt and no complete pause follows can have ended the loop.
+		start := d.findLastPauseEnd(read.Request)
+		radius := d.Failure.Time.Sub(start) / 2
+		if signal := d.FindUnknownSignal(ctx, read.ID.Process, start.Add(radius), radius+graph.TimeTolerance); signal != 0 {
 			found.Kind = finding.Killed
 			addUnknownSignal(found, signal)
 		}
 	}
 	return found.AddNote(read, "last attempt")
+}
+
+// findLastPauseEnd returns the end of the last uninterrupted wait of the failed process or the thread of attempt that lies between
+// attempt and the failure. Without one it returns the time of attempt.
+func (d *FailureDetector) findLastPauseEnd(attempt *graph.Request) time.Time {
+	end := attempt.SendTime
+	for _, processIndex := range []int{attempt.ID.Process, d.Failure.ID.Process} {
+		for _, block := range d.GetTimeline(processIndex).Blocks {
+			isComplete := !block.IsUnfinished && block.Record != nil && block.Record.GetErrno() != unix.EINTR
+			if isComplete && (processIndex != attempt.ID.Process || block.Thread == attempt.Thread) && block.End.After(end) &&
+				!block.End.After(d.Failure.Time) {
+				end = block.End
+			}
+		}
+	}
+	return end
 }
 
 // listFailedAttempts returns the repetitions of last that got an error or no reply, latest first.

@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -43,7 +42,7 @@ func parsePositionalInsert(sent []byte) (table string, rows [][]string) {
 }
 
 // insertsOtherKeys reports whether every row of write differs from the duplicate key that the error of rejected quotes.
-// The columns of that key are those in which rejected has its values.
+// Any one value of a composite key may be the default of an omitted column, so all must differ.
 func insertsOtherKeys(rejected, write *graph.Operation) bool {
 	key := getColumnKeyPattern().FindSubmatch(rejected.Received)
 	if key == nil {
@@ -57,24 +56,41 @@ func insertsOtherKeys(rejected, write *graph.Operation) bool {
 	if rejectedTable != writtenTable {
 		return false
 	}
-	columnsByValue := map[string][]int{}
 	for value := range strings.SplitSeq(string(key[1]), ", ") {
-		for _, row := range rejectedRows {
-			for column, literal := range row {
-				if strings.Trim(literal, "'") == value && !slices.Contains(columnsByValue[value], column) {
-					columnsByValue[value] = append(columnsByValue[value], column)
-				}
-			}
-		}
-	}
-	return !slices.ContainsFunc(writtenRows, func(row []string) bool {
-		for value, columns := range columnsByValue {
-			if !slices.ContainsFunc(columns, func(column int) bool { return column >= len(row) || mayStoreValue(row[column], value) }) {
+		for _, writtenRow := range writtenRows {
+			if mayShareValue(rejectedRows, writtenRow, value) {
 				return false
 			}
 		}
-		return true
-	})
+	}
+	return true
+}
+
+// mayShareValue reports whether writtenRow can have value in a column in which one of rejectedRows can have it.
+func mayShareValue(rejectedRows [][]string, writtenRow []string, value string) bool {
+	hasLiteral := false
+	for _, row := range rejectedRows {
+		if len(row) < len(writtenRow) { // the value may be the default of an omitted column
+			return true
+		}
+		for column, literal := range row {
+			isValue := strings.Trim(literal, "'") == value
+			hasLiteral = hasLiteral || isValue
+			if column >= len(writtenRow) {
+				if isValue {
+					return true
+				}
+				continue
+			}
+			// A sequence gives no two rows the same value.
+			areDefaults := strings.EqualFold(literal, "default") && strings.EqualFold(writtenRow[column], literal)
+			isGenerated := unicode.IsLetter(rune(literal[0])) && !areDefaults
+			if (isValue || isGenerated) && mayStoreValue(writtenRow[column], value) {
+				return true
+			}
+		}
+	}
+	return !hasLiteral
 }
 
 // mayStoreValue reports whether a column of some type can show literal as value.
@@ -86,10 +102,13 @@ func mayStoreValue(literal, value string) bool {
 	} else if !strings.HasPrefix(literal, "'") { // a fraction may be rounded, and DEFAULT or a function may have any value
 		return true
 	}
-	// Dates, times and addresses have spellings of several lengths.
+	// Booleans, dates, times and addresses have several spellings. Those of a number or an IPv4 address differ in length.
 	isHexadecimal := strings.Trim(value, "0123456789abcdef:-") == "" && strings.ContainsAny(value, ":-")
-	hasSpellings := isHexadecimal || strings.IndexFunc(value, unicode.IsLetter) != 0
-	return hasSpellings && len(text) != len(value) || strings.EqualFold(strings.Map(keepAlphanumeric, text), strings.Map(keepAlphanumeric, value))
+	hasSpellings := isHexadecimal || strings.IndexFunc(value, unicode.IsLetter) != 0 || value == "t" || value == "f"
+	if strings.Trim(value, "0123456789.") == "" {
+		hasSpellings = len(text) != len(value)
+	}
+	return hasSpellings || strings.EqualFold(strings.Map(keepAlphanumeric, text), strings.Map(keepAlphanumeric, value))
 }
 
 // keepAlphanumeric is a mapping for strings.Map that drops every character but letters and digits.
