@@ -262,6 +262,22 @@ func TestEditOfFileThatSeveralScriptsRenamedIsRefused(t *testing.T) {
 	}
 }
 
+func TestCopyFromAfterARenameToANewNameIsServed(t *testing.T) {
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	writeFile(t, directory+"/app/lib.sh", "echo first\n")
+	writeFile(t, directory+"/app/main.sh", ". ${0%/*}/lib.bak\n")
+	writeFile(t, directory+"/copy/lib.sh", "echo second\n")
+	writeFile(t, directory+"/copy/lib.bak", "echo first\n")
+	requireNoError(t, os.Chtimes(directory+"/copy/lib.bak", time.Time{}, time.Unix(1, 0)))
+	cluster.RequireSuccess("record", "--required", "--run", "job", "mv", directory+"/app/lib.sh", directory+"/app/lib.bak")
+	cluster.RequireSuccess("record", "--required", "--run", "job", "bash", directory+"/app/main.sh")
+	var err error
+	if replayed := cluster.RunCommand("replay", "job", "--source", directory+"/app="+directory+"/copy"); replayed.ExitStatus != 0 || !strings.HasSuffix(replayed.Stdout, "first\n") {
+		err = fmt.Errorf("the replay is %+v, expected the output first", replayed)
+	}
+	knownissue.ExpectFailure(t, "source-refuses-copy-after-backup-rename", "another script has renamed or linked", err)
+}
+
 // The renames of the scripts that are not replayed are read before the first rename is applied.
 func TestSecondRenameByAnUnselectedScriptIsNotIgnored(t *testing.T) {
 	cluster, directory := testcluster.Start(t), t.TempDir()

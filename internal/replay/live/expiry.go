@@ -181,10 +181,21 @@ func listFinalExpirations(effects []*effect) (finals []*effect) {
 // applyFinalExpirations does nothing after a failure.
 func (s *StandIn) applyFinalExpirations() {
 	for _, final := range s.finalExpirations {
-		if s.lifetime.Err() == nil {
-			s.recordFailure(s.deleteExpiredKeys(final))
+		if s.lifetime.Err() != nil {
+			return
+		}
+		if err := s.deleteExpiredKeys(final); err != nil && !slices.ContainsFunc(final.connection.route.effects, isForwardedShutdown) {
+			s.recordFailure(err)
 		}
 	}
+}
+
+func isForwardedShutdown(current *effect) bool {
+	return current.login != nil && !current.hasReply && !current.isWithheld() && redis.IsShutdown(current.Sent)
+}
+
+func isAcceptedPause(current *effect) bool {
+	return current.login != nil && bytes.HasPrefix(current.Reply, []byte("+")) && redis.IsPause(current.Sent)
 }
 
 // deleteExpiredKeys takes a result of listFinalExpirations, and sends what the adapter puts before its request.
@@ -205,7 +216,11 @@ func (s *StandIn) deleteExpiredKeys(final *effect) (err error) {
 		}
 		if connection.socket == nil && transport == nil {
 			if err = connection.openSocket(s.lifetime); err == nil && final.login != nil {
-				login := append(final.login.ListCommands(), []byte(redis.PingCommand))
+				login := final.login.ListCommands()
+				if slices.ContainsFunc(connection.route.effects, isAcceptedPause) { // the pause would block the deletions
+					login = append(login, []byte(redis.UnpauseCommand))
+				}
+				login = append(login, []byte(redis.PingCommand))
 				if err = connection.exchangeRequests(s.lifetime, nil, final, login, s.options.ReplyTimeout); err == nil &&
 					bytes.HasPrefix(connection.replies[len(login)-1].content, []byte("-NOAUTH")) { // the run has changed the password
 					return nil

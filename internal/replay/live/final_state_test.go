@@ -8,12 +8,14 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/replay"
+	"reprise/testbed/knownissue"
 )
 
 // requireStatus replays commands of one client, each with its start in seconds and its reply.
@@ -132,6 +134,44 @@ func TestScriptSeesTheRecordedTimeToLive(t *testing.T) {
 	}
 }
 
+func TestScriptWithATimeToLiveIsCachedOnceAndKeepsItsArguments(t *testing.T) {
+	scratch := startRedis(t)
+	const command = "EVAL redis.call('TTL',KEYS[1])return(#ARGV) "
+	requireStatus(t, scratch, replay.StatusReproduced, timedCommand{1000, command + "1 a", ":0"}, timedCommand{1001, command + "1 a b c", ":2"},
+		timedCommand{1002, command + "2 a", "-ERR Number of keys can't be greater than number of args"})
+	if memory := scratch.runCommand(t, "INFO memory"); !strings.Contains(memory, "number_of_cached_scripts:1\r") {
+		t.Errorf("INFO gives %q, expected one cached script", memory)
+	}
+}
+
+func TestExpiredKeysAreDeletedAfterAPauseOfWrites(t *testing.T) {
+	scratch := startRedis(t)
+	requireStatus(t, scratch, replay.StatusReproduced, timedCommand{1000, "SET lock a EX 100", "+OK"}, timedCommand{1001, "SET lease a EX 900", "+OK"},
+		timedCommand{1200, "CLIENT PAUSE 600000 WRITE", "+OK"})
+	scratch.requireOutput(t, "KEYS *", "lease")
+}
+
+func TestPauseOfAllCommandsDoesNotFailTheReplay(t *testing.T) {
+	t.Parallel()
+	scratch, log := startRedis(t), eventtest.NewLog()
+	client := addClient(log, "client")
+	addTimedCommand(client, 1000, "SET lease a EX 900", "+OK")
+	addTimedCommand(client, 1001, "CLIENT PAUSE 600000 ALL", "+OK")
+	_, _, err := simulateReplay(t, newOptions(t, log, string(scratch), 0))
+	knownissue.ExpectFailure(t, "live-pause-blocks-final-expiry", "delete the expired keys", err)
+}
+
+func TestShutdownAfterAnExpiringKeyIsUndecided(t *testing.T) {
+	scratch, log := startRedis(t), eventtest.NewLog()
+	client := addClient(log, "client")
+	addTimedCommand(client, 1000, "SET lease a EX 900", "+OK")
+	client.SendPayload(socketDescriptor, encodeCommand("SHUTDOWN NOSAVE")).SetInterval(1001*time.Second, 1002*time.Second)
+	client.ReceivePayload(socketDescriptor, "").SetInterval(1003*time.Second, 1004*time.Second)
+	if result, _, err := simulateReplay(t, newOptions(t, log, string(scratch), 0)); err != nil || result.Status != replay.StatusUndecided {
+		t.Errorf("status %v, divergence %+v, error %v, expected %v", result.Status, result.Divergence, err, replay.StatusUndecided)
+	}
+}
+
 func TestScriptThatHidesAChoiceLeavesTheStateUndecided(t *testing.T) {
 	scratch := startRedis(t)
 	for _, test := range []struct {
@@ -145,6 +185,10 @@ func TestScriptThatHidesAChoiceLeavesTheStateUndecided(t *testing.T) {
 		{"redis.call('XADD','log','5-0','f','v')return(1)", ":1", replay.StatusReproduced},
 		{"return(redis.call('SPOP','pool'))", encodeBulk("a"), replay.StatusReproduced},
 		{"redis.call('SRANDMEMBER','pool')return(1)", ":1", replay.StatusReproduced},
+		{"repeat(tostring)(redis.call('TIME'))until(pcall(redis.call,'SET','a',1))return(1)", ":1", replay.StatusUndecided},
+		{"repeat(tostring)(redis.call('TIME'))until(redis.call('GET'..'SET','a',1)~=0)return(1)", ":1", replay.StatusUndecided},
+		{"repeat(tostring)(redis.call('TIME'))until(redis.call('SET','a',1))return(1)", ":1", replay.StatusUndecided},
+		{"repeat(tostring)(redis.call('TIME'))until(redis.pcall('scard','pool'))return(1)", ":1", replay.StatusReproduced},
 		{"if(redis.call('GET','absent'))then(redis.call)('SET','a',1);redis.call('SPOP','pool')return(1)end;return(0)", ":0", replay.StatusReproduced},
 	} {
 		scratch.runCommand(t, "FLUSHALL")

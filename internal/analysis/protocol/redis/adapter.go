@@ -33,6 +33,21 @@ const (
 // PingCommand has no effect.
 const PingCommand = "*1\r\n$4\r\nPING\r\n"
 
+// UnpauseCommand ends a CLIENT PAUSE of writes.
+const UnpauseCommand = "*2\r\n$6\r\nCLIENT\r\n$7\r\nUNPAUSE\r\n"
+
+// IsPause reports whether request is a CLIENT PAUSE.
+func IsPause(request []byte) bool {
+	name, arguments, _ := parseCommand(request)
+	return name == "CLIENT" && len(arguments) > 0 && bytes.EqualFold(arguments[0], []byte("PAUSE"))
+}
+
+// IsShutdown reports whether request is a SHUTDOWN.
+func IsShutdown(request []byte) bool {
+	name, _, _ := parseCommand(request)
+	return name == "SHUTDOWN"
+}
+
 // adapter is the protocol.Adapter of Redis.
 type adapter struct{ findScript func(hash string) []byte }
 
@@ -90,9 +105,8 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 	}
 	switch name {
 	case "EVAL", "EVAL_RO":
-		if script := addLifetimePrelude(arguments[0], reply, sendTime); len(script) != len(arguments[0]) {
-			arguments[0] = script
-			return formatCommand(name, arguments...)
+		if extended := addLifetimePrelude(arguments, reply, sendTime); len(extended) != len(arguments) {
+			return formatCommand(name, extended...)
 		}
 	case "RESTORE":
 		if index := slices.IndexFunc(arguments[min(3, len(arguments)):], func(option []byte) bool { return bytes.EqualFold(option, []byte("ABSTTL")) }); index >= 0 && string(arguments[1]) != "0" && !reply.isError() {
@@ -105,8 +119,7 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 			return formatCommand(name, arguments...)
 		}
 		if arguments[0] = a.findScript(strings.ToLower(string(arguments[0]))); arguments[0] != nil {
-			arguments[0] = addLifetimePrelude(arguments[0], reply, sendTime)
-			return formatCommand(strings.Replace(name, "SHA", "", 1), arguments...)
+			return formatCommand(strings.Replace(name, "SHA", "", 1), addLifetimePrelude(arguments, reply, sendTime)...)
 		}
 	case "SPOP":
 		members := [][]byte{arguments[0]}

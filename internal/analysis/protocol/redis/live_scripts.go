@@ -2,9 +2,9 @@ package redis
 
 import (
 	"bytes"
-	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,7 +14,8 @@ import (
 
 // This file handles the scripts of a live replay whose commands get other results from a scratch server.
 
-// lifetimePrelude hides the postponement of deadlines from a script; see postponeScript. Its parameter is the recorded time in milliseconds.
+// lifetimePrelude hides the postponement of deadlines from a script; see postponeScript. It removes the recorded time in milliseconds
+// from the end of ARGV, since a time in its text would make the server cache a script for each call.
 // It has one line, so that the script keeps its line numbers.
 var lifetimePrelude = strings.Join(strings.Fields(`local redis = (function(server, now)
 	local function get_lifetime(key)
@@ -36,27 +37,47 @@ var lifetimePrelude = strings.Join(strings.Fields(`local redis = (function(serve
 		local lifetime = unit and key and (is_read or (option == 'GT' or option == 'LT') and (tonumber(amount) or 0) > 0) and get_lifetime(key)
 		if not lifetime then return call(...) end
 		if is_read then return math.floor(lifetime / unit + 0.5) end
-		return call('PEXPIREAT', key, string.format('%%.0f', 9e13 + now + amount * unit), option)
+		return call('PEXPIREAT', key, string.format('%.0f', 9e13 + now + amount * unit), option)
 	end end
 	return setmetatable({call = wrap_call(server.call), pcall = wrap_call(server.pcall)}, {__index = server})
-end)(redis, %d);`), " ")
+end)(redis, tonumber(table.remove(ARGV)));`), " ")
 
 var (
 	lifetimeUsePattern = regexp.MustCompile(`(?i)['"](p?ttl|gt|lt)['"]`)
 	choiceCallPattern  = regexp.MustCompile(`(?i)call\s*\(\s*['"](spop|xadd|srandmember|randomkey|hrandfield|zrandmember|time)['"]`)
 	choiceNames        = []string{"SPOP", "SRANDMEMBER", "RANDOMKEY", "HRANDFIELD", "ZRANDMEMBER", "TIME"}
+	// callUsePattern matches each use of call or pcall, with the command's name if that is a literal, and each use of the library as a value.
+	callUsePattern = regexp.MustCompile(`call\s*\(\s*['"](\w+)['"]\s*[,)]|call|\b(?:redis|server)\b[^.]`)
+	// readNames are commands that never write, whatever their arguments.
+	readNames = strings.Fields(`TIME RANDOMKEY DBSIZE KEYS SCAN EXISTS TYPE TTL PTTL EXPIRETIME PEXPIRETIME GET MGET STRLEN GETRANGE GETBIT BITCOUNT
+		HGET HMGET HGETALL HKEYS HVALS HLEN HEXISTS HSTRLEN HSCAN HRANDFIELD LRANGE LINDEX LLEN LPOS SMEMBERS SISMEMBER SMISMEMBER SCARD SSCAN SRANDMEMBER
+		SINTER SUNION SDIFF ZRANGE ZREVRANGE ZRANGEBYSCORE ZREVRANGEBYSCORE ZRANGEBYLEX ZREVRANGEBYLEX ZSCORE ZMSCORE ZRANK ZREVRANK ZCARD ZCOUNT ZLEXCOUNT
+		ZSCAN ZRANDMEMBER XRANGE XREVRANGE XLEN XPENDING XINFO`)
 )
 
-// addLifetimePrelude returns script unchanged if it has failed, since the error contains its hash.
-func addLifetimePrelude(script []byte, reply value, sendTime time.Time) []byte {
-	if reply.isError() && bytes.Contains(reply.content, []byte(HashScript(script))) || !lifetimeUsePattern.Match(script) {
-		return script
+// addLifetimePrelude takes the arguments of an EVAL. It returns them unchanged if the script has failed, since the error contains its hash,
+// or if the number of keys is invalid, which a further argument could change.
+func addLifetimePrelude(arguments [][]byte, reply value, sendTime time.Time) [][]byte {
+	script := arguments[0]
+	if len(arguments) < 2 || reply.isError() && bytes.Contains(reply.content, []byte(HashScript(script))) || !lifetimeUsePattern.Match(script) {
+		return arguments
+	}
+	if keyCount, isValid := parseInteger(arguments[1]); !isValid || keyCount > int64(len(arguments)-2) {
+		return arguments
 	}
 	start := 0
 	if bytes.HasPrefix(script, []byte("#!")) {
 		start = bytes.IndexByte(script, '\n') + 1
 	}
-	return slices.Concat(script[:start], fmt.Appendf(nil, lifetimePrelude, sendTime.UnixMilli()), script[start:])
+	script = slices.Concat(script[:start], []byte(lifetimePrelude), script[start:])
+	return slices.Concat([][]byte{script}, arguments[1:], [][]byte{strconv.AppendInt(nil, sendTime.UnixMilli(), 10)})
+}
+
+// hasOnlyReads reports whether each call in source names one of readNames with a literal.
+func hasOnlyReads(source []byte) bool {
+	return !slices.ContainsFunc(callUsePattern.FindAllSubmatch(source, -1), func(match [][]byte) bool {
+		return !slices.Contains(readNames, strings.ToUpper(string(match[1])))
+	})
 }
 
 // HidesChoice reports whether a script of the request may have got a random element, a generated ID or the time, which its reply does not show.
@@ -77,7 +98,7 @@ func HidesChoice(recorded *protocol.Recorded, findScript func(hash string) []byt
 // hasHiddenChoice takes the arguments from the number of keys on.
 func hasHiddenChoice(source []byte, arguments [][]byte, reply value) bool {
 	matches := choiceCallPattern.FindAllSubmatch(source, -1)
-	if len(matches) == 0 {
+	if len(matches) == 0 || hasOnlyReads(source) {
 		return false
 	}
 	_, paths, isKnown := new(session).listScriptPaths(slices.Concat([][]byte{[]byte("EVAL"), source}, arguments))
