@@ -20,6 +20,8 @@ type processLimit struct {
 	script    *script
 	clock     *access.Clock
 	hostClock *infer.HostClock
+	// clockShift is the host's result of computeClockShifts.
+	clockShift int64
 	// eventIndex lets it pass the events before this one.
 	eventIndex uint64
 	// requiredAccess lets it run until it has entered this access, on which another process waits.
@@ -34,10 +36,10 @@ type processLimit struct {
 	causeSearch *causeSearch
 }
 
-// getCommonTime converts a time of the process to the common clock of all hosts, which no step or skew of a wall clock affects.
+// getCommonTime converts a time of the process to the common clock of all hosts, which no step or proven skew of a wall clock affects.
 func (l *processLimit) getCommonTime(monotonic int64) time.Time {
 	common, _ := l.hostClock.ConvertTime(monotonic)
-	return time.Unix(0, common)
+	return time.Unix(0, common+l.clockShift)
 }
 
 func (l *processLimit) convertTime(monotonic int64) recordedTime {
@@ -61,6 +63,7 @@ func (p *Player) restartSession(ctx context.Context) (err error) {
 	}
 	p.limits, p.scripts, p.isReported = make([]processLimit, len(p.Processes)), nil, map[causal.AccessID]bool{}
 	hostClocks := infer.NewHostClocks(p.Log)
+	clockShifts := computeClockShifts(p.Log, hostClocks)
 	for _, processIndex := range p.selected {
 		summary, limit := &p.Processes[processIndex], &p.limits[processIndex]
 		if summary.Parent == event.NoParent {
@@ -70,6 +73,7 @@ func (p *Player) restartSession(ctx context.Context) (err error) {
 			limit.script = p.limits[summary.Parent].script
 		}
 		limit.clock, limit.hostClock = p.GetClock(summary.Script), hostClocks[summary.Script.BootID]
+		limit.clockShift = clockShifts[summary.Script.BootID]
 		limit.script.processes = append(limit.script.processes, processIndex)
 	}
 	p.rankScripts()

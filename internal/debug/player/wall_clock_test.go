@@ -33,6 +33,21 @@ func (l skewedLog) ListClockSamples(bootID string) []event.ClockSample {
 	return []event.ClockSample{sample}
 }
 
+// biasedLog adds bias to the second host's measurement of the store, within its error bound, as an asymmetric path does.
+type biasedLog struct {
+	skewedLog
+	bias time.Duration
+}
+
+func (l biasedLog) ListClockSamples(bootID string) []event.ClockSample {
+	samples := l.skewedLog.ListClockSamples(bootID)
+	if bootID == "second" {
+		samples[0].Offset += int64(l.bias)
+		samples[0].ErrorBound += int64(l.bias.Abs())
+	}
+	return samples
+}
+
 // listStopPositions returns the position of both processes after each move among the writes of one, and then of the other.
 func listStopPositions(t *testing.T, log event.Log) (positions []string) {
 	replayer, ctx := openPlayer(t, log), t.Context()
@@ -70,6 +85,12 @@ os._exit(0) if is_child else os.wait()`)
 		"step back": {recorded, steppedLog{recorded}},
 		"slow host": {skewedLog{recorded, time.Minute, 0}, skewedLog{recorded, time.Minute, -time.Hour}},
 		"fast host": {skewedLog{recorded, -time.Minute, 0}, skewedLog{recorded, -time.Minute, time.Hour}},
+
+		"slow uplink":   {skewedLog{recorded, -time.Second, 0}, biasedLog{skewedLog{recorded, -time.Second, 0}, 4 * time.Second}},
+		"slow downlink": {skewedLog{recorded, time.Second, 0}, biasedLog{skewedLog{recorded, time.Second, 0}, -4 * time.Second}},
+		"fast host with slow uplink": {
+			skewedLog{recorded, -time.Minute, 0}, biasedLog{skewedLog{recorded, -time.Minute, time.Hour}, 4 * time.Second},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if expected, actual := listStopPositions(t, logs[0]), listStopPositions(t, logs[1]); !slices.Equal(actual, expected) {
