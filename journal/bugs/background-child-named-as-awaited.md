@@ -1,4 +1,4 @@
-# Open: `background-child-named-as-awaited`
+# `background-child-named-as-awaited`
 
 **Found by** an independent test of `why`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** For `wait4(-1)`, `FindSourceProcess` takes the child whose end is nearest, which holds only for a wait that returned.
 
-**Fix.** None yet. Taking the last child for an interrupted wait, if only the first reads `/dev/null`, passed the reproducer, but has not run against the other tests.
+**Fix.** An interrupted wait is for the last child, if the first opened `/dev/null` for reading, as a shell does for a background job, and the last did not. Other waits are unchanged.
 
-**Test.** `TestKnownIssues/background-child-named-as-awaited` in `test/reproducers` is expected to fail.
+**Test.** `TestFixedIssues/background-child-named-as-awaited` in `test/reproducers`.

@@ -1,4 +1,4 @@
-# Open: `exited-script-said-to-sleep`
+# `exited-script-said-to-sleep`
 
 **Found by** an independent test of `why`.
 
@@ -6,6 +6,7 @@
 
 **Cause.** `followActor` uses the name of the script for a sleep.
 
-**Fix.** None yet. Naming the child once the script has ended passed the reproducer, but has not run against the other tests.
+**Fix.** The sentence names the child if the first process of its script had ended.
 
-**Test.** `TestKnownIssues/exited-script-said-to-sleep` in `test/reproducers` is expected to fail.
+**Test.** `TestFixedIssues/exited-script-said-to-sleep` in `test/reproducers`.
+One case of `TestWhyFollowsWaits` had expected the false sentence, and now expects the child's name.

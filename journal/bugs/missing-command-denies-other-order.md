@@ -1,4 +1,4 @@
-# Open: `missing-command-denies-other-order`
+# `missing-command-denies-other-order`
 
 **Found by** an independent test of `why`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `ScriptError` ranks above a trial that avoided the failure, and its sentence is unconditional.
 
-**Fix.** None yet. Deleting the denial, which leaves the rank wrong, passed the reproducer, but has not run against the other tests.
+**Fix.** The sentence no longer denies another order. The [rank](missing-command-ranked-as-script-error.md) is still wrong.
 
-**Test.** `TestKnownIssues/missing-command-denies-other-order` in `test/reproducers` is expected to fail.
+**Test.** `TestFixedIssues/missing-command-denies-other-order` in `test/reproducers`.

@@ -1,4 +1,4 @@
-# Open: `rename-reported-as-deletion`
+# `rename-reported-as-deletion`
 
 **Found by** an independent test of `why`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Each `KindDelete` gets that verb.
 
-**Fix.** None yet. A verb for renames passed the reproducer, but has not run against the other tests.
+**Fix.** The verb is "renamed" for the old name of a `rename`, `RENAME` or `RENAMENX`.
 
-**Test.** `TestKnownIssues/rename-reported-as-deletion` in `test/reproducers` is expected to fail.
+**Test.** `TestFixedIssues/rename-reported-as-deletion` in `test/reproducers`.

@@ -1,4 +1,4 @@
-# Open: `script-error-attributed-to-handled-child`
+# `script-error-attributed-to-handled-child`
 
 **Found by** an independent test of `why`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `ListCandidates` names the last failed child, and not the writer of the message.
 
-**Fix.** None yet. Naming the process whose output has the message passed the reproducer, but has not run against the other tests.
+**Fix.** The sentence names the innermost process of the failure whose output has the message.
 
-**Test.** `TestKnownIssues/script-error-attributed-to-handled-child` in `test/reproducers` is expected to fail.
+**Test.** `TestFixedIssues/script-error-attributed-to-handled-child` in `test/reproducers`.

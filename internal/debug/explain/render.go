@@ -19,7 +19,7 @@ var basisTemplates = map[finding.Basis][]string{
 	finding.BasisSentInFailedRequest:   {"That request has the value, or changes with it in a replay."},
 	finding.BasisPrecedesFailedRequest: {"That request followed others to the same peer, which differ in a replay with another reply."},
 	finding.BasisFeedsLaterRequests:    {"Replayed with another reply there, the script no longer fails in this way."},
-	finding.BasisDefect:                {"Such an error usually comes from the code, and no other order of the requests was found to avoid it."},
+	finding.BasisDefect:                {"Such an error usually comes from the code."},
 	finding.BasisPassesDespite:         {"{script} exits with 0 in a replay in which this error occurs too."},
 	finding.BasisRefuted:               {"Replayed with {change}, {script} fails in the same way."},
 	finding.BasisStaleReadUnused:       {"Replayed with a fresh read, the script that made it does the same."},

@@ -168,7 +168,7 @@ var waitCases = map[string]struct {
 		child.sleepUntil(4).ExitProcess(0)
 		a.setSecond(2).awaitFileLock(3, "/run/first", 3, unix.EINTR).ExitProcess(1)
 	}, "lock_wait: a timed out: it waited D for the lock of /run/first. b held the lock of /run/first for D: b had exited, but b/1 " +
-		"(daemon) had inherited the descriptor. Meanwhile b slept for D."},
+		"(daemon) had inherited the descriptor. Meanwhile b/1 slept for D."},
 	"child that fills a pipe which its parent does not read": {func(a, _, _ script) {
 		child := a.setSecond(1).CreatePipe(3, 4).ForkChild().CloseDescriptor(3)
 		a.CloseDescriptor(4)

@@ -274,7 +274,7 @@ func (d *Detector) newOverwriteCycle(own, other, read *graph.Operation) *finding
 	found := finding.NewCycle(finding.OverwrittenWrite, own, "%s %s %s's %s before %s read it back.", otherName,
 		graph.DescribeChange(other, read, "overwrote"), name, d.FormatKey(own), name)
 	if other.Kind == protocol.KindDelete {
-		found.SetStatement("%s %s %s's %s before %s used it again.", otherName, graph.DescribeChange(other, read, "deleted"), name,
+		found.SetStatement("%s %s %s's %s before %s used it again.", otherName, graph.DescribeChange(other, read, getRemovalVerb(other)), name,
 			d.FormatKey(own), name)
 	}
 	if found.RequireCertainWrite(other, read); read.ChannelID != own.ChannelID {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
@@ -177,11 +178,20 @@ func (d *Detector) mayHaveRaced(ctx context.Context, first, second *graph.Operat
 	return d.HaveOverlapped(first.Request, second.Request) && !d.IsSynchronized(ctx, first.Request, second.Request)
 }
 
+// getRemovalVerb returns the verb for removal, a KindDelete. The old name of a rename is one too.
+func getRemovalVerb(removal *graph.Operation) string {
+	command, _, _ := strings.Cut(strings.ToUpper(removal.Text.Sent), " ")
+	if removal.IsFile && removal.Call.IsRename() || !removal.IsFile && len(removal.Operations) > 1 && (command == "RENAME" || command == "RENAMENX") {
+		return "renamed"
+	}
+	return "deleted"
+}
+
 func (d *Detector) newObservedWrite(write, read *graph.Operation) *finding.Finding {
 	reader, writer := d.GetActorName(read.Request, write.Request), d.GetActorName(write.Request, read.Request)
 	verb := "wrote"
 	if write.Kind == protocol.KindDelete {
-		verb = "deleted"
+		verb = getRemovalVerb(write)
 	}
 	found := finding.NewFinding(finding.ObservedWrite, write, "%s %s %s, and %s read that state.", writer, verb, d.FormatKey(write), reader)
 	found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: true}).Lost = write

@@ -75,7 +75,7 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 	findings := slices.Concat(faults, d.listValueFindings(ctx, faults), d.ListInputFindings(ctx))
 	if d.reportsDefect() {
 		exception, _, _ := strings.Cut(d.Failure.Summary, "\n")
-		found := finding.NewKeylessFinding(finding.ScriptError, "", "%s ended with %s", d.GetProcessName(d.Failure.GetOrigin().ID.Process),
+		found := finding.NewKeylessFinding(finding.ScriptError, "", "%s ended with %s", d.GetProcessName(d.findLineWriter(exception)),
 			d.Formatter.FormatText(exception))
 		found.AddEvidence(finding.QuotedInMessage)
 		findings = append(findings, found)
@@ -88,6 +88,18 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 	}
 	d.RankFindings(findings)
 	return findings, d.GetReadError(ctx)
+}
+
+// findLineWriter returns the innermost process of the failure's chain whose output has text, or else the origin of the failure.
+func (d *FailureDetector) findLineWriter(text string) int {
+	for _, source := range slices.Backward(d.Failure.Chain) {
+		for _, line := range slices.Concat(source.Lines, source.Diagnostics) {
+			if strings.Contains(string(line.Payload), text) {
+				return source.ID.Process
+			}
+		}
+	}
+	return d.Failure.GetOrigin().ID.Process
 }
 
 // needsLaterRequest reports whether the finding of a value has a request that was sent after the access in question, and so cannot have

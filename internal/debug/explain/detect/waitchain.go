@@ -242,6 +242,9 @@ func (c *waitChain) followActor(next *graph.Wait, name string) {
 			c.getHolderName(c.waits[index].Process, c.waits[index].Thread, c.waits[len(c.waits)-1]))
 		return
 	}
+	if script := c.GetScriptIndex(next.Process); name == c.GetProcessName(script) && c.HasEndedBefore(script, c.waits[0].GetMiddle()) {
+		name = c.GetProcessName(next.Process) // it outlived the first process of its script
+	}
 	if parent := c.Processes[next.Process].Parent; parent >= 0 && next.Request == nil && !next.HasBlock(inspect.BlockInSleep) &&
 		!c.hasNamedCommand() {
 		c.found.AddStatement("Meanwhile %s ran %s, which %s", c.GetProcessName(c.GetScriptIndex(next.Process)),
