@@ -23,7 +23,8 @@ func newClusterSpoolCommand() *cobra.Command {
 
 The agent holds back unsaved events that are over three weeks old if the stores no longer have
 their run. Either the run was removed, and sending them revives a part of it, or the stores have
-lost it, and they are all that is left.`,
+lost it, and they are all that is left. With several groups, it also holds back the events of
+a run whose removal only one group knows.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			files, err := selectHeldFiles(nil)

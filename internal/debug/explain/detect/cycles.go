@@ -268,6 +268,15 @@ func (d *Detector) newRereadAlternative(read, write *graph.Operation) finding.Al
 	return other
 }
 
+// getRemovalVerb returns the verb for removal, a KindDelete. The old name of a rename is one too.
+func getRemovalVerb(removal *graph.Operation) string {
+	command, _, _ := strings.Cut(strings.ToUpper(removal.Text.Sent), " ")
+	if removal.IsFile && removal.Call.IsRename() || !removal.IsFile && len(removal.Operations) > 1 && (command == "RENAME" || command == "RENAMENX") {
+		return "renamed"
+	}
+	return "deleted"
+}
+
 // newOverwriteCycle names: A writes, B writes, A reads.
 func (d *Detector) newOverwriteCycle(own, other, read *graph.Operation) *finding.Finding {
 	name, otherName := d.GetActorName(read.Request, other.Request), d.GetActorName(other.Request, read.Request)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"strings"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
@@ -176,15 +175,6 @@ func (d *Detector) findObservedWrite(ctx context.Context, read *graph.Operation)
 
 func (d *Detector) mayHaveRaced(ctx context.Context, first, second *graph.Operation) bool {
 	return d.HaveOverlapped(first.Request, second.Request) && !d.IsSynchronized(ctx, first.Request, second.Request)
-}
-
-// getRemovalVerb returns the verb for removal, a KindDelete. The old name of a rename is one too.
-func getRemovalVerb(removal *graph.Operation) string {
-	command, _, _ := strings.Cut(strings.ToUpper(removal.Text.Sent), " ")
-	if removal.IsFile && removal.Call.IsRename() || !removal.IsFile && len(removal.Operations) > 1 && (command == "RENAME" || command == "RENAMENX") {
-		return "renamed"
-	}
-	return "deleted"
 }
 
 func (d *Detector) newObservedWrite(write, read *graph.Operation) *finding.Finding {
