@@ -80,10 +80,10 @@ func hasPublishedPack(store *node, recording string) bool {
 	return store.hasLogLine("pack published", recording[:12])
 }
 
-func (n *node) hasLogLine(message, value string) bool {
+func (n *node) hasLogLine(texts ...string) bool {
 	log, _ := os.ReadFile(filepath.Join(n.Home, "node.log"))
 	return slices.ContainsFunc(bytes.Split(log, []byte("\n")), func(line []byte) bool {
-		return bytes.Contains(line, []byte(message)) && bytes.Contains(line, []byte(value))
+		return !slices.ContainsFunc(texts, func(text string) bool { return !bytes.Contains(line, []byte(text)) })
 	})
 }
 
@@ -178,7 +178,7 @@ func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Durat
 	}
 	// If the agent saved the script's end after the removal and that remainder was then combined, it is kept, as documented.
 	// The agent's log shows that the first removal took effect. A gap does not: a running script has one, and a remainder may have none.
-	if seals.Wait(); waitsForEnd || len(combined) == 0 || !l.agent.hasLogLine("the stores rejected a stream", strconv.Quote(run)) {
+	if seals.Wait(); waitsForEnd || len(combined) == 0 || !l.agent.hasLogLine("the stores rejected a stream", "removed: ", strconv.Quote(run)) {
 		return nil
 	}
 	listing, err := l.Admin.NewCommand("ps", combined[0].ID).Run(ctx)
