@@ -1,4 +1,4 @@
-# `background-child-named-as-awaited`
+# Open: `background-child-named-as-awaited`
 
 **Found by** an independent test of `why`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** For `wait4(-1)`, `FindSourceProcess` takes the child whose end is nearest, which holds only for a wait that returned.
 
-**Fix.** An interrupted wait is for the last child, if the first opened `/dev/null` for reading, as a shell does for a background job, and the last did not. Other waits are unchanged.
+**Failed attempt.** Taking the last child for an interrupted wait, if only the first reads `/dev/null`, passed the reproducer. An independent test then showed that it names the last job in `A & p=$!; B | cat & wait $p`, where the answer had been right. It was undone.
 
-**Test.** `TestFixedIssues/background-child-named-as-awaited` in `test/reproducers`.
+**Test.** `TestKnownIssues/background-child-named-as-awaited` in `test/reproducers` is expected to fail.

@@ -366,11 +366,6 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 		}); index >= 0 {
 			return sources[index]
 		}
-		// A wait that did not return has no child that ended with it. The foreground command is the last that a shell started.
-		isInterrupted := waited.Block.IsUnfinished || waited.Block.Record.GetErrno() == unix.EINTR
-		if isInterrupted && len(sources) > 1 && !g.mayBeBackgroundJob(sources[len(sources)-1]) && g.mayBeBackgroundJob(sources[0]) {
-			return sources[len(sources)-1]
-		}
 	case waited.Awaited != nil && !waited.Awaited.IsOutput &&
 		(len(waited.Awaited.LastPayload) == 0 || !waited.Awaited.Description.IsTerminalMaster):
 		for _, end := range g.ListOtherEnds(waited.Awaited.Handle, instant) {
@@ -386,15 +381,6 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 		return end.Sub(waited.End).Abs()
 	}
 	return slices.MinFunc(sources, func(first, second int) int { return cmp.Compare(getDelay(first), getDelay(second)) })
-}
-
-// mayBeBackgroundJob reports whether a process opened /dev/null for reading, as a shell does for the input of a background job.
-func (g *Graph) mayBeBackgroundJob(processIndex int) bool {
-	return slices.ContainsFunc(g.GetTimeline(processIndex).Handles, func(handle *inspect.Handle) bool {
-		opened := handle.Description
-		return opened.Path == "/dev/null" && opened.OpenFlags&unix.O_ACCMODE == unix.O_RDONLY &&
-			int(opened.ID.Process) == processIndex
-	})
 }
 
 // ListOtherEnds returns the handles by which other processes had the opposite end of a pipe, a socket pair or a terminal open at instant.
