@@ -1,0 +1,16 @@
+package retention
+
+import (
+	"flag"
+	"os"
+	"testing"
+)
+
+// TestMain lowers the default of -parallel. Each test runs three to nine stores in this process, and under the race
+// detector the 150 stores of 32 tests contend so much that a restart can exceed its timeout.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "8"); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
