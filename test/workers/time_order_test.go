@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/internal/replay/report"
 	"reprise/testbed/driver"
 )
 
@@ -24,6 +25,8 @@ type tracedAccess struct {
 	Process string
 	Access  int
 	Payload []byte
+	// isEntrySkipped marks an access that was in progress at the checkpoint from which a replay starts.
+	isEntrySkipped bool
 }
 
 func (a tracedAccess) formatName() string { return fmt.Sprint(a.Process, ":", a.Access) }
@@ -93,7 +96,9 @@ func (f *fleet) checkTracedWrites(writes []tracedAccess, exitStatus int, argumen
 	requireNoError(f.t, err)
 	var expected, actual []string
 	for _, write := range writes {
-		expected = append(expected, write.formatName(), write.formatName())
+		if expected = append(expected, write.formatName()); !write.isEntrySkipped {
+			expected = append(expected, write.formatName())
+		}
 	}
 	for _, access := range parseAccesses(f.t, string(trace)) {
 		if slices.Contains(expected, access.formatName()) {
@@ -182,15 +187,35 @@ func TestGapDoesNotStopScriptsThatOnlyFollowItInTime(t *testing.T) {
 	}
 }
 
+// selectWritesAfterCheckpoints returns the writes that a replay from the last checkpoints must show.
+// Only the output tells whether the last skipped access of a script had returned at its checkpoint.
+func (f *fleet) selectWritesAfterCheckpoints(run string, writes []tracedAccess) (selected []tracedAccess) {
+	var summary report.Summary
+	requireNoError(f.t, json.Unmarshal([]byte(f.RequireSuccess("replay", run, "--from", "0s", "--json")), &summary))
+	skippedCounts := map[string]int{}
+	for _, process := range summary.Processes {
+		if process.SkippedCount > 0 {
+			skippedCounts[process.Process] = int(process.SkippedCount)
+		}
+	}
+	output := f.RunCommand("replay", run, "--from", "0s").Stdout
+	for _, write := range writes {
+		write.isEntrySkipped = write.Access == skippedCounts[write.Process] && strings.Contains(output, string(write.Payload))
+		if write.isEntrySkipped || write.Access > skippedCounts[write.Process] {
+			selected = append(selected, write)
+		}
+	}
+	if len(skippedCounts) == 0 || len(selected) == 0 {
+		f.t.Fatalf("the replay printed %q and skipped the accesses %v, expected steps after a checkpoint", output, skippedCounts)
+	}
+	return selected
+}
+
 func TestReplayFromCheckpointsKeepsOrderWithoutEdges(t *testing.T) {
 	f := startFixture(t).startFleet(t)
 	writes := f.recordChannelRun("job", 0)
 	f.RequireSuccess("checkpoint", "job", "--interval", "100")
-	output := f.RunCommand("replay", "job", "--from", "0s").Stdout
-	writes = slices.DeleteFunc(writes, func(write tracedAccess) bool { return !strings.Contains(output, string(write.Payload)) })
-	if summary := f.RequireSuccess("replay", "job", "--from", "0s", "--json"); !strings.Contains(summary, "skipped_count") || len(writes) == 0 {
-		t.Fatalf("the replay printed %q with the summary %s, expected steps after a checkpoint", output, summary)
-	}
+	writes = f.selectWritesAfterCheckpoints("job", writes)
 	for _, mode := range []string{"--run-ahead=false", "--run-ahead"} {
 		f.requireWrites(writes, 0, "replay", "job", "--from", "0s", mode)
 		f.requireTracedWrites(writes, 0, "replay", "job", "--from", "0s", mode)
