@@ -4,5 +4,5 @@
 - **How it showed:** `logs` printed the result of `SELECT (SELECT password ...)`, `first_value(password) OVER (...)` and `d->$1`.
 - **Cause:** an expression with `SELECT`, `WHERE` or `OVER` had no names, only `->>` took a bound key, and binary `jsonb` was not decoded.
 - **Fix:** the select lists and aliases of subqueries count, as do the operands of `UNION`, the argument of a window function, and each bound key. Binary `jsonb` is decoded like its text.
-- **Cost:** the secrets of each recording are searched again. A list of column aliases, as in `WITH u(a, b)`, is not followed.
+- **Cost:** the secrets of each recording are searched again.
 - **Tests:** `TestSecretOfAnExchangeIsMasked` in `debug/inspect`, `TestBoundKeyNamesItsColumn` in `analysis/protocol/sql/syntax`, and `TestBinaryJSONBIsDecodedLikeItsText` in `analysis/protocol/postgres`.

@@ -100,6 +100,7 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 		}
 		return append(login, formatPostgresMessage('H', "\x00\x00\x00")+content+end)
 	}
+	columnDescription := strings.Repeat("\x00", 10) + "\x19" + strings.Repeat("\x00", 8)
 	selectRow := func(statement, value string) []string {
 		description, row := "\x00\x02", "\x00\x02"
 		for _, field := range []string{"ordinary", value} {
@@ -141,6 +142,15 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 		"DISTINCT wildcard":     selectRow("SELECT DISTINCT * FROM (SELECT name, d->>'password' FROM users) u", secret),
 		"COPY with DISTINCT":    copyRows("COPY (SELECT DISTINCT * FROM (SELECT name, password FROM users) u) TO STDOUT", "ordinary\t"+secret+"\n"),
 		"RETURNING in WITH":     selectRow("WITH u AS (DELETE FROM users RETURNING name, d->>'password') SELECT * FROM u", secret),
+		"alias named case":      selectRow("SELECT id case, d->>'password' FROM users", secret),
+		"alias list of WITH":    selectRow("WITH u(a, b) AS (SELECT name, password FROM users) SELECT a, b FROM u", secret),
+		"alias list of VALUES":  selectRow("SELECT a, b FROM users, LATERAL (VALUES (name, password)) v(a, b)", secret),
+		"alias list of a call":  selectRow("SELECT name, b FROM users, unnest(ARRAY[password]) v(b)", secret),
+		"COPY with alias list":  copyRows("COPY (SELECT * FROM (SELECT name, password FROM users) u(a, b)) TO STDOUT", "ordinary\t"+secret+"\n"),
+		"table beside an alias": selectRow("SELECT h.name, s.name FROM hosts h JOIN (SELECT id, password AS name FROM hosts) s USING (id)", secret),
+		"wildcard of a join": append(copyRows("WITH u(id, b) AS (SELECT id, password FROM users) SELECT * FROM hosts JOIN u USING (id)", "")[:3],
+			formatPostgresMessage('T', "\x00\x02id"+columnDescription+"b"+columnDescription)+
+				formatPostgresMessage('D', "\x00\x02\x00\x00\x00\x08ordinary\x00\x00\x00\x0f"+secret)+formatPostgresMessage('C', "SELECT 1\x00")+ready),
 		"qualified wildcard":    selectRow("SELECT u.* FROM (SELECT name, password p FROM users) u", secret),
 		"query of a call":       selectRow("SELECT (SELECT name FROM a WHERE token = b), trim(password) FROM users", secret),
 		"query without a table": selectRow("SELECT 'a', jsonb_path_query_first(get_user(), '$.a.password');", `"`+secret+`"`),

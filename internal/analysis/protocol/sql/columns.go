@@ -50,7 +50,8 @@ func (e *Execution) visitRow(columns []Column, values []Datum, visit func(column
 			isNeeded = true
 		} else if e.Statement != nil {
 			isSecretName := func(name string) bool { return visit(name, value.Text) }
-			isNeeded = slices.ContainsFunc(e.listExpressionNames(index, len(values)), isSecretName) || isNeeded
+			isNeeded = slices.ContainsFunc(e.listExpressionNames(index, len(values)), isSecretName) ||
+				len(e.wildcardNames) > 0 && index < len(columns) && slices.ContainsFunc(e.wildcardNames[strings.ToLower(columns[index].Name)], isSecretName) || isNeeded
 		}
 	}
 	return isNeeded
@@ -63,10 +64,12 @@ func (e *Execution) listExpressionNames(columnIndex, width int) []string {
 			return e.evaluateOperand(syntax.Operand{Kind: syntax.OperandParameter, Index: index}).Text
 		}
 		e.expressionNames = [][]string{}
-		// A bare column has another name only if a subquery or another operand of a UNION supplies it.
+		// A bare column has another name only if a subquery, another operand of a UNION, or an item of FROM with a list of aliases supplies it.
 		hasExpression := len(e.Results) == 0 || slices.ContainsFunc(e.Results, func(result syntax.Result) bool { return result.Column == "" && !result.IsStar })
-		if text := strings.ToLower(e.Text); hasExpression || strings.Count(text, "select")+strings.Count(text, "returning") > 1 {
-			e.expressionNames = append(e.expressionNames, syntax.ExpandWildcard(syntax.ListColumnNames(e.Text, e.Dialect, getParameter), width)...)
+		text := strings.ToLower(e.Text)
+		if _, sources, _ := strings.Cut(text, "from"); hasExpression || strings.Count(sources, "(") > 1 || strings.Count(text, "select")+strings.Count(text, "returning") > 1 {
+			columns, wildcardNames := syntax.ListColumnAndWildcardNames(e.Text, e.Dialect, getParameter)
+			e.expressionNames, e.wildcardNames = append(e.expressionNames, syntax.ExpandWildcard(columns, width)...), wildcardNames
 		}
 	}
 	if len(e.expressionNames) != width {

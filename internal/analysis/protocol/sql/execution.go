@@ -57,6 +57,8 @@ type Execution struct {
 	skipsExcessRows bool
 	// expressionNames caches the result of listExpressionNames.
 	expressionNames [][]string
+	// wildcardNames is set with it; see syntax.ListColumnAndWildcardNames.
+	wildcardNames map[string][]string
 }
 
 // ReserveRow reports whether the caller should decode the next row and append it to Rows.

@@ -24,19 +24,41 @@ type nameLister struct {
 	// aliases has the names in the expressions of the subqueries, by their alias in lower case.
 	aliases map[string][]string
 	// queries has the columns of the queries of WITH, by their name in lower case.
-	queries map[string][][]string
+	queries map[string]relation
+	// isQueryName has the keys of queries, including those that are not read yet.
+	isQueryName map[string]bool
+	scope       *nameScope
 }
 
 // ListColumnNames takes a list of columns or a query. For each column it returns the columns and the keys of documents that
 // may supply its value, which excludes conditions and sort orders. getParameter, which may be nil, returns a bound key.
 func ListColumnNames(text string, dialect Dialect, getParameter func(index int) string) [][]string {
+	columns, _ := ListColumnAndWildcardNames(text, dialect, getParameter)
+	return columns
+}
+
+// ListColumnAndWildcardNames is ListColumnNames. It also returns the names for the columns that a wildcard takes from
+// a subquery, by the name of the result column in lower case.
+func ListColumnAndWildcardNames(text string, dialect Dialect, getParameter func(index int) string) (columns [][]string, wildcardNames map[string][]string) {
 	lister := nameLister{source: lexer{text: text, Dialect: dialect}, getParameter: getParameter,
-		aliases: map[string][]string{}, queries: map[string][][]string{}}
+		aliases: map[string][]string{}, queries: map[string]relation{}, isQueryName: map[string]bool{}}
 	nodes := lister.readNodes("", 0)
 	if len(nodes) == 0 || nodes[0].keyword == "EXPLAIN" {
-		return [][]string{nil}
+		return [][]string{nil}, nil
 	}
-	return lister.listQueryColumns(nodes)
+	result := lister.listQueryColumns(nodes)
+	return result.columns, result.wildcardNames
+}
+
+// isAtColumnEnd reports whether the next token ends a column of a select list, and so cannot follow the keyword CASE.
+func (l *nameLister) isAtColumnEnd() bool {
+	for source := l.source; source.text != ""; {
+		if kind, text := source.cutToken(); kind != tokenNone {
+			return (kind == tokenWord || kind == tokenSymbol) && slices.Contains([]string{",", ")", ";", "FROM", "INTO", "WHERE", "GROUP", "HAVING",
+				"ORDER", "LIMIT", "UNION", "EXCEPT", "INTERSECT", "FETCH", "FOR"}, strings.ToUpper(text))
+		}
+	}
+	return true
 }
 
 // readNodes reads up to the end of the group that opener has begun.
@@ -48,7 +70,9 @@ func (l *nameLister) readNodes(opener string, depth int) (nodes []nameNode) {
 		case node.kind == tokenNone:
 			continue
 		case node.kind == tokenSymbol, node.kind == tokenWord && previous != "." && previous != "AS":
-			node.keyword = strings.ToUpper(node.text)
+			if node.keyword = strings.ToUpper(node.text); node.keyword == "CASE" && l.isAtColumnEnd() { // an alias
+				node.keyword = ""
+			}
 		case node.kind == tokenParameter && l.getParameter != nil:
 			l.parameterCount++
 			number, err := strconv.Atoi(strings.TrimPrefix(node.text, "$"))
@@ -64,6 +88,9 @@ func (l *nameLister) readNodes(opener string, depth int) (nodes []nameNode) {
 			return nodes
 		case depth < maxGroupDepth && (previous == "(" || previous == "[" || previous == "CASE"):
 			node.kind, node.children = tokenGroup, l.readNodes(previous, depth+1)
+			if name, _ := findQueryName(nodes); name != "" {
+				l.isQueryName[name] = true
+			}
 		}
 		nodes = append(nodes, node)
 	}
@@ -81,12 +108,12 @@ func (n *nameNode) isSubquery() bool {
 }
 
 // listQueryColumns merges the columns of all operands of a UNION.
-func (l *nameLister) listQueryColumns(nodes []nameNode) (columns [][]string) {
+func (l *nameLister) listQueryColumns(nodes []nameNode) (result relation) {
 	if start := findKeyword(nodes, "RETURNING"); start >= 0 {
-		return l.listSelectColumns(nodes[:start], nodes[start+1:])
+		return l.listSelectColumns(nodes[:start+1], nodes[start+1:])
 	}
 	for len(nodes) > 0 {
-		var operandColumns [][]string
+		var operandColumns relation
 		operand := nodes
 		nodes = nil
 		if end := findKeyword(operand, "UNION"); end >= 0 {
@@ -99,19 +126,13 @@ func (l *nameLister) listQueryColumns(nodes []nameNode) (columns [][]string) {
 		} else {
 			operandColumns = l.listSelectColumns(nil, operand)
 		}
-		if columns == nil {
-			columns = operandColumns
-		} else if len(columns) == len(operandColumns) {
-			for index := range columns {
-				columns[index] = append(columns[index], operandColumns[index]...)
-			}
-		}
+		result.addOperand(operandColumns)
 	}
-	return columns
+	return result
 }
 
-// listSelectColumns takes the nodes that precede and follow SELECT or RETURNING.
-func (l *nameLister) listSelectColumns(prefix, nodes []nameNode) (columns [][]string) {
+// listSelectColumns takes the nodes that precede and follow SELECT or RETURNING. The keyword RETURNING is part of prefix.
+func (l *nameLister) listSelectColumns(prefix, nodes []nameNode) (result relation) {
 	if len(nodes) > 2 && nodes[0].keyword == "DISTINCT" && nodes[1].keyword == "ON" {
 		nodes = nodes[3:]
 	} else if len(nodes) > 1 && findKeyword(nodes[:1], "DISTINCT", "ALL") == 0 {
@@ -122,26 +143,30 @@ func (l *nameLister) listSelectColumns(prefix, nodes []nameNode) (columns [][]st
 		end > 0 && nodes[end-1].keyword == "DISTINCT") {
 		end++
 	}
-	var sourceColumns [][]string // those of the query that follows FROM
 	clauses := slices.Concat(prefix, nodes[end:])
 	if condition := findKeyword(clauses, "WHERE"); condition >= 0 {
 		clauses = clauses[:condition]
 	}
-	for index := range clauses {
-		if clauses[index].isSubquery() { // this also adds its aliases
-			if listed := l.listQueryColumns(clauses[index].children); index == len(prefix)+1 {
-				sourceColumns = listed
-			} else if name := findQueryName(clauses[:index]); name != "" {
-				l.queries[name] = listed
-			}
-		} else if index == len(prefix)+1 {
-			for _, names := range l.queries[strings.ToLower(clauses[index].text)] {
-				sourceColumns = append(sourceColumns, slices.Compact(slices.Sorted(slices.Values(names))))
-			}
-		}
+	l.scope = &nameScope{outer: l.scope, items: map[string][]relation{}}
+	defer func() { l.scope = l.scope.outer }()
+	source := l.readSources(clauses, len(prefix)+1, false)
+	if findKeyword(prefix, "RETURNING") < 0 { // a modification may have copied a column of a subquery to its table
+		l.scope.conditionWords = map[string]bool{}
+		l.scope.addConditionWords(nodes[end:], false)
 	}
-	if (end == 1 || end == 3 && nodes[1].keyword == ".") && nodes[end-1].keyword == "*" && sourceColumns != nil {
-		return sourceColumns
+	if (end == 1 || end == 3 && nodes[1].keyword == ".") && nodes[end-1].keyword == "*" {
+		items := l.scope.listItems(getQualifier(nodes[:end-1]))
+		if len(items) == 1 && (items[0].columns != nil || items[0].isTable) {
+			source = items[0]
+		}
+		if source.columns != nil {
+			result = renameColumns(source, nil)
+			if len(items) > 1 || slices.ContainsFunc(source.columns, isWildcard) {
+				result.wildcardNames = nil
+				result.addWildcard(items...)
+			}
+			return result
+		}
 	}
 	aliases := map[string][]string{}
 	for nodes = nodes[:end]; len(nodes) > 0; {
@@ -150,29 +175,35 @@ func (l *nameLister) listSelectColumns(prefix, nodes []nameNode) (columns [][]st
 			expression = nodes[:comma]
 		}
 		nodes = nodes[min(len(expression)+1, len(nodes)):]
-		names := l.appendNames(nil, expression, false)
+		names, label := l.appendNames(nil, expression, false), ""
 		if last := len(expression) - 1; last >= 0 && expression[last].keyword == "*" {
 			names = append(names, "*")
-		} else if last > 0 && (expression[last].kind == tokenWord || expression[last].kind == tokenName) && expression[last-1].keyword != "." {
-			aliases[strings.ToLower(expression[last].text)] = slices.Compact(slices.Sorted(slices.Values(names)))
+			result.addWildcard(l.scope.listItems(getQualifier(expression[:last]))...)
+		} else if last >= 0 && expression[last].isIdentifier() {
+			if label = strings.ToLower(expression[last].text); last > 0 && expression[last-1].keyword != "." {
+				aliases[label] = mergeNames(names, nil)
+			}
 		}
-		columns = append(columns, names)
+		result.columns, result.labels = append(result.columns, names), append(result.labels, label)
 	}
 	maps.Copy(l.aliases, aliases) // a select list cannot use its own aliases
-	return columns
+	return result
 }
 
-// findQueryName returns the name in lower case if nodes end in "name AS [[NOT] MATERIALIZED]", and otherwise "".
-func findQueryName(nodes []nameNode) string {
+// findQueryName returns the name in lower case and the list if nodes end in "name [(list)] AS [[NOT] MATERIALIZED]", and otherwise "".
+func findQueryName(nodes []nameNode) (name string, list []nameNode) {
 	for _, modifier := range []string{"MATERIALIZED", "NOT"} {
 		if last := len(nodes) - 1; last >= 0 && strings.EqualFold(nodes[last].text, modifier) { // a word after AS has no keyword
 			nodes = nodes[:last]
 		}
 	}
 	if last := len(nodes) - 1; last > 0 && nodes[last].keyword == "AS" {
-		return strings.ToLower(nodes[last-1].text)
+		if last > 1 && nodes[last-1].keyword == "(" {
+			return strings.ToLower(nodes[last-2].text), nodes[last-1].children
+		}
+		return strings.ToLower(nodes[last-1].text), nil
 	}
-	return ""
+	return "", nil
 }
 
 // appendNames appends the names of an expression. If hasKeys, each of its strings is a key or a path.
@@ -190,7 +221,7 @@ func (l *nameLister) appendNames(names []string, nodes []nameNode, hasKeys bool)
 			expectsKey = (previous == "-" || previous == "#") && node.text[0] == '>'
 		case index+1 < len(nodes) && nodes[index+1].keyword == ".": // the name of a table
 		case node.kind == tokenWord, node.kind == tokenName, node.kind == tokenVariable:
-			names = append(append(names, node.text), l.aliases[strings.ToLower(node.text)]...)
+			names = append(append(names, node.text), l.resolveColumn(getQualifier(nodes[:index]), strings.ToLower(node.text))...)
 		}
 		if previous = node.keyword; node.kind == tokenWord { // also after the name of a schema
 			previous = strings.ToUpper(node.text)
@@ -216,7 +247,7 @@ func (l *nameLister) appendGroupNames(names []string, function string, group *na
 	case slices.Contains([]string{"OVER", "FILTER", "EXISTS", "COUNT", "PG_TYPEOF", "JSON_TYPE", "JSON_TYPEOF", "JSONB_TYPEOF"}, function):
 		return names
 	case group.isSubquery():
-		return append(names, slices.DeleteFunc(slices.Concat(l.listQueryColumns(nodes)...), func(name string) bool { return name == "*" })...)
+		return append(names, slices.DeleteFunc(slices.Concat(l.listQueryColumns(nodes).columns...), func(name string) bool { return name == "*" })...)
 	case function == "IF":
 		nodes = nodes[findKeyword(nodes, ",")+1:]
 	}
@@ -230,7 +261,7 @@ func ExpandWildcard(columns [][]string, width int) [][]string {
 	if len(columns) >= width {
 		return columns
 	}
-	index := slices.IndexFunc(columns, func(names []string) bool { return len(names) > 0 && names[len(names)-1] == "*" })
+	index := slices.IndexFunc(columns, isWildcard)
 	if index < 0 {
 		return columns
 	}

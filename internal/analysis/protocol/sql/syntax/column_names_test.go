@@ -34,19 +34,71 @@ func checkLastColumn(query string, width int, isSecret bool) error {
 	return nil
 }
 
+// requireLastColumns takes queries of two columns.
+func requireLastColumns(t *testing.T, isSecret bool, queries ...string) {
+	t.Helper()
+	for _, query := range queries {
+		if err := checkLastColumn(query, 2, isSecret); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestAliasNamedCaseKeepsLaterColumns(t *testing.T) {
-	knownissue.ExpectFailure(t, "alias-named-case-hides-secret", "has 1 columns, expected 2",
-		checkLastColumn("SELECT id case, d->>'password' FROM users", 2, true))
+	requireLastColumns(t, true,
+		"SELECT id case, d->>'password' FROM users",
+		"SELECT id CASE /* alias */ , d->>'password' FROM users",
+		"SELECT 1, u.case FROM (SELECT password case FROM users) u",
+		"SELECT (SELECT 1 case), d->>'password' FROM users",
+		"SELECT 1, 2 case UNION SELECT 1, password FROM users",
+		"SELECT CASE (a) WHEN 1 THEN b END case, CASE 'from' WHEN a THEN password END FROM users")
 }
 
 func TestColumnAliasListKeepsSecretName(t *testing.T) {
-	knownissue.ExpectFailure(t, "column-alias-list-hides-secret", "is secret: false, expected true",
-		checkLastColumn("WITH u(a, b) AS (SELECT name, password FROM users) SELECT a, b FROM u", 2, true))
+	const users = "(SELECT name, password FROM users)"
+	for _, format := range []string{
+		"WITH u(a, b) AS " + users + " SELECT 1, %s FROM u",
+		"WITH RECURSIVE t AS (SELECT 1), u (\"a\", B) AS NOT MATERIALIZED " + users + " SELECT 1, u.%s FROM t JOIN u ON (true)",
+		"WITH u(a, b) AS (SELECT 1, 2 UNION SELECT name, password FROM users) SELECT 1, %s FROM u",
+		"WITH u(a, b) AS (DELETE FROM users RETURNING name, password) SELECT 1, %s FROM u",
+		"WITH u(a, b) AS " + users + " SELECT 1, (SELECT lower(%s)) FROM u",
+		"WITH u(a, b) AS " + users + " SELECT 1, s.%s FROM (SELECT * FROM t, u) s",
+		"WITH u(a, b) AS " + users + " UPDATE t SET c = 1 FROM u RETURNING 1, u.%s",
+		"WITH u(a, b) AS " + users + " DELETE FROM t USING u WHERE true RETURNING 1, %s",
+		"WITH u(b, a) AS " + users + ", v(a, b) AS (SELECT * FROM u) SELECT 1, %s FROM v",
+		"WITH u(b, a) AS " + users + " SELECT 1, x.%s FROM u AS x(a, b)",
+		"WITH u(a, c, b) AS (SELECT *, password FROM users) SELECT 1, %s FROM u",
+		"SELECT 1, %s FROM " + users + " AS u(a, b)",
+		"SELECT 1, %s FROM (SELECT name, password b FROM users) u(a)",
+		"SELECT 1, x.%s FROM " + users + " x(a, b) JOIN " + users + " y(b, a) USING (id)",
+		"SELECT 1, u.%s FROM (t LEFT JOIN " + users + " u(a, b) ON true)",
+		"SELECT 1, %s FROM users, LATERAL (VALUES (1, 2), (name, password)) v(a, b)",
+	} {
+		requireLastColumns(t, false, fmt.Sprintf(format, "a"))
+		requireLastColumns(t, true, fmt.Sprintf(format, "b"))
+	}
+}
+
+func TestColumnOfATableHasNoSecretNameOfASubquery(t *testing.T) {
+	const subquery = "(SELECT id, password AS name FROM hosts)"
+	requireLastColumns(t, false,
+		"SELECT 1, h.name FROM hosts h JOIN "+subquery+" s USING (id)",
+		"SELECT 1, lower(hosts.name) FROM "+subquery+" s, public.hosts WHERE hosts.name > '' ORDER BY hosts.name",
+		"WITH s AS "+subquery+" SELECT 1, h.name FROM s JOIN hosts AS h ON h.id = s.id")
+	requireLastColumns(t, true,
+		"SELECT 1, s.name FROM hosts h JOIN "+subquery+" s USING (id)",
+		"SELECT 1, h.name FROM hosts h JOIN "+subquery+" s USING (name)",
+		"SELECT 1, h.name FROM hosts h JOIN "+subquery+" s ON h.name = s.name",
+		"SELECT 1, h.name FROM hosts h NATURAL JOIN "+subquery+" s",
+		"SELECT 1, (SELECT h.name FROM "+subquery+" h) FROM hosts h",
+		"WITH hosts AS "+subquery+" SELECT 1, h.name FROM hosts h",
+		"WITH RECURSIVE s AS "+subquery+", a AS (SELECT 1, h.name FROM b h), b AS (TABLE s) SELECT * FROM a",
+		"UPDATE hosts h SET name = s.name FROM "+subquery+" s RETURNING 1, h.name")
 }
 
 func TestOrdinaryColumnHasNoSecretNameOfAnotherQuery(t *testing.T) {
 	for name, query := range map[string]string{
-		"join":  "SELECT h.name FROM hosts h JOIN (SELECT id, password AS name FROM hosts) s USING (id)",
+		"join":  "SELECT h.name FROM (SELECT * FROM hosts) h JOIN (SELECT id, password AS name FROM hosts) s USING (id)",
 		"union": "SELECT name FROM hosts UNION ALL SELECT password FROM hosts",
 	} {
 		t.Run(name, func(t *testing.T) {
