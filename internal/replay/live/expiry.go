@@ -184,6 +184,7 @@ func (s *StandIn) applyFinalExpirations() {
 		if s.lifetime.Err() != nil {
 			return
 		}
+		s.endPause(final.connection.route)
 		if err := s.deleteExpiredKeys(final); err != nil && !slices.ContainsFunc(final.connection.route.effects, isForwardedShutdown) {
 			s.recordFailure(err)
 		}
@@ -196,6 +197,20 @@ func isForwardedShutdown(current *effect) bool {
 
 func isAcceptedPause(current *effect) bool {
 	return current.login != nil && bytes.HasPrefix(current.Reply, []byte("+")) && redis.IsPause(current.Sent)
+}
+
+// endPause sends CLIENT UNPAUSE with the login of the last recorded pause of target, since other logins may lack the permission.
+func (s *StandIn) endPause(target *route) {
+	for _, current := range slices.Backward(target.effects) {
+		if isAcceptedPause(current) {
+			connection := &scratchConnection{route: target, protocol: current.connection.protocol}
+			if connection.openSocket(s.lifetime) == nil { // if the pause remains, the deletions report the error
+				_ = connection.exchangeRequests(s.lifetime, nil, current, append(current.login.ListCommands(), []byte(redis.UnpauseCommand)), s.options.ReplyTimeout)
+			}
+			connection.closeSocket()
+			return
+		}
+	}
 }
 
 // deleteExpiredKeys takes a result of listFinalExpirations, and sends what the adapter puts before its request.

@@ -15,7 +15,6 @@ import (
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/replay"
-	"reprise/testbed/knownissue"
 )
 
 // requireStatus replays commands of one client, each with its start in seconds and its reply.
@@ -152,13 +151,23 @@ func TestExpiredKeysAreDeletedAfterAPauseOfWrites(t *testing.T) {
 }
 
 func TestPauseOfAllCommandsDoesNotFailTheReplay(t *testing.T) {
-	t.Parallel()
-	scratch, log := startRedis(t), eventtest.NewLog()
-	client := addClient(log, "client")
-	addTimedCommand(client, 1000, "SET lease a EX 900", "+OK")
-	addTimedCommand(client, 1001, "CLIENT PAUSE 600000 ALL", "+OK")
-	_, _, err := simulateReplay(t, newOptions(t, log, string(scratch), 0))
-	knownissue.ExpectFailure(t, "live-pause-blocks-final-expiry", "delete the expired keys", err)
+	for _, pause := range []string{"CLIENT PAUSE 600000 ALL", "client pause 600000"} {
+		scratch := startRedis(t)
+		requireStatus(t, scratch, replay.StatusReproduced, timedCommand{1000, "SET lock a EX 100", "+OK"}, timedCommand{1001, "SET lease a EX 900", "+OK"},
+			timedCommand{1002, "CLIENT PAUSE -1", "-ERR timeout is negative"}, timedCommand{1200, pause, "+OK"})
+		if !t.Failed() { // a paused server would not reply
+			scratch.requireOutput(t, "KEYS *", "lease")
+		}
+	}
+}
+
+func TestPauseOfWritesIsEndedWithItsOwnLogin(t *testing.T) {
+	scratch := startRedis(t)
+	scratch.runCommand(t, "ACL SETUSER app on >secret ~* +@read +@write +@scripting +ping +select +time")
+	scratch.runCommand(t, "ACL SETUSER admin on >secret +@all")
+	requireStatus(t, scratch, replay.StatusReproduced, timedCommand{999, "AUTH app secret", "+OK"}, timedCommand{1000, "SET lock a EX 100", "+OK"},
+		timedCommand{1001, "SET lease a EX 900", "+OK"}, timedCommand{1002, "AUTH admin secret", "+OK"}, timedCommand{1200, "CLIENT PAUSE 600000 WRITE", "+OK"})
+	scratch.requireOutput(t, "KEYS *", "lease")
 }
 
 func TestShutdownAfterAnExpiringKeyIsUndecided(t *testing.T) {

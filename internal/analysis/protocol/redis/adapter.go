@@ -108,6 +108,11 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 		if extended := addLifetimePrelude(arguments, reply, sendTime); len(extended) != len(arguments) {
 			return formatCommand(name, extended...)
 		}
+	case "CLIENT": // no command ends a pause of all commands, and the recorded order already has its effect
+		if IsPause(command) && !reply.isError() && (len(arguments) == 2 || len(arguments) == 3 && bytes.EqualFold(arguments[2], []byte("ALL"))) {
+			arguments[1] = []byte("0")
+			return formatCommand(name, arguments...)
+		}
 	case "RESTORE":
 		if index := slices.IndexFunc(arguments[min(3, len(arguments)):], func(option []byte) bool { return bytes.EqualFold(option, []byte("ABSTTL")) }); index >= 0 && string(arguments[1]) != "0" && !reply.isError() {
 			arguments[1] = convertDeadline(arguments[1], false, sendTime, 1)
