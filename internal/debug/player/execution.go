@@ -21,7 +21,7 @@ type processLimit struct {
 	clock     *access.Clock
 	hostClock *infer.HostClock
 	// clockShift is the host's result of computeClockShifts.
-	clockShift int64
+	clockShift shiftSchedule
 	// eventIndex lets it pass the events before this one.
 	eventIndex uint64
 	// requiredAccess lets it run until it has entered this access, on which another process waits.
@@ -39,7 +39,7 @@ type processLimit struct {
 // getCommonTime converts a time of the process to the common clock of all hosts, which no step or proven skew of a wall clock affects.
 func (l *processLimit) getCommonTime(monotonic int64) time.Time {
 	common, _ := l.hostClock.ConvertTime(monotonic)
-	return time.Unix(0, common+l.clockShift)
+	return time.Unix(0, common+l.clockShift.getShift(common))
 }
 
 func (l *processLimit) convertTime(monotonic int64) recordedTime {

@@ -14,6 +14,7 @@ from fleet import Fleet, run_scenario
 
 UPLINK_DELAYS = {"host1": 0.003, "host2": float(os.environ.get("UPLINK_DELAY", 0.2))}
 CLOCK_OFFSET = float(os.environ.get("CLOCK_OFFSET", -0.1))
+IS_THIRD_HOST_CONCURRENT = os.environ.get("CONCURRENT_THIRD_HOST") == "1"
 WRITER = """
 import socket, sys, time
 sys.stdin.readline()
@@ -89,7 +90,11 @@ def check_breakpoint(is_control: bool) -> tuple[bool, str, object]:
         wall_clock.wait_for_clock_sample()
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         fleet.start_script("host1", "run", "0-first", ["true"]).wait()
-        fleet.start_script("host3", "run", "c-other", ["true"]).wait()
+        if IS_THIRD_HOST_CONCURRENT:
+            other = fleet.start_script("host3", "run", "c-other", ["sh", "-c", "echo started; read -r line"], ["--required"], **pipes)
+            other.stdout.readline()
+        else:
+            fleet.start_script("host3", "run", "c-other", ["true"]).wait()
         writer = fleet.start_script("host2", "run", "a-writer", ["/usr/bin/python3", "-S", "-c", WRITER], ["--required"], **pipes)
         reader = fleet.start_script("host1", "run", "b-reader", ["/usr/bin/python3", "-S", "-c", READER], ["--required"], **pipes)
         reader.stdout.readline()
@@ -100,6 +105,8 @@ def check_breakpoint(is_control: bool) -> tuple[bool, str, object]:
         connection.send(b"ok")
         reader.communicate(b"\n")
         writer.communicate(b"\n")
+        if IS_THIRD_HOST_CONCURRENT:
+            other.communicate(b"\n")
         rows = [json.loads(line) for line in fleet.run_checked("dump", "run", "--json").stdout.splitlines()]
         read = find_access(rows, "b-reader", "read", b"new-value")
         output = fleet.run_checked("debug", "run", "--batch", "-e", "break call sendto", "-e", "continue", "-e", "ps").stdout
