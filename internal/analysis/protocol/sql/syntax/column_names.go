@@ -121,6 +121,9 @@ func (l *nameLister) listQueryColumns(nodes []nameNode) (result relation) {
 		}
 		if start := findKeyword(operand, "SELECT"); start >= 0 {
 			operandColumns = l.listSelectColumns(operand[:start], operand[start+1:])
+		} else if start = findMainQuery(operand); start >= 0 {
+			l.listSelectColumns(operand[:start], nil) // this adds the queries of WITH
+			operandColumns = l.listQueryColumns(operand[start].children)
 		} else if start = findKeyword(operand, "("); start >= 0 && (start == 0 || operand[start].isSubquery()) {
 			operandColumns = l.listQueryColumns(operand[start].children)
 		} else {
@@ -188,6 +191,16 @@ func (l *nameLister) listSelectColumns(prefix, nodes []nameNode) (result relatio
 	}
 	maps.Copy(l.aliases, aliases) // a select list cannot use its own aliases
 	return result
+}
+
+// findMainQuery returns the index of the query in parentheses that follows the queries of WITH, or -1.
+func findMainQuery(nodes []nameNode) int {
+	for index := 1; index < len(nodes) && nodes[0].keyword == "WITH"; index++ {
+		if nodes[index-1].keyword == "(" && nodes[index].isSubquery() {
+			return index
+		}
+	}
+	return -1
 }
 
 // findQueryName returns the name in lower case and the list if nodes end in "name [(list)] AS [[NOT] MATERIALIZED]", and otherwise "".

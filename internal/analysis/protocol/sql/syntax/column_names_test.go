@@ -59,6 +59,7 @@ func TestColumnAliasListKeepsSecretName(t *testing.T) {
 	for _, format := range []string{
 		"WITH u(a, b) AS " + users + " SELECT 1, %s FROM u",
 		"WITH RECURSIVE t AS (SELECT 1), u (\"a\", B) AS NOT MATERIALIZED " + users + " SELECT 1, u.%s FROM t JOIN u ON (true)",
+		"WITH u(a, b) AS " + users + " (SELECT 1, %s FROM u) UNION (SELECT 1, 2)",
 		"WITH u(a, b) AS (SELECT 1, 2 UNION SELECT name, password FROM users) SELECT 1, %s FROM u",
 		"WITH u(a, b) AS (DELETE FROM users RETURNING name, password) SELECT 1, %s FROM u",
 		"WITH u(a, b) AS " + users + " SELECT 1, (SELECT lower(%s)) FROM u",
