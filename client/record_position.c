@@ -10,6 +10,7 @@ static uint16_t sample_numbers[2 * MAX_SAMPLE_COUNT] SPARSE; // a hash table of 
 static size_t sample_count, declined_count;
 uint64_t program_variables;
 static int64_t sample_time;
+static uint64_t sampled_registers[REG_RIP + 1];
 static const struct record_thread *sampled_thread;
 
 // read_clock would make its system call from the vDSO, where it counts as the script's.
@@ -55,6 +56,34 @@ static bool may_end_basic_block(uint64_t address) {
   return false;
 }
 
+static bool has_changed_since_sample(const uint64_t *registers) {
+  uint64_t words[8];
+  if (memcmp(registers, sampled_registers, sizeof sampled_registers))
+    return true;
+  for (const struct sample *sample = samples; sample < samples + sample_count; sample++)
+    if (copy_checked(words, (void *)sample->address, sizeof words) >= 0 &&
+        memcmp(words, sample->words, sizeof words))
+      return true;
+  return false;
+}
+
+// CPU time includes interrupts and stalls of a virtual machine, so a thread may reach
+// MIN_SAMPLE_AGE without executing an instruction. Its position would then match any iteration.
+// A spinning thread changes nothing either, so the age restarts only once, and only if requests
+// are frequent.
+static bool accept_preemption(const struct record_thread *thread, const uint64_t *registers) {
+  if (sample_time && read_cpu_time() - sample_time <= MIN_SAMPLE_AGE)
+    return false;
+  if (!declined_count && (needs_early_preemption(thread) || LOAD(thread->process->waiter_count)) &&
+      !has_changed_since_sample(registers)) {
+    declined_count++;
+    sample_time = read_cpu_time();
+    return false;
+  }
+  return thread->pending_signal || !may_end_basic_block(registers[REG_RIP]) ||
+         ++declined_count > MAX_DECLINED_PREEMPTION_COUNT;
+}
+
 // Runs in the handler of a request for a preemption. Returns whether the thread has run for long
 // enough since its sample.
 bool sample_memory(const struct record_thread *thread, const uint64_t *registers) {
@@ -65,10 +94,9 @@ bool sample_memory(const struct record_thread *thread, const uint64_t *registers
   }
   set_kernel_mask(~(SIGNAL_BIT(SIGSEGV) | SIGNAL_BIT(SIGBUS)), NULL);
   if (thread->has_overrun && sampled_thread == thread)
-    return (!sample_time || read_cpu_time() - sample_time > MIN_SAMPLE_AGE) &&
-           (thread->pending_signal || !may_end_basic_block(registers[REG_RIP]) ||
-            ++declined_count > MAX_DECLINED_PREEMPTION_COUNT);
+    return accept_preemption(thread, registers);
   sampled_thread = thread;
+  memcpy(sampled_registers, registers, sizeof sampled_registers);
   sample_count = declined_count = 0;
   memset(sample_numbers, 0, sizeof sample_numbers);
   for (size_t number = 0; number < sizeof register_indexes; number++)

@@ -55,6 +55,58 @@ func TestPreemptionIsFoundByItsRegisters(t *testing.T) {
 	}
 }
 
+// Timers queue a request for a preemption, thousands of ignored signals and another request. Their delivery takes several
+// milliseconds of CPU time, in which the loop executes no instruction. The registers are the same in each iteration.
+func TestPreemptionIsFoundAfterCPUTimeWithoutProgress(t *testing.T) {
+	t.Parallel()
+	log, outcome := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -O1 -I../../client -o "$0" -`, `
+#define _GNU_SOURCE
+#include <sched.h>
+#include <signal.h>
+#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+#include "generated.h"
+enum { TIMER_COUNT = 5000, SECOND = 1000000000 };
+volatile long count, handler_count, is_handled;
+static timer_t timers[TIMER_COUNT];
+static void save_count(int number) { handler_count = count; is_handled = 1; }
+static long read_time(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * SECOND + time.tv_nsec;
+}
+// Sets the timers to expire in the order of their indexes, in one interrupt.
+static void set_timers(long expiry) {
+  for (int index = 0; index < TIMER_COUNT; index++, expiry++)
+    timer_settime(timers[index], TIMER_ABSTIME, &(struct itimerspec){.it_value = {expiry / SECOND, expiry % SECOND}}, 0);
+}
+int main(void) {
+  cpu_set_t processors = {0};
+  CPU_SET(sched_getcpu(), &processors);
+  sched_setaffinity(0, sizeof processors, &processors);
+  signal(SIGALRM, save_count);
+  signal(PREEMPT_SIGNAL, SIG_IGN);
+  for (int index = 0; index < TIMER_COUNT; index++) {
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, ._sigev_un._tid = gettid(), .sigev_signo = index ? PREEMPT_SIGNAL : SIGALRM,
+                             .sigev_value.sival_int = index == 1 || index == TIMER_COUNT - 1 ? PREEMPT_VALUE : 0};
+    if (timer_create(CLOCK_MONOTONIC, &event, &timers[index])) return 1;
+  }
+  for (long delay = SECOND / 10;; delay *= 2) { // until the timers expire during the loop
+    long expiry = read_time() + delay, start = expiry - delay / 10;
+    is_handled = count = 0;
+    set_timers(expiry);
+    clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){start / SECOND, start % SECOND}, 0);
+    asm volatile("lea count(%%rip), %%rax; 1: pause; .nops 5; incq (%%rax); .nops 5; cmpq $0, is_handled(%%rip); jz 1b" ::: "rax", "memory");
+    if (handler_count > 1) return printf("%ld\n", handler_count) < 0;
+  }
+}`))
+	if outcome.WaitStatus != 0 {
+		t.Fatalf("the outcome is %+v, expected the exit status 0", outcome)
+	}
+	requireReproduced(t, log, outcome)
+}
+
 // replaceChangedWords applies replaceWords to the changed words of each preemption between steps.
 func replaceChangedWords(t *testing.T, log *shimtest.Log, replaceWords func([]event.ChangedWord) []event.ChangedWord) {
 	t.Helper()
