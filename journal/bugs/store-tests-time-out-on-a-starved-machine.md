@@ -7,3 +7,4 @@
 - **Change:** a timeout now logs the status of the stores, the kernel's pressure figures and all goroutines. The backup test reports the error of a writer, which it had discarded. No limit was changed.
 - **A fourth timeout, with that log:** `TestUnreadableFailedRunDelaysExpiry` waited for three restarted stores that had not yet identified each other. The test process had about 150 stores and 13,173 goroutines, hundreds of them in the progress checks of pending calls or waiting for mutexes. The package took 640 s. So the process had overloaded itself; a hang of the product is still not ruled out.
 - **Second change:** the retention package runs 8 tests at once instead of one for each core. No timeout, workload or assertion changed.
+- **Third change:** the quorum package had the same load. With 32 tests at once it reached 126 stores and 7,627 goroutines, and with 8 it reaches 39 and 2,243. Its simulations have at most four workers, and run the same seeds. On a machine with fewer than 8 cores, both packages keep the default.
