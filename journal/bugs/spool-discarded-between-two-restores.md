@@ -5,5 +5,5 @@
 - **Cause:** the group that was not restored yet had the stream's tombstone, and one tombstone decided.
 - **Fix:** with several groups, a file is discarded only if two have the tombstone. A removal normally reaches two, those of the stream and of its witness. Otherwise the agent holds the file back until an operator decides, or its next start finds the stream.
 - **Cost:** a second probe for each removed origin. The file of a removed run without a witness, such as one from before `add-group`, awaits the operator. So can one that is checked in the middle of `rm`.
-- **Limit:** with three or more groups, two that are not restored yet can have the tombstone. What an agent sends to a group goes with that group's disks if it is then emptied for a restore.
+- **Limit:** with three or more groups, two that are not restored yet can have the tombstone, which needed [another fix](spool-discarded-between-three-restores.md). What an agent sends to a group goes with that group's disks if it is then emptied for a restore.
 - **Test:** `TestSpoolIsHeldBetweenTheRestoresOfTwoGroups`.

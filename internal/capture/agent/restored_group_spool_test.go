@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,24 +113,79 @@ func TestHeldSpoolOfAnAbsentStreamStaysHeld(t *testing.T) {
 	}
 }
 
+func (u *uploader) selectRecoveredAction(t *testing.T, run string) spoolAction {
+	file := &spoolFile{origin: "origin", writeTime: time.Now(), isRecovered: true}
+	return (&stream{uploader: u, run: run}).waitForSpoolAction(t.Context(), file)
+}
+
 func TestSpoolIsKeptBetweenTheRestoresOfThreeGroups(t *testing.T) {
 	const runCount = 48 // so that the first group has neither the stream nor the witness of some
 	cluster := storetest.StartGroups(t, 3, nil)
 	u, admin := &uploader{stores: cluster.NewClient(pki.RoleAgent)}, cluster.NewClient(pki.RoleAdmin)
 	runs := u.saveOrigins(t, runCount)
-	restoreFirst := backUpGroup(t, cluster, 0)
+	restoreFunctions := []func(){backUpGroup(t, cluster, 0), backUpGroup(t, cluster, 1), backUpGroup(t, cluster, 2)}
 	for _, run := range runs {
 		if err := admin.Remove(t.Context(), run); err != nil {
 			t.Fatal(err)
 		}
-	}
-	restoreFirst()
-	var err error
-	for _, run := range runs {
-		file := &spoolFile{origin: "origin", writeTime: time.Now(), isRecovered: true}
-		if (&stream{uploader: u, run: run}).waitForSpoolAction(t.Context(), file) == spoolDiscard {
-			err = fmt.Errorf("the spool file of %s is discarded before the restore of its group", run)
+		if action := u.selectRecoveredAction(t, run); action != spoolDiscard {
+			t.Fatalf("the action for %s after its removal is %d, expected %d", run, action, spoolDiscard)
 		}
 	}
-	knownissue.ExpectFailure(t, "spool-lost-between-restores", "is discarded", err)
+	for index, restoreGroup := range restoreFunctions {
+		restoreGroup()
+		for _, run := range runs {
+			if action := u.selectRecoveredAction(t, run); action == spoolDiscard || action == spoolHold && index == len(restoreFunctions)-1 {
+				t.Fatalf("the action for %s after %d restores is %d", run, index+1, action)
+			}
+		}
+	}
+}
+
+// An expiry and earlier releases remove a run in this way.
+func TestSpoolIsDiscardedAfterARemovalWithoutMarkers(t *testing.T) {
+	cluster := storetest.StartGroups(t, 3, nil)
+	u, admin := &uploader{stores: cluster.NewClient(pki.RoleAgent)}, cluster.NewClient(pki.RoleAdmin)
+	run := u.saveOrigins(t, 1)[0]
+	listing, err := admin.GetRun(t.Context(), run)
+	if err == nil {
+		err = admin.RemoveObjects(t.Context(), listing.ListObjects())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if action := u.selectRecoveredAction(t, run); action != spoolDiscard {
+		t.Errorf("the action is %d, expected %d", action, spoolDiscard)
+	}
+}
+
+func TestSpoolThatIsSentBetweenTwoRestoresOutlastsTheSecond(t *testing.T) {
+	const runCount = 48 // so that the second group gets the new stream of some
+	cluster := storetest.StartGroups(t, 2, nil)
+	u := &uploader{stores: cluster.NewClient(pki.RoleAgent)}
+	runs := u.saveOrigins(t, runCount)
+	restoreFirst, restoreSecond := backUpGroup(t, cluster, 0), backUpGroup(t, cluster, 1)
+	restoreFirst()
+	sentRuns := slices.DeleteFunc(runs, func(run string) bool { return u.selectRecoveredAction(t, run) != spoolSend })
+	for _, run := range sentRuns {
+		writer, err := u.stores.OpenUniqueStream(run, "spooled")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = writer.Append(quorum.Segment{Data: []byte{1}})
+		err = errors.Join(err, writer.WaitUntilSaved(t.Context(), 1))
+		if writer.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	restoreSecond()
+	var checkErr error
+	for _, run := range sentRuns {
+		if state, err := u.stores.GetStreamState(t.Context(), run, "spooled"); err != nil {
+			t.Fatal(err)
+		} else if state != quorum.StreamPresent {
+			checkErr = fmt.Errorf("the spooled stream of %s is absent after the second restore", run)
+		}
+	}
+	knownissue.ExpectFailure(t, "spool-lost-between-restores", "is absent", checkErr)
 }

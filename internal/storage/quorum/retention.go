@@ -217,6 +217,9 @@ func (c *Client) RemoveWithRecords(ctx context.Context, name string, recordNames
 	for index := range removed {
 		removed[index].Length = math.MaxUint64 // also what a stream has gained since the listing
 	}
+	if err := c.saveRemovalMarkers(ctx, run.Streams); err != nil {
+		return err
+	}
 	return c.removeInBatches(ctx, removed, c.newRecordObjects(name, recordNames), listGroupsOf)
 }
 

@@ -87,9 +87,35 @@ func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, e
 
 // IsRemovalConfirmed reports whether two groups have a tombstone for the stream, or the only group has. A removal reaches the group of the run's
 // witness too, so a tombstone in one of several groups may mean that another has been restored or lost, and that the stream will return.
+// So may a removal marker that only some groups have. An expiry and earlier releases save none.
 func (c *Client) IsRemovalConfirmed(ctx context.Context, run, name string) (bool, error) {
 	tombstoneGroupCount, _, err := c.probeStream(ctx, run, name)
-	return tombstoneGroupCount >= min(2, len(c.getGroups())), err
+	isConfirmed := tombstoneGroupCount >= min(2, len(c.getGroups()))
+	if !isConfirmed || err != nil || !c.usesRemovalMarkers() {
+		return isConfirmed, err
+	}
+	markerGroupCount, _, err := c.probeStream(ctx, run, name+removalMarkerSuffix)
+	return err == nil && (markerGroupCount == 0 || markerGroupCount >= len(*c.groupSet.writable.Load())), err
+}
+
+// removalMarkerSuffix follows the name of a removed stream in that of its removal marker, a stream that exists only as a tombstone in every group.
+// The stream's own tombstone would not do: in a group that is never restored, it would make a later loss of the restored stream look like a removal.
+const removalMarkerSuffix = "/removed"
+
+// usesRemovalMarkers reports whether a restored group can be neither that of a stream nor that of its witness.
+func (c *Client) usesRemovalMarkers() bool { return len(*c.groupSet.writable.Load()) > 2 }
+
+// saveRemovalMarkers precedes the removal of streams, so that a group lacks a marker of a removed stream only if it is restored, rebuilt or new.
+func (c *Client) saveRemovalMarkers(ctx context.Context, streams []Object) error {
+	if !c.usesRemovalMarkers() {
+		return nil
+	}
+	markers := make([]Object, len(streams))
+	for index, stream := range streams {
+		key := object.Key{Run: stream.Run, Kind: object.KindStream, Name: stream.Name + removalMarkerSuffix}
+		markers[index] = Object{Info: object.Info{Key: key}, group: stream.group}
+	}
+	return c.RemoveSharedObjects(ctx, markers)
 }
 
 // GetStreamState looks for a stream of OpenUniqueStream in all groups. It only asks for confirmations, so a
