@@ -60,7 +60,7 @@ func (l *liveReplay) runSession(ctx context.Context, options replay.Options, for
 	l.forwardedCount, err = l.standIn.Finish(result)
 	if result != nil && result.Divergence != nil {
 		for _, text := range []*string{&result.Divergence.ExpectedText, &result.Divergence.Reason} {
-			*text = string(formatter.MaskBytes([]byte(*text)))
+			*text = formatter.MaskSummaries(*text)
 		}
 	}
 	return result, errors.Join(runErr, err)

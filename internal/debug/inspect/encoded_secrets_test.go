@@ -113,7 +113,13 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 		}
 		return append(copyRows(statement, "")[:3], formatPostgresMessage('T', description)+formatPostgresMessage('D', row)+formatPostgresMessage('C', command+" 1\x00")+ready)
 	}
+	fetchRow := func(query string) []string {
+		declared := append(copyRows("DECLARE logins CURSOR WITH HOLD FOR "+query, "")[:3], formatPostgresMessage('C', "DECLARE CURSOR\x00")+ready)
+		return append(declared, selectRow(`FETCH FORWARD 100 FROM "logins";`, secret)[2:]...)
+	}
 	for name, payloads := range map[string][]string{
+		"cursor of an alias":    fetchRow("SELECT name, password AS value FROM users"),
+		"cursor of a member":    fetchRow("SELECT d->>'name', d->>'password' FROM users"),
 		"COPY of a member":      copyRows("COPY (SELECT to_jsonb(u)->>'name', to_jsonb(u)->>'password' FROM users u) TO STDOUT", "ordinary\t"+secret+"\n"),
 		"COPY of a path":        copyRows(`COPY (SELECT d #>> '{a,"password"}', coalesce(a, 'token') FROM users) TO STDOUT`, secret+"\tordinary\n"),
 		"COPY of a subscript":   copyRows("COPY (SELECT d['name'], d['password'] FROM users) TO STDOUT", "ordinary\t\""+secret+"\"\n"),

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 const (
@@ -22,6 +23,8 @@ type secretSet struct {
 	values []string // sorted
 	// hasPrefix is indexed by hashSecretPrefix.
 	hasPrefix [1 << prefixFilterBits]bool
+	// getReversedSet returns the newReversedSet of values, which few commands need.
+	getReversedSet func() *secretSet
 }
 
 func hashSecretPrefix(content []byte) uint32 {
@@ -78,6 +81,7 @@ func (s *secretSet) addValues(values []string) *secretSet {
 	}
 	slices.Sort(values)
 	next := &secretSet{values: slices.Compact(values)}
+	next.getReversedSet = sync.OnceValue(func() *secretSet { return newReversedSet(next.values) })
 	for _, value := range next.values {
 		next.hasPrefix[hashSecretPrefix(viewBytes(value))] = true
 	}

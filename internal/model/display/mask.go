@@ -10,6 +10,8 @@ import (
 // Mask replaces a secret. Its length does not depend on the secret.
 const Mask = "***"
 
+const ellipsis = "..."
+
 // Formatter formats recorded data. The zero value masks secrets and truncates nothing.
 type Formatter struct {
 	// Reveal turns masking off.
@@ -48,7 +50,7 @@ func (f *Formatter) maskSpans(content []byte, spans [][2]int) []byte {
 	if f.Reveal {
 		return content
 	}
-	spans = slices.Concat(spans, f.known.findSpans(content), f.escaped.findEscapedSpans(content), matchSecretPatterns(content))
+	spans = slices.Concat(spans, f.known.findSpans(content), f.known.findWrappedLines(content), f.escaped.findEscapedSpans(content), matchSecretPatterns(content))
 	if len(spans) == 0 {
 		return content
 	}
@@ -69,7 +71,6 @@ func (f *Formatter) FormatText(text string) string { return Escape(f.maskText(te
 
 // FormatSummary is FormatText for a text that a decoder may have cut short with "...", possibly inside a secret.
 func (f *Formatter) FormatSummary(text string) string {
-	const ellipsis = "..."
 	if kept, isCut := strings.CutSuffix(text, ellipsis); isCut && !f.Reveal {
 		if start := f.known.findCutValue(kept); len(kept)-start >= minSecretLength {
 			return f.FormatText(kept[:start]) + Mask + ellipsis
@@ -78,6 +79,21 @@ func (f *Formatter) FormatSummary(text string) string {
 		}
 	}
 	return f.FormatText(text)
+}
+
+// MaskSummaries is MaskBytes for a sentence that quotes summaries, each of which may be cut short with "..." inside a secret.
+func (f *Formatter) MaskSummaries(text string) string {
+	var spans [][2]int
+	end := 0
+	for part := range strings.SplitAfterSeq(text, ellipsis) {
+		if end += len(part); strings.HasSuffix(part, ellipsis) {
+			kept := text[:end-len(ellipsis)]
+			if start := f.known.findCutValue(kept); len(kept)-start >= minSecretLength {
+				spans = append(spans, [2]int{start, len(kept)})
+			}
+		}
+	}
+	return string(f.maskSpans([]byte(text), spans))
 }
 
 // maskText copies only a text that has a secret.

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -54,5 +55,33 @@ func TestSecretsOfSetexAndMget(t *testing.T) {
 func TestNumberedVariableHoldsASecret(t *testing.T) {
 	if secrets := ListVariableSecrets("PASSWORD2=Zq7vK2pXw9"); len(secrets) != 1 || ListVariableSecrets("FIRST_PASS_1=failed") != nil {
 		t.Errorf("the secrets are %q", secrets)
+	}
+}
+
+func TestSecretInACutSummaryOfASentenceIsMasked(t *testing.T) {
+	var formatter Formatter
+	formatter.AddSecrets([]string{"Zq7xK2mW9pLr4AbCdEfGhIjKlMnOpQrS"})
+	const expected = "SET a ***... and GET b... (from the scratch service)"
+	if masked := formatter.MaskSummaries("SET a Zq7xK2mW9pLr4AbCdE... and GET b... (from the scratch service)"); masked != expected {
+		t.Errorf("the sentence is shown as %q, expected %q", masked, expected)
+	}
+}
+
+func TestPasswordOfMigrateIsMasked(t *testing.T) {
+	encodeCommand := func(command string) string {
+		arguments := strings.Fields(command)
+		encoded := fmt.Sprintf("*%d\r\n", len(arguments))
+		for _, argument := range arguments {
+			encoded += fmt.Sprintf("$%d\r\n%s\r\n", len(argument), argument)
+		}
+		return encoded
+	}
+	const password = "Zq7xK2mW9pLr"
+	for _, command := range []string{"MIGRATE host 6379 key 0 100 AUTH %s KEYS first", "MIGRATE host 6379 key 0 100 COPY AUTH %s",
+		"MIGRATE host 6379 key 0 100 AUTH2 default %s KEYS first", "HELLO 3 AUTH default %s", "AUTH default %s"} {
+		request := encodeCommand(fmt.Sprintf(command, password))
+		if masked := string((&Formatter{}).MaskBytes([]byte(request))); masked != strings.Replace(request, password, Mask, 1) {
+			t.Errorf("%q is shown as %q", command, masked)
+		}
 	}
 }

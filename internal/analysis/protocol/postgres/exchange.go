@@ -319,6 +319,7 @@ func (x *exchange) readResult(portal *prepared, execution *sql.Execution) (tag s
 			if execution.ReserveRow() {
 				execution.Rows = append(execution.Rows, portal.decodeRow(&x.dataRow, body))
 			} else {
+				x.session.ResolveCursor(execution)
 				execution.VisitExcessRow(portal.columns, func() []sql.Datum { return portal.decodeRow(&x.dataRow, body) }, x.session.OnColumnValue)
 			}
 		case 'C':

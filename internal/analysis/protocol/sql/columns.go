@@ -25,6 +25,11 @@ func (e *Execution) VisitColumnValues(visit func(column, value string) bool) {
 			}
 		}
 	}
+	if e.Statement != nil && len(e.Parameters) > 0 {
+		syntax.VisitParameterColumns(e.Text, e.Dialect, func(column string, index int) {
+			visitOperand(column, syntax.Operand{Kind: syntax.OperandParameter, Index: index})
+		})
+	}
 	for _, values := range e.Rows {
 		e.visitRow(e.Columns, values, visit)
 	}
@@ -41,6 +46,9 @@ func (e *Execution) VisitExcessRow(columns []Column, decodeRow func() []Datum, v
 }
 
 func (e *Execution) visitRow(columns []Column, values []Datum, visit func(column, value string) bool) (isNeeded bool) {
+	if e.declaration != nil {
+		return e.declaration.visitRow(columns, values, visit)
+	}
 	var results []syntax.Result
 	if e.Statement != nil {
 		results = e.expandResults(len(values))

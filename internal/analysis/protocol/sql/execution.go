@@ -59,6 +59,8 @@ type Execution struct {
 	expressionNames [][]string
 	// wildcardNames is set with it; see syntax.ListColumnAndWildcardNames.
 	wildcardNames map[string][]string
+	// declaration is the DECLARE of the cursor that a FETCH reads; see Session.ResolveCursor.
+	declaration *Execution
 }
 
 // ReserveRow reports whether the caller should decode the next row and append it to Rows.

@@ -40,6 +40,7 @@ type Session struct {
 	resetSettings       settings
 	sessionLocks        map[string]*heldLock
 	prepared            map[string]syntax.Instance // by PREPARE
+	cursors             map[string]*Execution      // by DECLARE, only for OnColumnValue
 	// aborted is the transaction of the last AbortTransaction, without its locks.
 	aborted *transaction
 	settings
@@ -153,6 +154,7 @@ func (s *Session) Execute(e *Execution) {
 		s.resolvePrepared(e)
 	}
 	if s.OnColumnValue != nil {
+		s.ResolveCursor(e)
 		e.VisitColumnValues(s.OnColumnValue)
 	}
 	s.request.Action |= e.RequestAction
