@@ -1,11 +1,13 @@
-# Open: `cp-destination-probe-blamed`
+# `why` blamed the missing destination of `cp` for a missing source
 
 **Found by** an independent test of `why`.
 
 **Symptom.** If the source of `cp` is missing, `why` blames the missing destination.
 
-**Cause.** Probably, `explainFailedCall` accepts any recent `ENOENT`, and the failed `stat` of the source is no finding.
+**Cause.** `explainFailedCall` accepted any recent `ENOENT`, and the failed `stat` of the source is no access.
 
-**Fix.** Not attempted.
+**Fix.** An `ENOENT` is no finding if the message reports that error only for another path, which the process failed to find afterwards. `why` then quotes the program's message, or names the absent file.
 
-**Test.** `TestKnownIssues/cp-destination-probe-blamed` in `test/reproducers` is expected to fail.
+**Cost.** None is known.
+
+**Test.** `TestFixedIssues/cp-destination-probe-blamed` in `test/reproducers`.

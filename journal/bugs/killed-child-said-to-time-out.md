@@ -1,11 +1,15 @@
-# Open: `killed-child-said-to-time-out`
+# `why` said that a child timed out which its parent had killed
 
 **Found by** an independent test of `why`.
 
 **Symptom.** `why` says that a child timed out if its parent timed out and killed it.
 
-**Cause.** `describeTimeout` says so of any wait that a signal of the same script ended.
+**Cause.** `describeTimeout` said so of any wait that a signal of the same script ended.
 
-**Fix.** One attempt failed: another sentence for an unfinished write whose process has a fatal sender did not change the result.
+**Fix.** If the parent sent the fatal signal during the wait, the text says that the child was killed by its parent. The command of a supervisor such as `timeout` still times out. The kind is unchanged.
 
-**Test.** `TestKnownIssues/killed-child-said-to-time-out` in `test/reproducers` is expected to fail.
+**Failed attempt.** A condition on `FindFatalSender` changed nothing, since that searches only other scripts for a signal without a handler.
+
+**Cost.** None is known.
+
+**Test.** `TestFixedIssues/killed-child-said-to-time-out` in `test/reproducers`.

@@ -6,6 +6,6 @@
 
 **Cause.** `ScriptError` ranks above a trial that avoided the failure, and its sentence is unconditional.
 
-**Fix.** The sentence no longer denies another order. The [rank](missing-command-ranked-as-script-error.md) is still wrong.
+**Fix.** The sentence no longer denies another order. The [rank](missing-command-ranked-as-script-error.md) has its own fix.
 
 **Test.** `TestFixedIssues/missing-command-denies-other-order` in `test/reproducers`.

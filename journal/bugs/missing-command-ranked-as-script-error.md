@@ -1,11 +1,13 @@
-# Open: `missing-command-ranked-as-script-error`
+# `why` called a command that was installed too late an error in the script
 
 **Found by** an independent test of `why`.
 
 **Symptom.** If a script runs a tool before another installs it, `why` reports `script_error`, although a replay in another order passes.
 
-**Cause.** `ScriptError` ranks above a trial that avoided the failure.
+**Cause.** `ScriptError` ranked above a trial that avoided the failure.
 
-**Fix.** None was attempted.
+**Fix.** There is no `script_error` if the message names a file that another actor created later, and the script gets past the failure in a trial with that file. The cause is the `early_read`.
 
-**Test.** `TestKnownIssues/missing-command-ranked-as-script-error` in `test/reproducers` is expected to fail.
+**Cost.** Without experiments the kind is still `script_error`.
+
+**Test.** `TestFixedIssues/missing-command-ranked-as-script-error` in `test/reproducers`.

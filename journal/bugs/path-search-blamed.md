@@ -1,11 +1,13 @@
-# Open: `path-search-blamed`
+# `why` blamed a failed `execve` of a successful search along `PATH`
 
 **Found by** an independent test of `why`.
 
 **Symptom.** `why` can blame a failed `execve` of a successful search along `PATH`.
 
-**Cause.** A message that names the program overrides the exception for a search in `explainFailedCall`.
+**Cause.** A message that names the program overrode the exception for a search in `explainFailedCall`.
 
-**Fix.** Not attempted.
+**Fix.** A successful `execve` removes the earlier attempts at a program of that name from the errors of its process.
 
-**Test.** `TestKnownIssues/path-search-blamed` in `test/reproducers` is expected to fail.
+**Cost.** None is known.
+
+**Test.** `TestFixedIssues/path-search-blamed` in `test/reproducers`.

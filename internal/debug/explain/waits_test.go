@@ -176,8 +176,8 @@ var waitCases = map[string]struct {
 		a.blockInCall(3, unix.EINTR, unix.SYS_WAIT4, int(child.PID)).SendSignal(child, unix.SIGKILL)
 		child.EndProcess(int64(unix.SIGKILL))
 		a.WaitChild(child).ExitProcess(1)
-	}, "deadlock: a/1 timed out: it waited D to write to a pipe, whose buffer was full. a had the other end open and did not read " +
-		"it. None of them could go on, since that leads back to the wait of a/1."},
+	}, "deadlock: a/1 was killed by its parent: it waited D to write to a pipe, whose buffer was full. a had the other end open " +
+		"and did not read it. None of them could go on, since that leads back to the wait of a/1."},
 	"thread that holds a pooled connection": {func(a, _, _ script) {
 		a.setSecond(1).SetThread(1)
 		a.connectPeer(socket, deviceAddress).SendPayload(socket, "show tech\n").EnterAccess(unix.SYS_RECVFROM, nil, socket, 0, 100).SetThread(0)

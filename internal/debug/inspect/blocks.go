@@ -47,6 +47,8 @@ type Block struct {
 	Awaited   []Awaited
 	// IsSatisfied means that the last call got what it waited for, and IsUnfinished that it never returned.
 	IsSatisfied, IsUnfinished bool
+	// IsExpired marks a BlockOnThread that ended by its own timeout, unless a wait on another futex was interrupted and not resumed.
+	IsExpired bool
 }
 
 // Awaited is the state of a handle during a block.
@@ -62,6 +64,8 @@ type threadState struct {
 	lastTime, lastSleepEnd int64
 	// futexWait is the untimed wait that came after lastTime, or nil.
 	futexWait *Block
+	// interruptedFutex is the address of the futex whose wait a signal ended and that the thread has not waited on since, or 0.
+	interruptedFutex uint64
 	// loop is the unsatisfied block that a further call may extend. It began at loopStart and ended at loopEnd.
 	loop               *Block
 	loopStart, loopEnd int64
@@ -88,15 +92,23 @@ func (b *timelineBuilder) updateBlocks(record *Record) {
 		thread = &threadState{lastTime: record.monotonic}
 		b.threads[current.Thread] = thread
 	}
-	switch command := current.Arguments[1] & commandMask; {
+	command := current.Arguments[1] & commandMask
+	isFutexWait := current.Call == unix.SYS_FUTEX && (command == futexWait || command == futexWaitBitset)
+	if isFutexWait && current.GetErrno() == unix.EINTR {
+		thread.interruptedFutex = current.Arguments[0]
+	} else if isFutexWait && current.Arguments[0] == thread.interruptedFutex {
+		thread.interruptedFutex = 0
+	}
+	switch {
 	case record.Access != nil:
 		b.advanceThread(thread, current.Time)
 		b.addAccess(thread, record)
 	case current.Call == unix.SYS_EXIT:
 		b.advanceThread(thread, record.monotonic)
 		delete(b.threads, current.Thread)
-	case current.Call == unix.SYS_FUTEX && (command == futexWait || command == futexWaitBitset) && thread.futexWait == nil:
+	case isFutexWait && thread.futexWait == nil:
 		thread.futexWait = &Block{Kind: BlockOnThread, Thread: current.Thread, CallCount: 1, IsSatisfied: current.GetErrno() != unix.ETIMEDOUT && current.GetErrno() != unix.EINTR}
+		thread.futexWait.IsExpired = current.GetErrno() == unix.ETIMEDOUT && thread.interruptedFutex == 0
 	case current.ParseMonotonicReading() != 0:
 		b.advanceThread(thread, cmp.Or(current.Time, current.ParseMonotonicReading()))
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -218,7 +219,8 @@ func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.T
 			found.Fault.Request != nil && found.Fault.ID.Number < call.AccessNumber && call.Errno == unix.ECONNRESET)
 	})
 	isInTraceback := call.AccessNumber > cmp.Or(d.Failure.TracebackAccesses[call.Process], call.AccessNumber)
-	if isWait := call.Errno == 0 || call.Errno == unix.EAGAIN; call.Gap != nil || isWait || isInTraceback || !isCandidate || isExplained {
+	if isWait := call.Errno == 0 || call.Errno == unix.EAGAIN; call.Gap != nil || isWait || isInTraceback || !isCandidate || isExplained ||
+		d.reportsLaterCheck(source, call, target) {
 		return nil
 	}
 	step := d.newErrorStep(call)
@@ -250,6 +252,21 @@ func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.T
 	found.SetEvidence(finding.QuotedInMessage, isNamed)
 	found.SetEvidence(finding.LastObservation, !isFollowed)
 	return found
+}
+
+// reportsLaterCheck reports whether call did not find the file target, and the message has that error only for another path, which
+// the process checked afterwards.
+func (d *FailureDetector) reportsLaterCheck(source *graph.Trace, call graph.FailedCall, target string) bool {
+	if call.Errno != unix.ENOENT || call.Description.IsSocket() || !graph.QuotesErrno(d.Failure.Full, unix.ENOENT) {
+		return false
+	}
+	return slices.ContainsFunc(source.FailedChecks, func(check graph.FailedCheck) bool {
+		// A missing directory is the same fault as a missing path in it, and one file can have a relative and an absolute path.
+		checked, missing := "/"+strings.Trim(path.Clean(check.Path), "/")+"/", "/"+strings.Trim(path.Clean(target), "/")+"/"
+		return check.AccessNumber >= call.AccessNumber && !strings.Contains(checked, missing) && !strings.Contains(missing, checked) &&
+			graph.ContainsWord(d.Failure.Full, check.Path) &&
+			!graph.ContainsWord(strings.ReplaceAll(d.Failure.Full, check.Path, " "), path.Base(target))
+	})
 }
 
 // explainFileError returns the race that made a call find a file missing or present, or nil.

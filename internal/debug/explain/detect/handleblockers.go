@@ -130,6 +130,28 @@ func (d *Detector) listFileLockHolders(waited *graph.Wait) []*blocker {
 	return blockers
 }
 
+// isOtherFile reports whether two descriptions of one path have different inodes, as after that path was removed and created again.
+// Each may be nil.
+func isOtherFile(first, second *descriptor.Description) bool {
+	return first != nil && second != nil && first.Inode != 0 && second.Inode != 0 && first.Inode != second.Inode
+}
+
+// findLockedFile returns the description on which a request took a file lock or failed to take it, or nil.
+func (d *Detector) findLockedFile(attempt *graph.Request) *descriptor.Description {
+	timeline := d.GetTimeline(attempt.ID.Process)
+	for _, call := range timeline.LockCalls {
+		if call.AccessNumber == attempt.Access {
+			return call.Description
+		}
+	}
+	for _, block := range timeline.Blocks {
+		if block.Kind == inspect.BlockOnFileLock && block.Record.AccessNumber == attempt.Access {
+			return block.Record.Description
+		}
+	}
+	return nil
+}
+
 func (d *Detector) listFileLockHoldersAt(waited *graph.Wait, instant time.Time) (blockers []*blocker) {
 	needed, _ := waited.Block.Record.ParseFileLock()
 	isUser, isUserScript := map[int]bool{}, map[int]bool{}
@@ -147,7 +169,7 @@ func (d *Detector) listFileLockHoldersAt(waited *graph.Wait, instant time.Time) 
 	var calls []*inspect.Record
 	for _, index := range processIndexes {
 		for _, call := range d.GetTimeline(index).LockCalls {
-			if lock, _ := call.ParseFileLock(); lock.Overlaps(needed) {
+			if lock, _ := call.ParseFileLock(); lock.Overlaps(needed) && !isOtherFile(call.Description, waited.Block.Record.Description) {
 				calls = append(calls, call)
 			}
 		}

@@ -92,8 +92,13 @@ func (d *FailureDetector) findPoll(ctx context.Context, read *graph.Operation, i
 func (d *FailureDetector) findLastPauseEnd(attempt *graph.Request) time.Time {
 	end := attempt.SendTime
 	for _, processIndex := range []int{attempt.ID.Process, d.Failure.ID.Process} {
+		// An expired futex wait is a pause only in a thread that had one before attempt. Otherwise it may be a join during clean-up.
+		hasFutexPause := false
 		for _, block := range d.GetTimeline(processIndex).Blocks {
-			isComplete := !block.IsUnfinished && block.Record != nil && block.Record.GetErrno() != unix.EINTR
+			isFutexPause := block.IsExpired && (processIndex == attempt.ID.Process && block.Thread == attempt.Thread ||
+				processIndex != attempt.ID.Process && block.Thread == 0)
+			hasFutexPause = hasFutexPause || isFutexPause && !block.End.After(attempt.SendTime)
+			isComplete := isFutexPause && hasFutexPause || !block.IsUnfinished && block.Record != nil && block.Record.GetErrno() != unix.EINTR
 			if isComplete && (processIndex != attempt.ID.Process || block.Thread == attempt.Thread) && block.End.After(end) &&
 				!block.End.After(d.Failure.Time) {
 				end = block.End

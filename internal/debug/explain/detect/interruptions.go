@@ -137,11 +137,18 @@ func isInterrupted(waited *graph.Wait) bool {
 	return waited.Block != nil && waited.Block.Record != nil && waited.Block.Record.GetErrno() == unix.EINTR
 }
 
+// wasEndedByParent reports whether a process was killed inside a wait by a parent that is more than its time limit.
+func (d *FailureDetector) wasEndedByParent(ctx context.Context, waited *graph.Wait) bool {
+	return isUnfinished(waited) && !d.HasSupervisor(waited.Process) && d.WasKilledByParent(ctx, waited.Process)
+}
+
 // describeTimeout says how the wait of the process name ended.
 func (d *FailureDetector) describeTimeout(ctx context.Context, name string, waited *graph.Wait) finding.Statement {
 	switch {
 	case d.findForeignSender(ctx, waited) != nil, d.findUnknownSignal(ctx, waited) != 0:
 		return finding.NewStatement("%s was interrupted: it %s.", name, d.DescribeWait(waited))
+	case name == d.GetProcessName(waited.Process) && d.wasEndedByParent(ctx, waited):
+		return finding.NewStatement("%s was killed by its parent: it %s.", name, d.DescribeWait(waited))
 	case waited.AttemptCount > 1:
 		return finding.NewStatement("%s gave up: it %s.", name, d.DescribeWait(waited))
 	default:
@@ -150,14 +157,15 @@ func (d *FailureDetector) describeTimeout(ctx context.Context, name string, wait
 }
 
 // addForeignSender reports a signal from outside the script that ended the wait of found. The recording does not show that a time limit
-// was its reason.
+// was its reason. A signal from the parent changes only the note of the wait.
 func (d *FailureDetector) addForeignSender(ctx context.Context, found *finding.Finding, waited *graph.Wait) {
+	isForeign := true
 	if sender := d.findForeignSender(ctx, waited); sender != nil {
 		found.AddStatement("%s sent the signal that ended the wait.", d.FormatAccess(sender.Process, sender.Number))
 		d.addSenderStep(ctx, found, *sender)
 	} else if signal := d.findUnknownSignal(ctx, waited); signal != 0 {
 		addUnknownSignal(found, signal)
-	} else {
+	} else if isForeign = false; !d.wasEndedByParent(ctx, waited) {
 		return
 	}
 	if found.Notes[waited.Request] == noteTimeout {
@@ -168,7 +176,7 @@ func (d *FailureDetector) addForeignSender(ctx context.Context, found *finding.F
 			step.Note = noteInterruption
 		}
 	}
-	if found.Kind == finding.Timeout {
+	if isForeign && found.Kind == finding.Timeout {
 		found.Kind = finding.Killed
 	}
 }

@@ -52,7 +52,8 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 			isPlainRead && (!held.IsWide() || len(held.Constraints) > 0 || !held.LocksTable()) || !a.sent.MayWaitFor(held.Request) {
 			continue
 		}
-		if !held.IsOnLock() && a.HasLostKey(held, end) {
+		if !held.IsOnLock() && a.HasLostKey(held, end) ||
+			held.IsFile && held.IsOnLock() && isOtherFile(a.findLockedFile(held.Request), a.findLockedFile(a.sent)) {
 			continue
 		}
 		found := newRequestBlocker(held.Request, finding.LockWait, strengthOverlapping, "takes the lock", "held %s", a.FormatKey(held))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -12,6 +13,7 @@ import (
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 	"reprise/internal/replay/counterfactual"
 )
 
@@ -21,7 +23,7 @@ func (t *Tester) testExitStatuses(ctx context.Context, findings []*finding.Findi
 	var children []int
 	findingsByChild := map[int][]*finding.Finding{}
 	for _, found := range findings {
-		child := found.GetFailedProcess()
+		child := t.findStatusSource(context.WithoutCancel(ctx), found.GetFailedProcess())
 		if child > t.Failure.ID.Process && t.Processes[child].WaitStatus > 0 && !graph.IsSignaled(&t.Processes[child]) &&
 			found.GetEffect() != finding.EffectPassed &&
 			(found.GetTier() < finding.TierPreceding || found.HasEvidence(finding.FollowsMessage)) {
@@ -39,7 +41,7 @@ func (t *Tester) testExitStatuses(ctx context.Context, findings []*finding.Findi
 		}
 		outcome := t.followChange(ctx, waits[0], counterfactual.Changes{WaitStatuses: map[uint32]int64{t.Processes[child].PID: 0}})
 		isIgnored := outcome.effect == finding.EffectNone && !outcome.hasTakenNewPath && len(outcome.writes)+len(outcome.skipped) == 0 &&
-			!slices.ContainsFunc(t.GetTimeline(child).Handles, isCapturedOutput) && !t.failsWithoutSiblings(ctx, child, waits[0])
+			!t.hasCapturedOutput(context.WithoutCancel(ctx), child, waits[0]) && !t.failsWithoutSiblings(ctx, child, waits[0])
 		for _, found := range findingsByChild[child] {
 			found.SetEvidence(finding.ExitStatusIgnored, isIgnored)
 			if outcome.effect >= finding.EffectAvoided {
@@ -47,6 +49,60 @@ func (t *Tester) testExitStatuses(ctx context.Context, findings []*finding.Findi
 			}
 		}
 	})
+}
+
+// findStatusSource returns the process whose exit status reports the failure of child, which may be -1. That is a supervisor which
+// sent child or an ancestor a signal while child ran, since its status then does not depend on that of child. Otherwise it is child.
+func (t *Tester) findStatusSource(ctx context.Context, child int) int {
+	for supervised := child; supervised > t.Failure.ID.Process; supervised = t.Processes[supervised].Parent {
+		parent := t.Processes[supervised].Parent
+		if t.Processes[child].WaitStatus > 0 && t.HasSupervisor(supervised) &&
+			slices.ContainsFunc(t.ListRecentSignals(supervised), func(edge causal.Edge) bool {
+				if edge.From.Process != parent {
+					return false
+				}
+				sent, err := t.ReadAccess(ctx, edge.From)
+				t.KeepReadError(err)
+				_, end := t.GetTimeSpan(child)
+				return sent != nil && (supervised == child || sent.GetTime().Before(end.Add(graph.TimeTolerance)))
+			}) {
+			return parent
+		}
+	}
+	return child
+}
+
+// hasCapturedOutput reports whether the script may have expected a result from child. If the parent raised an exception with no
+// input after wait, the handles that child closed up to its execve, such as the pipe for the errno, do not count.
+func (t *Tester) hasCapturedOutput(ctx context.Context, child int, wait causal.AccessID) bool {
+	var execTime time.Time
+	if traceback := t.Failure.TracebackAccesses[wait.Process]; traceback > wait.Number && !t.hasInputBetween(ctx, wait, traceback) {
+		t.KeepReadError(t.VisitRecords(ctx, child, func(record *inspect.Record) (bool, error) {
+			if record.Access != nil && record.Access.Exit != nil && record.GetCall().IsExec() && record.GetErrno() == 0 {
+				execTime = record.GetTime()
+			}
+			return execTime.IsZero(), nil
+		}))
+	}
+	return slices.ContainsFunc(t.GetTimeline(child).Handles, func(handle *inspect.Handle) bool {
+		return handle.End.After(execTime) && isCapturedOutput(handle)
+	})
+}
+
+// hasInputBetween reports whether a process used a path or received data from the access start up to the access endNumber. It may
+// then have missed an effect of a child. A waitid counts, since a trial does not change its result.
+func (t *Tester) hasInputBetween(ctx context.Context, start causal.AccessID, endNumber uint64) (hasInput bool) {
+	t.KeepReadError(t.VisitRecords(ctx, start.Process, func(record *inspect.Record) (bool, error) {
+		switch made := record.Access; {
+		case record.AccessNumber < start.Number || record.AccessNumber >= endNumber:
+		case made != nil:
+			hasInput = made.IsReceive() || made.Entry.Call == unix.SYS_WAITID || len(made.Entry.Buffers.Find(event.RolePath)) > 0
+		default:
+			hasInput = record.Gap != nil || record.Event != nil && len(record.Event.Buffers.Find(event.RolePath)) > 0
+		}
+		return !hasInput, nil
+	}))
+	return hasInput
 }
 
 // failsWithoutSiblings reports whether the status of child, which its parent gets at wait, makes a difference once the other failed

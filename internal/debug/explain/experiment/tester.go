@@ -4,10 +4,12 @@ package experiment
 
 import (
 	"context"
+	"path"
 	"slices"
 	"sync"
 	"time"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/detect"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
@@ -61,6 +63,9 @@ func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding
 		t.AddSearchLimit(graph.LimitExperiments)
 	}
 	t.HasTimedOut = trialContext.Err() != nil
+	if slices.ContainsFunc(findings, t.explainsMissingCode) {
+		findings = slices.DeleteFunc(findings, func(found *finding.Finding) bool { return found.Kind == finding.ScriptError })
+	}
 	t.RankFindings(findings)
 	if !t.IsCombined && (len(findings) == 0 || findings[0].GetTier() > finding.TierQuotedError) {
 		updates := t.findUpdatesBehindRereads(trialContext)
@@ -126,4 +131,13 @@ func (t *Tester) discountIrrelevantReplies(findings []*finding.Finding) {
 			found.AddAssumption(finding.Unconfirmed, "The failure may also depend on a later reply.")
 		}
 	}
+}
+
+// explainsMissingCode reports whether found is a search for a file that the message names and that another actor created later, and
+// the script got past the failure in a trial with that file. An error such as "command not found" is then no error in its code.
+func (t *Tester) explainsMissingCode(found *finding.Finding) bool {
+	read := found.Subject
+	return found.Kind == finding.EarlyRead && read != nil && read.IsFile && read.Value.State == protocol.StateAbsent &&
+		found.HasEvidence(finding.AlternativeTrial) && found.GetEffect() >= finding.EffectAvoided && found.GetTier() <= finding.TierAvoided &&
+		graph.ContainsWord(t.Failure.Summary, path.Base(read.Target))
 }

@@ -3,6 +3,7 @@ package graph
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 	"syscall"
 	"time"
@@ -56,6 +57,8 @@ type Trace struct {
 	// Errors holds the last ones, in order.
 	Errors []FailedCall
 	Lines  []inspect.OutputLine
+	// FailedChecks holds the last status checks of a path that failed with ENOENT, in order.
+	FailedChecks []FailedCheck
 	// Diagnostics is the last run of lines that it wrote to a log or to a redirected standard error, if it did little after them.
 	Diagnostics []inspect.OutputLine
 	// Last is the last access, if it is near id, and unfinished holds the calls that never returned.
@@ -78,6 +81,30 @@ type FailedCall struct {
 	Thread uint32
 	// ActivityCount is that of the trace at the time.
 	ActivityCount int
+}
+
+// FailedCheck is a call such as stat or access that did not find Path. It has no access of its own.
+type FailedCheck struct {
+	Path string
+	// AccessNumber is that of the last access before it.
+	AccessNumber uint64
+}
+
+// addPathLookup adds record to FailedChecks if it is one. After a successful execve, it removes from Errors the earlier attempts at a
+// program of that name, which were a search along PATH.
+func (t *Trace) addPathLookup(record *inspect.Record) {
+	const maxCheckCount = 8
+	if e := record.Event; record.Access == nil && e != nil && e.Kind == event.KindInput && e.GetErrno() == unix.ENOENT {
+		if name := e.Buffers.Find(event.RolePath); len(name) > 0 {
+			t.FailedChecks = AppendBounded(t.FailedChecks, FailedCheck{string(name), record.AccessNumber}, maxCheckCount)
+		}
+	} else if made := record.Access; made != nil && made.Exit != nil && made.Entry.Call == unix.SYS_EXECVE && record.GetErrno() == 0 {
+		program := path.Base(string(made.Entry.Buffers.Find(event.RolePath)))
+		t.Errors = slices.DeleteFunc(t.Errors, func(call FailedCall) bool {
+			return call.Access != nil && call.GetCall() == unix.SYS_EXECVE &&
+				path.Base(string(call.Access.Entry.Buffers.Find(event.RolePath))) == program
+		})
+	}
 }
 
 // ListFailures returns the last access of each script that exited nonzero or was killed,
@@ -135,6 +162,9 @@ func (r *Reader) readTrace(ctx context.Context, id causal.AccessID) (*Trace, err
 		}
 		if record.Event != nil && record.Event.Call == event.CallThreadCreate && record.Event.GetErrno() == 0 {
 			found.ThreadCount++
+		}
+		if record.AccessNumber <= id.Number {
+			found.addPathLookup(record)
 		}
 		if made == nil && record.GetErrno() == 0 || record.AccessNumber > id.Number {
 			return true, nil

@@ -210,3 +210,31 @@ func (g *Graph) targetsOtherProcess(record *inspect.Record, victim int) bool {
 			return target == int32(g.Processes[index].PID) && g.GetScriptIndex(index) == g.GetScriptIndex(victim)
 		})
 }
+
+// HasSupervisor reports whether a process is the only child of a parent whose exit status, like that of timeout(1), says that it
+// ended that child.
+func (g *Graph) HasSupervisor(processIndex int) bool {
+	const minReservedExitCode = 124
+	parent := g.Processes[processIndex].Parent
+	if parent == event.NoParent || g.Processes[parent].WaitStatus <= 0 {
+		return false
+	}
+	status := unix.WaitStatus(g.Processes[parent].WaitStatus)
+	return (status.Signaled() || status.ExitStatus() >= minReservedExitCode) &&
+		!slices.ContainsFunc(g.ListProcessIndexes(), func(index int) bool { return index != processIndex && g.Processes[index].Parent == parent })
+}
+
+// WasKilledByParent reports whether the parent of a process sent the signal by which it ended to its PID or its process group.
+func (g *Graph) WasKilledByParent(ctx context.Context, processIndex int) (isSent bool) {
+	process := &g.Processes[processIndex]
+	if process.Parent == event.NoParent || !IsSignaled(process) {
+		return false
+	}
+	g.KeepReadError(g.VisitRecords(ctx, process.Parent, func(record *inspect.Record) (bool, error) {
+		isSent = record.AccessNumber > process.ForkAccess && getSentSignal(record) == unix.WaitStatus(process.WaitStatus).Signal() &&
+			record.GetCall() == unix.SYS_KILL &&
+			slices.Contains([]int32{int32(process.PID), -int32(process.PID)}, int32(record.Access.Entry.Arguments[0]))
+		return !isSent, nil
+	}))
+	return isSent
+}

@@ -366,6 +366,9 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 		}); index >= 0 {
 			return sources[index]
 		}
+		if child := g.findForegroundChild(waited, sources, instant); child >= 0 {
+			return child
+		}
 	case waited.Awaited != nil && !waited.Awaited.IsOutput &&
 		(len(waited.Awaited.LastPayload) == 0 || !waited.Awaited.Description.IsTerminalMaster):
 		for _, end := range g.ListOtherEnds(waited.Awaited.Handle, instant) {
@@ -381,6 +384,35 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 		return end.Sub(waited.End).Abs()
 	}
 	return slices.MinFunc(sources, func(first, second int) int { return cmp.Compare(getDelay(first), getDelay(second)) })
+}
+
+// findForegroundChild returns the one of children for which an interrupted wait4 of a shell was, or -1 if that is not known. A shell
+// gives a background job /dev/null as its standard input. If it did so for an earlier child, then a last child that runs a program
+// with the standard input of the script is no such job.
+func (g *Graph) findForegroundChild(waited *Wait, children []int, instant time.Time) int {
+	if len(children) < 2 || waited.Block.IsSatisfied || waited.Block.Record.GetCall() != unix.SYS_WAIT4 {
+		return -1
+	}
+	hasHandle := func(child int, isMatch func(*descriptor.Description) bool) bool {
+		return slices.ContainsFunc(g.GetTimeline(child).Handles, func(handle *inspect.Handle) bool {
+			return handle.IsOpenAt(instant) && isMatch(handle.Description)
+		})
+	}
+	hasStdin := func(child int) bool {
+		return hasHandle(child, func(open *descriptor.Description) bool { return open.Stream == descriptor.Stdin })
+	}
+	isBackgroundJob := func(child int) bool {
+		return !hasStdin(child) && hasHandle(child, func(open *descriptor.Description) bool {
+			return open.Path == "/dev/null" && int(open.ID.Process) == child && open.OpenFlags&unix.O_ACCMODE == unix.O_RDONLY
+		})
+	}
+	last := slices.Max(children)
+	// A subshell keeps a copy of the standard input that it redirects.
+	if slices.Equal(g.Processes[last].Argv, g.Processes[waited.Process].Argv) || !hasStdin(last) ||
+		!slices.ContainsFunc(children, isBackgroundJob) {
+		return -1
+	}
+	return last
 }
 
 // ListOtherEnds returns the handles by which other processes had the opposite end of a pipe, a socket pair or a terminal open at instant.
