@@ -45,7 +45,8 @@ const (
 const (
 	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps, NearbyStarts and UseSpan.
 	// Version 4 has HasLegacyStreams. Version 5 has inherited peers, and resource.Unknown after a gap.
-	summaryVersion = 5
+	// Version 6 has LostEnds, the aliases of loopback peers, and inherited data files under /usr.
+	summaryVersion = 6
 	// minCompleteVersion is the first summaryVersion with all fields.
 	minCompleteVersion = 4
 	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
@@ -101,6 +102,8 @@ type Summary struct {
 	Version int `json:"version,omitempty"`
 	// HasLostHost says that the host of a script stopped saving before the script ended.
 	HasLostHost bool `json:"lost_host,omitempty"`
+	// LostEnds are the ends of the saved events of the latest such scripts, at most maxFailureCount.
+	LostEnds []time.Time `json:"lost_ends,omitempty"`
 	// HasLostData says that the stores have lost a part of a run, so that whole scripts may be missing.
 	HasLostData bool `json:"lost_data,omitempty"`
 	// HasLostEvents says that no store has some events of a process, although one has later events. It is not saved.
@@ -198,7 +201,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	}
 	summary.EndTime = time.Unix(0, lastTime).UTC()
 	summary.StartTime = summary.EndTime
-	hosts, labels := map[string]bool{}, map[string]bool{}
+	hosts, labels, hostAddresses := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	if summary.Resources = slices.Clone(m.Resources); m.hasDroppedEvents() {
 		summary.Resources = append(summary.Resources, resource.Unknown)
 	}
@@ -209,6 +212,9 @@ func (m *sealedManifest) computeFullSummary() Summary {
 			summary.StartTime = script.StartTime.UTC()
 		}
 		hosts[script.Host] = true
+		for _, address := range script.HostAddresses {
+			hostAddresses[address] = true
+		}
 		for key, value := range script.Labels {
 			if !strings.Contains(key, "=") { // otherwise it is a whole label, whose key a later label has too
 				key += "=" + value
@@ -216,6 +222,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 			labels[key] = true
 		}
 	}
+	summary.Resources = append(summary.Resources, resource.ListEndpointAliases(peers, slices.Collect(maps.Keys(hostAddresses)))...)
 	slices.Sort(summary.Resources)
 	summary.Resources = slices.Compact(summary.Resources)
 	summary.ResourceCount, summary.HasLegacyStreams = len(summary.Resources), len(m.listLegacyStreams()) > 0
@@ -239,6 +246,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 			summary.HasLostHost = summary.HasLostHost || gap.Kind == event.GapLostTail && process.Parent == event.NoParent
 		}
 	}
+	summary.LostEnds = m.listLostEnds(processes)
 	isSeen := map[[2]string]bool{}
 	for _, script := range m.Scripts {
 		isSeen[[2]string{script.Host, script.Name}] = true
@@ -249,6 +257,19 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		m.addKeptStarts(&summary)
 	}
 	return summary
+}
+
+// listLostEnds returns Summary.LostEnds.
+func (m *Manifest) listLostEnds(processes []event.Process) (endTimes []time.Time) {
+	hasLostTail := func(root *event.Process) bool {
+		return slices.ContainsFunc(root.Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapLostTail })
+	}
+	for _, lifetime := range m.listLifetimes(processes, hasLostTail) {
+		endTimes = append(endTimes, lifetime.End)
+	}
+	slices.SortFunc(endTimes, time.Time.Compare)
+	endTimes = slices.CompactFunc(endTimes, time.Time.Equal)
+	return endTimes[max(len(endTimes)-maxFailureCount, 0):]
 }
 
 // listPeers returns Peers and those of the connections that the scripts have inherited, sorted.

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"encoding/base32"
 	"maps"
 	"regexp"
 	"slices"
@@ -91,7 +92,21 @@ func newScriptKey(script *event.Script) ScriptKey {
 			return digits
 		})
 	}
-	return ScriptKey{script.Host, protectNumbers(script.Name), protectNumbers(strings.Join(script.Argv, "\x00"))}
+	command := protectNumbers(strings.Join(script.Argv, "\x00"))
+	if isTruncatedWithoutHash(script.Argv) { // it may differ from every other command line
+		command += "\x00" + base32.StdEncoding.EncodeToString(script.ID[:])
+	}
+	return ScriptKey{script.Host, protectNumbers(script.Name), command}
+}
+
+// isTruncatedWithoutHash reports whether the record command of an earlier release has cut argv, with no hash of the rest.
+func isTruncatedWithoutHash(argv []string) bool {
+	const maxSize, quotingSize = 16 << 10, 3
+	size := 0
+	for _, argument := range argv {
+		size += len(argument) + quotingSize
+	}
+	return size > maxSize && strings.HasSuffix(argv[len(argv)-1], "...")
 }
 
 const maxTimeArgumentDistance = 32 * 24 * time.Hour

@@ -94,3 +94,17 @@ func FuzzDecodeRefusal(f *testing.F) {
 		}
 	})
 }
+
+func TestAbridgedCommandLinesDifferIfTheirOmittedPartsDo(t *testing.T) {
+	abridgeCommand := func(arguments ...string) string {
+		return strings.Join(abridgeScript(event.Script{Argv: arguments}).Argv, " ")
+	}
+	devices := strings.Repeat("switch ", maxArgvSize)
+	drain, repetition := abridgeCommand("netctl", devices, "--drain"), abridgeCommand("netctl", devices, "--drain")
+	if drain != repetition {
+		t.Error("two equal command lines differ after abridgeScript")
+	}
+	if drain == abridgeCommand("netctl", devices, "--verify") || drain == abridgeCommand("netctl", devices+"router", "--drain") {
+		t.Error("two different command lines are equal after abridgeScript")
+	}
+}

@@ -3,11 +3,14 @@ package admission
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -102,12 +105,15 @@ func IdentifyScript(script *event.Script) {
 }
 
 // abridgeScript keeps a long command line within MaxMessageSize. The script's first access holds all of it.
+// It appends a hash of the omitted part, since retention takes equal command lines for repetitions.
 func abridgeScript(script event.Script) event.Script {
 	const quotingSize = 3
 	size := 0
 	for index, argument := range script.Argv {
 		if size+len(argument) > maxArgvSize {
-			script.Argv = append(script.Argv[:index:index], argument[:max(0, maxArgvSize-size)]+"...")
+			keptSize := max(0, maxArgvSize-size)
+			digest := sha256.Sum256([]byte(strings.Join(script.Argv[index:], "\x00")[keptSize:]))
+			script.Argv = append(script.Argv[:index:index], argument[:keptSize]+"..."+base32.StdEncoding.EncodeToString(digest[:10]))
 			break
 		}
 		size += len(argument) + quotingSize

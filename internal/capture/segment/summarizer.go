@@ -134,7 +134,8 @@ func ParseWait(e *event.Event) (wait Wait, isEnd bool) {
 }
 
 func (s *summarizer) addPeer(sockaddr []byte) {
-	if len(sockaddr) == 0 || len(sockaddr) > unix.SizeofSockaddrAny || s.peers[string(sockaddr)] {
+	sockaddr = sockaddr[:min(len(sockaddr), unix.SizeofSockaddrAny)] // the kernel accepts the size of sockaddr_storage
+	if len(sockaddr) == 0 || s.peers[string(sockaddr)] {
 		return
 	}
 	if s.peers == nil {

@@ -47,11 +47,12 @@ const (
 
 // Reads of these are how programs start, so they would connect all scripts with one that installs software.
 var (
-	systemPrefixes = []string{"/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/", "/etc/ld.so.", "/etc/ssl/"}
+	systemPrefixes = []string{"/lib/", "/lib64/", "/bin/", "/sbin/", "/etc/ld.so."}
 	codeSuffixes   = []string{".py", ".pyc", ".so"}
-	codeParts      = []string{"/site-packages", "/node_modules/", "/lib/python"}
-	// These are under systemPrefixes, but hold configuration and state.
-	localDataPrefixes = []string{"/usr/local/etc/", "/usr/local/var/"}
+	codeParts      = []string{"/site-packages", "/node_modules/"}
+	// These are the directories of programs and libraries in /usr and /usr/local, and in the share directory of each.
+	codeDirectories       = []string{"bin", "sbin", "games", "include", "lib", "lib32", "lib64", "libx32", "libexec"}
+	sharedCodeDirectories = []string{"java", "locale", "locale-langpack", "nodejs", "perl", "perl5", "python", "python3", "terminfo", "zoneinfo"}
 	// Neither reads nor writes of these count.
 	privatePrefixes = []string{"/dev/null", "/dev/zero", "/dev/pts/", "/dev/ptmx", "/dev/std", "/dev/fd/", "/dev/urandom", "/dev/random"}
 )
@@ -73,11 +74,34 @@ func (u Use) isListing() bool { return u&flagsRedirection == flagListing }
 
 func (u Use) getParent() uint16 { return uint16(u >> 2) }
 
+// isInstalledCode reports whether name is in a directory of programs or libraries under /usr, or on the path to one.
+func isInstalledCode(name string) bool {
+	if !strings.HasPrefix(name, "/usr/") {
+		return false
+	}
+	relative := strings.TrimPrefix(path.Clean(name), "/usr/")
+	if !strings.Contains(relative, "/") || relative == "local/share" {
+		return true
+	}
+	relative, isShared := strings.CutPrefix(strings.TrimPrefix(relative, "local/"), "share/")
+	directory, _, _ := strings.Cut(relative, "/")
+	if isShared {
+		return slices.Contains(sharedCodeDirectories, directory)
+	}
+	return slices.Contains(codeDirectories, directory)
+}
+
+// isPythonLibrary reports whether name is in lib/python, with or without a version.
+func isPythonLibrary(name string) bool {
+	_, suffix, isFound := strings.Cut(name, "/lib/python")
+	return isFound && (suffix == "" || strings.Contains("/0123456789", suffix[:1]))
+}
+
 func newFileUse(name string, flags Use) (use Use, isCounted bool) {
 	matches := func(test func(string, string) bool, patterns []string) bool {
 		return slices.ContainsFunc(patterns, func(pattern string) bool { return test(name, pattern) })
 	}
-	isSystem := matches(strings.HasPrefix, systemPrefixes) && !matches(strings.HasPrefix, localDataPrefixes)
+	isSystem := matches(strings.HasPrefix, systemPrefixes) || isInstalledCode(name) || isPythonLibrary(name)
 	isCode := flags&flagWrite == 0 && (isSystem || matches(strings.HasSuffix, codeSuffixes) || matches(strings.Contains, codeParts))
 	if name == "" || name == "/dev/tty" || isCode || matches(strings.HasPrefix, privatePrefixes) || strings.Contains(name, "__pycache__") {
 		return 0, false
@@ -107,6 +131,46 @@ func NewPeerUse(peer string) (use Use, isCounted bool) {
 		return newAddressUse(descriptor.Address{IP: address}, 0)
 	}
 	return newFileUse(peer, 0)
+}
+
+// NewEndpointUse returns the use of a peer's address and port. isAlias says that the run has reached that port of that
+// host through the loopback interface. Only an alias and a use that is none conflict.
+func NewEndpointUse(endpoint netip.AddrPort, isAlias bool) Use {
+	endpoint = netip.AddrPortFrom(endpoint.Addr().Unmap(), endpoint.Port())
+	use := newKernelUse("endpoint "+endpoint.String(), 0) &^ (1 << 18) // with an even hash, it matches no file and no parent directory
+	if isAlias {
+		use |= flagsRedirection
+	}
+	return use
+}
+
+// debianHostAddress is the address of the host's own name in /etc/hosts on Debian and Ubuntu.
+var debianHostAddress = netip.AddrFrom4([4]byte{127, 0, 1, 1})
+
+// IsLocalHost reports whether address is one by which a script names its own host. Another loopback address may be a service of its own.
+func IsLocalHost(address netip.Addr) bool {
+	address = address.Unmap()
+	return address == netip.AddrFrom4([4]byte{127, 0, 0, 1}) || address == debianHostAddress || address == netip.IPv6Loopback() || address.IsUnspecified()
+}
+
+// ListEndpointAliases returns an alias for each of hostAddresses and each port that peers has on the local host.
+func ListEndpointAliases(peers, hostAddresses []string) (aliases []Use) {
+	const dnsPort = 53
+	for _, peer := range peers {
+		local, err := netip.ParseAddrPort(peer)
+		if err != nil || !IsLocalHost(local.Addr()) || local.Port() == dnsPort {
+			continue
+		}
+		for _, text := range hostAddresses {
+			if address, err := netip.ParseAddr(text); err == nil && address.IsGlobalUnicast() {
+				aliases = append(aliases, NewEndpointUse(netip.AddrPortFrom(address, local.Port()), true))
+			}
+		}
+		if len(aliases) > MaxCount {
+			return []Use{Unknown}
+		}
+	}
+	return aliases
 }
 
 // getFlags returns how the call of an Entry or Input uses a path on which it has effect.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/model/kernelstate"
 )
@@ -18,6 +19,9 @@ const (
 	// maxEndedCount is the number of ended processes whose state is kept, since a child's events can be read after its parent's last.
 	maxEndedCount = 64
 )
+
+// ephemeralBinding is the element of Tracker.files for a socket that was bound to port 0.
+var ephemeralBinding = newKernelUse("ephemeral port", 0)
 
 // Tracker follows the descriptors of one process. The zero value knows none.
 type Tracker struct {
@@ -56,12 +60,33 @@ func (t *Tracker) ApplyEvent(e *event.Event, addUse func(Use)) {
 	switch e.Kind {
 	case event.KindExit:
 		t.applyExit(e)
+		if e.Call == unix.SYS_LISTEN {
+			addLocalPort(e.Buffers.Find(event.RoleLocalAddress), addUse)
+		}
 		for _, use := range appendTableUses(nil, classifyError(e)) {
 			addUse(use)
 		}
 	case event.KindEntry, event.KindInput:
 		t.applyCall(e, addUse)
 	default:
+	}
+}
+
+// addLocalPort adds the use of a port that the kernel may have chosen. Two such uses do not conflict, since it chooses a free one.
+func addLocalPort(sockaddr []byte, addUse func(Use)) {
+	if use, isCounted := newAddressUse(descriptor.Address{IP: descriptor.ParseAddress(sockaddr).IP}, flagsRedirection); isCounted {
+		addUse(use)
+	}
+}
+
+// applyAddressCall follows a socket from its bind to port 0 to its getsockname. A client that only chooses its source
+// address makes no getsockname, and its many ports would exceed MaxCount.
+func (t *Tracker) applyAddressCall(e *event.Event, addUse func(Use)) {
+	number, sockaddr := int(e.Arguments[0]), e.Buffers.Find(event.RolePeerAddress)
+	if e.Call == unix.SYS_GETSOCKNAME && t.getFile(number) == ephemeralBinding {
+		addLocalPort(sockaddr, addUse)
+	} else if address := descriptor.ParseAddress(sockaddr).IP; e.Call == unix.SYS_BIND && address.IsValid() && address.Port() == 0 {
+		t.setFile(number, ephemeralBinding)
 	}
 }
 
@@ -88,6 +113,10 @@ func (t *Tracker) applyCall(e *event.Event, addUse func(Use)) {
 		for _, use := range appendObjectChange(nil, file) {
 			addUse(use)
 		}
+	case e.Call == unix.SYS_BIND, e.Call == unix.SYS_GETSOCKNAME:
+		t.applyAddressCall(e, addUse)
+	case effect == event.FileList && file != 0: // an open without O_DIRECTORY counts only as a read
+		addUse(file | flagListing)
 	case isChange && file != 0:
 		addUse(file&^flagListing | flagWrite)
 	case isChange && t.hasUnknownFiles && number >= 0 && number < maxTrackedDescriptor:
@@ -127,6 +156,13 @@ func (t *Tracker) getFile(number int) Use {
 	return t.files[number]
 }
 
+func (t *Tracker) setFile(number int, file Use) {
+	if number >= 0 && number < maxTrackedDescriptor {
+		t.files = append(t.files, make([]Use, max(number+1-len(t.files), 0))...)
+		t.files[number] = file
+	}
+}
+
 func (t *Tracker) addCreation(entry *event.Event, added creation) {
 	added.access, added.thread, added.call = entry.Access, entry.Thread, entry.Call
 	if added.file&flagWrite != 0 {
@@ -148,8 +184,7 @@ func (t *Tracker) applyExit(exit *event.Event) {
 	if number < 0 || number >= maxTrackedDescriptor {
 		return
 	}
-	t.files = append(t.files, make([]Use, max(number+1-len(t.files), 0))...)
-	t.files[number] = created.file
+	t.setFile(number, created.file)
 	delete(t.netlinkProtocols, number)
 	if created.isNetlink {
 		if t.netlinkProtocols == nil {

@@ -116,3 +116,60 @@ func TestNetworkErrorConflictsWithAChangeUnderSudo(t *testing.T) {
 		t.Error("a connect that succeeds conflicts with the change of the filter")
 	}
 }
+
+func TestReadCountsUnlessItIsOfAProgramOrLibrary(t *testing.T) {
+	for path, expected := range map[string]bool{
+		"/etc/ssl/private/device.pem": true, "/usr/local/share/inventory.csv": true, "/usr/src/app/state.json": true,
+		"/var/lib/python-inventory/hosts.json": true, "/usr/local/etc/devices": true, "/usr/local/var/state": true,
+		"/usr/local/bin/../etc/devices": true, "/usr/share/nginx/html/index.html": true,
+		"/usr/bin": false, "/usr/local": false, "/usr/local/share": false, "/usr/bin/env": false, "/usr/local/sbin/netctl": false,
+		"/usr/lib/x86_64-linux-gnu/libc.so.6": false, "/usr/share/perl/5.36/strict.pm": false, "/usr/share/locale/de/LC_MESSAGES/libc.mo": false,
+		"/usr/src/app/main.py": false, "/opt/venv/lib/python3.11/lib-dynload": false, "/opt/lib/python": false, "/etc/ld.so.cache": false,
+	} {
+		read, write := collectUses(newProcess().OpenFile(3, path, unix.O_RDONLY)), collectUses(newProcess().OpenFile(3, path, unix.O_WRONLY))
+		if actual := hasConflict(read, write); actual != expected {
+			t.Errorf("for a read and a write of %s, hasConflict is %t, expected %t", path, actual, expected)
+		}
+	}
+}
+
+func TestListingNeedsNoDirectoryFlag(t *testing.T) {
+	openDirectory := func() *eventtest.Process { return newProcess().OpenFile(3, "/srv/outbox", unix.O_RDONLY) }
+	createFile := func(path string) []Use {
+		return collectUses(newProcess().OpenFile(3, path, unix.O_WRONLY|unix.O_CREAT))
+	}
+	listing := collectUses(openDirectory().DuplicateDescriptor(3, 4).AddInput(unix.SYS_GETDENTS64, 0, nil, 4))
+	if !hasConflict(listing, createFile("/srv/outbox/report.csv")) {
+		t.Error("getdents64 does not conflict with a creation in its directory")
+	}
+	if hasConflict(listing, createFile("/srv/inbox/report.csv")) || hasConflict(collectUses(openDirectory()), createFile("/srv/outbox/report.csv")) {
+		t.Error("a creation conflicts with a process that has not listed its directory")
+	}
+}
+
+func TestEphemeralPortOfAServerIsBound(t *testing.T) {
+	const address = "127.0.0.1:40000"
+	bindSocket := func() *eventtest.Process { return newProcess().BindDatagramSocket(3, "0.0.0.0:0") }
+	getSocketName := func(process *eventtest.Process) []Use {
+		return collectUses(process.AddInput(unix.SYS_GETSOCKNAME, 0, eventtest.NewBuffers(event.RolePeerAddress, eventtest.EncodeAddress(address)), 3))
+	}
+	listener := bindSocket().EnterAccess(unix.SYS_LISTEN, nil, 3).ExitAccess(0, eventtest.NewBuffers(event.RoleLocalAddress, eventtest.EncodeAddress(address)))
+	peer, _ := NewPeerUse(address)
+	otherPeer, _ := NewPeerUse("127.0.0.1:40001")
+	for name, test := range map[string]struct {
+		uses     []Use
+		expected bool
+	}{
+		"listen":                    {collectUses(listener), true},
+		"getsockname":               {getSocketName(bindSocket()), true},
+		"source address":            {collectUses(bindSocket()), false},
+		"client in the same number": {getSocketName(bindSocket().CloseDescriptor(3).ConnectSocket(3, address, "10.0.0.9:22")), false},
+	} {
+		if actual := hasConflict(test.uses, []Use{peer}); actual != test.expected {
+			t.Errorf("%s: for a client of the port, hasConflict is %t, expected %t", name, actual, test.expected)
+		}
+		if hasConflict(test.uses, []Use{otherPeer}) || hasConflict(test.uses, test.uses) {
+			t.Errorf("%s: it conflicts with a client of another port, or with a server that got the same port", name)
+		}
+	}
+}

@@ -61,7 +61,7 @@ func getPeerKey(peer string) string {
 		return ""
 	case err != nil:
 		return peer
-	case address.Addr() == netip.IPv6Loopback(), address.Addr().Unmap().IsUnspecified():
+	case resource.IsLocalHost(address.Addr()):
 		return fmt.Sprint(localKeyPrefix, address.Port())
 	case address.Addr().Unmap().IsLoopback():
 		return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()).String()
@@ -76,7 +76,7 @@ func listPeerPatterns(peers []string) []string {
 	for _, peer := range peers {
 		key := getPeerKey(peer)
 		if port, isLocal := strings.CutPrefix(key, localKeyPrefix); isLocal {
-			patterns = append(patterns, "[::1]:"+port, "[::]:"+port, "0.0.0.0:"+port)
+			patterns = append(patterns, "[::1]:"+port, "[::]:"+port, "0.0.0.0:"+port, "127.0.1.1:"+port)
 		}
 		if key != "" {
 			patterns = append(patterns, key)
@@ -100,6 +100,9 @@ func listUses(summary *recording.Summary) []resource.Use {
 	for _, peer := range summary.Peers {
 		if use, isCounted := resource.NewPeerUse(peer); isCounted {
 			uses = append(uses, use)
+		}
+		if endpoint, err := netip.ParseAddrPort(peer); err == nil {
+			uses = append(uses, resource.NewEndpointUse(endpoint, false))
 		}
 	}
 	return uses

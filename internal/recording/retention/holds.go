@@ -23,7 +23,7 @@ func isOwner(hasStreams, isAlias bool) bool { return hasStreams || !isAlias }
 // newHeldFailure returns the failure that hold stands for.
 func (p policy) newHeldFailure(hold *recording.Hold) *failure {
 	query := related.Query{Footprint: related.NewUnknownFootprint(), Intervals: hold.Intervals, Margin: p.getOverlapMargin()}
-	return &failure{query, &recording.RunStatus{Name: hold.GetOwnerName()}}
+	return &failure{Query: query, owner: &recording.RunStatus{Name: hold.GetOwnerName()}}
 }
 
 // isRedundantHold reports whether one of active, the active holds of run, makes hold unnecessary.

@@ -27,6 +27,8 @@ const (
 type failure struct {
 	related.Query
 	owner *recording.RunStatus
+	// isLostTail says that it stands for calls that are not saved. It saves no holds, so their arrival releases the unrelated runs.
+	isLostTail bool
 }
 
 // needsMarkedEnds reports whether a run may grow without bound after its mark. Its lifetime would then favor later neighbors.
@@ -47,7 +49,7 @@ func (p policy) listFailures(run related.Entry) (failures []*failure) {
 	addFailure := func(interval recording.Interval, origin related.Origin) {
 		query := related.Query{Footprint: footprint, Margin: p.getOverlapMargin(), Origin: origin}
 		query.Intervals = related.ListClockReadings(interval, run.ClockOffset)
-		failures = append(failures, &failure{query, run.RunStatus})
+		failures = append(failures, &failure{Query: query, owner: run.RunStatus})
 	}
 	for _, interval := range intervals {
 		addFailure(interval, related.OriginEnd)
@@ -69,7 +71,22 @@ func (p policy) listFailures(run related.Entry) (failures []*failure) {
 	}
 	for _, interval := range savedIntervals {
 		query := related.Query{Footprint: footprint, Intervals: []recording.Interval{interval}, Margin: p.getOverlapMargin()}
-		failures = append(failures, &failure{query, run.RunStatus})
+		failures = append(failures, &failure{Query: query, owner: run.RunStatus})
+	}
+	return append(failures, p.listLostTails(run)...)
+}
+
+// listLostTails returns a failure for each time after which a script of run may have used anything.
+// Its period is only the overlap margin, since a destroyed host would otherwise keep all later runs.
+func (p policy) listLostTails(run related.Entry) (failures []*failure) {
+	endTimes := run.LostEnds
+	if run.HasLostHost && len(endTimes) == 0 { // as in a summary of an earlier release
+		endTimes = []time.Time{run.EndTime}
+	}
+	for _, endTime := range endTimes {
+		query := related.Query{Footprint: related.NewUnknownFootprint(), IgnoresClockOffsets: true, Origin: related.OriginStart}
+		query.Intervals = []recording.Interval{{Start: endTime.Add(time.Nanosecond), End: endTime.Add(p.getOverlapMargin())}}
+		failures = append(failures, &failure{Query: query, owner: run.RunStatus, isLostTail: true})
 	}
 	return failures
 }
@@ -186,7 +203,7 @@ func (f *failure) selectNeighbors(source related.Index, isHeld map[string]bool) 
 			freeCount = maxHoldCount/2 - len(isHeld)
 		}
 		for _, run := range ranking.ListBest() {
-			mayHold[run.Name] = isHeld[run.Name] || freeCount > 0
+			mayHold[run.Name] = !f.isLostTail && (isHeld[run.Name] || freeCount > 0)
 			if !isHeld[run.Name] {
 				freeCount--
 			}
