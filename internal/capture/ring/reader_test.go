@@ -232,6 +232,26 @@ func TestSyntheticEndHasBestKnownStatus(t *testing.T) {
 	}
 }
 
+func TestUnrecordedExecInOverflowEndsWithGapOfUnknownSize(t *testing.T) {
+	for defaultActions, expectedCount := range map[uint32]int{0: 0, 1: 0, ring.UnrecordedProgram: 1} {
+		f := startFixture(t, 1)
+		f.writePayload(event.KindEntry, 2*ring.ChunkSize)
+		f.writeEvent(event.Event{Kind: event.KindInput, Call: event.CallUnrecordedExec})
+		f.writer.Header.HasDefaultActions = defaultActions
+		f.root.MarkExited(event.UnknownStatus)
+		f.readEvents()
+		count := 0
+		for index := range f.read {
+			if gap, isGap := event.FindGap(&f.read[index], 0); isGap && gap.AccessCount == event.UnknownCount {
+				count++
+			}
+		}
+		if end := f.read[len(f.read)-1]; count != expectedCount || end.Kind != event.KindEnd || end.Result != event.UnknownStatus {
+			t.Errorf("with HasDefaultActions %d there are %d gaps of unknown size before %+v, expected %d and an end without a status", defaultActions, count, end, expectedCount)
+		}
+	}
+}
+
 func TestChildrenAreListedUnlessForkFailed(t *testing.T) {
 	f := startFixture(t, 3)
 	f.writer.PrepareFork().FailFork()
