@@ -174,7 +174,7 @@ func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (r
 
 // removeCombination removes the name of a combination, and before that its recordings, which are what keeps its runs.
 // A recording stays if another name has it too, or if it was sealed without a name or pinned by its ID. The pins and the mark of a run with the same name stay too.
-func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) error {
+func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run, force bool) error {
 	if !named.IsVerified {
 		return fmt.Errorf("list run %q: %w", named.Name, quorum.ErrNoQuorum)
 	}
@@ -187,6 +187,9 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		}
 	}
 	otherAliases = slices.DeleteFunc(otherAliases, func(other Summary) bool { return !slices.ContainsFunc(aliases, other.hasSameRuns) })
+	if err == nil {
+		err = c.checkUnpinned(ctx, named.Name, force) // the search for the other names may have been slow
+	}
 	if err != nil {
 		return err
 	}

@@ -170,7 +170,7 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		case hasRecord(run, aliasPrefix) && run.IsPinned && !force:
 			return fmt.Errorf("combination %q is pinned; unpin it, or pass --force", name)
 		case hasRecord(run, aliasPrefix):
-			return c.removeCombination(ctx, run)
+			return c.removeCombination(ctx, run, force)
 		case force && len(run.Streams) == 0 && run.HasInterruptedExpiry():
 			return c.client.Remove(ctx, name)
 		case force && len(run.Streams) == 0:
@@ -219,7 +219,9 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		return len(runNames) > 0 && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return slices.Contains(runNames, run.Name) })
 	})
 	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error {
-		if err := c.removeStoredRun(ctx, found.runs[index]); err != nil {
+		if err := c.removeStoredRun(ctx, found.runs[index], force); errors.Is(err, quorum.ErrPinned) {
+			return fmt.Errorf("run %q is pinned; unpin it, or pass --force", found.runs[index].Name)
+		} else if err != nil {
 			return err
 		}
 		return c.discardQuarantined(ctx, quarantined[index])

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -132,7 +133,7 @@ func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
 	if !found.isCombination() {
 		return found.changeRuns(ctx, c.client.Unpin)
 	}
-	ownsUntaggedPins, err := c.findUntaggedPinOwnership(ctx, found)
+	ownedPinNames, err := c.findUntaggedPinOwnership(ctx, found)
 	if err != nil {
 		return err
 	}
@@ -144,7 +145,7 @@ func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
 			return err
 		}
 		isOwn := func(pinName string) bool {
-			return strings.HasPrefix(pinName, tag) || strings.HasPrefix(pinName, markPinTag) || isUntaggedPin(pinName) && ownsUntaggedPins[runName]
+			return strings.HasPrefix(pinName, tag) || strings.HasPrefix(pinName, markPinTag) || slices.Contains(ownedPinNames[runName], pinName)
 		}
 		if len(listPins(run, func(pinName string) bool { return !isOwn(pinName) })) > 0 {
 			pinnedCount.Add(1)
@@ -171,25 +172,47 @@ func (c *Catalog) findPinned(ctx context.Context, name string) (*target, error) 
 	return &target{runs: runs, alias: name}, err
 }
 
-// findUntaggedPinOwnership reports, by run name, whether the pins without a tag are those of the combination: an
-// earlier release has pinned it, and no other combination with that run.
-func (c *Catalog) findUntaggedPinOwnership(ctx context.Context, found *target) (map[string]bool, error) {
+// listUntaggedPinNames returns sorted names. Those of the copies in other groups are not repeated.
+func listUntaggedPinNames(run *quorum.Run) (pinNames []string) {
+	for _, pin := range listPins(run, isUntaggedPin) {
+		pinNames = append(pinNames, pin.Name)
+	}
+	slices.Sort(pinNames)
+	return slices.Compact(pinNames)
+}
+
+// findUntaggedPinOwnership returns, by run name, the pins without a tag that go with those of the combination. An earlier
+// release saved one in each run and in the name whenever it pinned a combination, so a run with more has another reason to stay.
+func (c *Catalog) findUntaggedPinOwnership(ctx context.Context, found *target) (map[string][]string, error) {
 	aliasRuns, err := c.listAliasRuns(ctx)
 	lacksUntaggedPin := func(run *quorum.Run) bool { return len(listPins(run, isUntaggedPin)) == 0 }
-	runNames, isShared := getRunNames(found.runs), map[string]bool{}
-	wasPinned := found.alias == "" && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return lacksUntaggedPin(run) || hasPinWithTag(run, found.getPinTag()) })
+	ownedNames, isShared, ownCount := map[string][]string{}, map[string]bool{}, 0
 	for _, run := range slices.DeleteFunc(aliasRuns, lacksUntaggedPin) {
 		if alias, _ := FindAlias(run); run.Name == found.alias || alias.Recording == found.getID() {
-			wasPinned = true
+			ownCount += len(listUntaggedPinNames(run))
+			ownedNames[run.Name] = listUntaggedPinNames(run)
 		} else {
 			for _, name := range alias.Runs {
 				isShared[name] = true
 			}
 		}
 	}
-	isOwned := map[string]bool{}
-	for _, name := range append(runNames, found.alias) {
-		isOwned[name] = wasPinned && !isShared[name]
+	if found.alias == "" && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return hasPinWithTag(run, found.getPinTag()) }) {
+		var pinCounts []int // it may have been pinned by its ID
+		for _, run := range found.runs {
+			pinCounts = append(pinCounts, len(listUntaggedPinNames(run)))
+		}
+		ownCount = max(ownCount, slices.Min(pinCounts))
 	}
-	return isOwned, err
+	maps.DeleteFunc(ownedNames, func(name string, _ []string) bool { return name != found.alias || isShared[name] })
+	for _, run := range found.runs {
+		// A run with a pin of its own keeps all, so that the repetition of an interrupted unpin cannot withdraw the last.
+		switch pinNames := listUntaggedPinNames(run); {
+		case !isShared[run.Name] && len(pinNames) <= ownCount:
+			ownedNames[run.Name] = pinNames
+		case isShared[run.Name] && len(pinNames) > ownCount: // the last combination must not take these for the run's own
+			ownedNames[run.Name] = pinNames[:ownCount]
+		}
+	}
+	return ownedNames, err
 }

@@ -31,20 +31,36 @@ func getScriptRecordName(id event.ScriptID) string { return scriptPrefix + hex.E
 func getEndedRecordName(id event.ScriptID) string { return endedPrefix + hex.EncodeToString(id[:]) }
 
 // removeStoredRun removes a run, except for the combination that may have its name.
-func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run) error {
+// Unless force is set, it fails with quorum.ErrPinned if the run has been pinned since the snapshot.
+func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run, force bool) error {
 	names, endedNames, err := c.listUnfinishedScripts(ctx, run)
 	if _, isUndecodable := errors.AsType[undecodableError](err); err != nil && !isUndecodable {
 		return err
 	}
 	if len(names) > 0 {
+		if err := c.checkUnpinned(ctx, run.Name, force); err != nil { // these tombstones would take effect after an unpin
+			return err
+		}
 		names = append(names, scriptPrefix)
 	}
 	if err := c.client.RemoveRecords(ctx, run.Name, names); err != nil {
 		return err
 	}
-	err = c.client.RemoveWithRecords(ctx, run.Name, endedNames, aliasPrefix)
+	err = c.client.RemoveWithRecords(ctx, run.Name, endedNames, force, aliasPrefix)
 	if err == nil && len(names) > 0 && !DescribeRun(run).IsSealed {
 		c.notify("a script of run %q has not ended: the run may be listed again until it has, and the stores then remove the rest", run.Name)
+	}
+	return err
+}
+
+// checkUnpinned fails with quorum.ErrPinned if a new listing of runName has a pin, unless force is set.
+func (c *Catalog) checkUnpinned(ctx context.Context, runName string, force bool) error {
+	if force {
+		return nil
+	}
+	current, err := c.getVerifiedRun(ctx, runName)
+	if err == nil && current.IsPinned {
+		return fmt.Errorf("remove %q: %w", runName, quorum.ErrPinned)
 	}
 	return err
 }

@@ -200,18 +200,22 @@ func splitDerived(objects []Object) (others, derived []Object) {
 // Remove removes a run, even if it is pinned, except for the records whose names start with one of keptPrefixes.
 // Blobs that no other run uses go with it. Only an administrator may call it.
 func (c *Client) Remove(ctx context.Context, name string, keptPrefixes ...string) error {
-	return c.RemoveWithRecords(ctx, name, nil, keptPrefixes...)
+	return c.RemoveWithRecords(ctx, name, nil, true, keptPrefixes...)
 }
 
 // RemoveWithRecords is Remove whose tombstones also name the records recordNames, as those of RemoveRecords do.
 // A group that has the removal of those therefore has that of the run's objects, also after the restore of another group.
-func (c *Client) RemoveWithRecords(ctx context.Context, name string, recordNames []string, keptPrefixes ...string) error {
+// Unless force is set, it fails with ErrPinned if its listing has a pin.
+func (c *Client) RemoveWithRecords(ctx context.Context, name string, recordNames []string, force bool, keptPrefixes ...string) error {
 	run, err := c.getVerifiedRun(ctx, name)
 	if err != nil {
 		return err
 	}
 	if len(run.objects) == 0 { // a lost group may leave only links and pins
 		return fmt.Errorf("run %q: %w", name, ErrNotFound)
+	}
+	if run.IsPinned && !force {
+		return fmt.Errorf("remove run %q: %w", name, ErrPinned)
 	}
 	removed := slices.DeleteFunc(run.objects, func(listed Object) bool { return storerpc.NeedsData(listed.Key, keptPrefixes) })
 	for index := range removed {
