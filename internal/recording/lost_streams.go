@@ -62,6 +62,11 @@ func isStreamLink(listed quorum.Object) bool {
 
 func isPinOrMark(listed quorum.Object) bool { return storerpc.IsPinOrMark(listed.Key) }
 
+// hasCoverage reports whether listed is a pin, a mark or the record of a combination of one run, whose data names the streams that it keeps.
+func hasCoverage(listed quorum.Object) bool {
+	return isPinOrMark(listed) || listed.Kind == object.KindRecord && strings.HasPrefix(listed.Name, coverageRecord)
+}
+
 // getCheckpointTag returns the getStreamTag of a memory checkpoint's stream, or "" for another object.
 func getCheckpointTag(listed quorum.Object) string {
 	if listed.Kind != object.KindDerived || !strings.HasPrefix(listed.Name, memoryPrefix) {
@@ -80,13 +85,19 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 		return run.ListObjects(), err
 	}
 	for _, summary := range listSummaries(run, summaryPrefix) {
-		if isLost, err := c.isLostFrom(ctx, summary.Recording, run); isLost || err != nil && !errors.Is(err, quorum.ErrNotFound) {
+		isLost, err := c.isLostFrom(ctx, summary.Recording, run)
+		if errors.Is(err, quorum.ErrNotFound) && len(summary.Runs) > 1 { // each group has the summary of a combination, but not its manifest
+			var isRemoved bool
+			isRemoved, err = c.isRecordingRemoved(ctx, run, summary.Recording)
+			isLost = !isRemoved
+		}
+		if isLost || err != nil && !errors.Is(err, quorum.ErrNotFound) {
 			return run.ListObjects(), err
 		}
 	}
 	// The run was not sealed, or the objects are those of a writer that raced with its removal.
 	var coverage quorum.Coverage
-	if err := c.client.AddCoverage(ctx, slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { return !isPinOrMark(listed) }), &coverage); err != nil {
+	if err := c.client.AddCoverage(ctx, slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { return !hasCoverage(listed) }), &coverage); err != nil {
 		return nil, err
 	}
 	lost, err := c.listLostStreams(ctx, run, slices.Concat(listLinkLabels(run), listAbsentWitnessedStreams(run), coverage.ListStreams()))
@@ -98,7 +109,7 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 		isLost[name], isLostTag[getStreamTag(name)] = true, true
 	}
 	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
-		if isPinOrMark(listed) {
+		if hasCoverage(listed) {
 			return !slices.ContainsFunc(lost, coverage.Includes)
 		}
 		if isWitness(listed) {
