@@ -191,11 +191,13 @@ func (c *Catalog) tryVerifyRecording(ctx context.Context, name string) (Summary,
 	if file := found.file; file != nil {
 		return summary, []CopyReport{{file.Name, archive.Verify(ctx, file.Contents, file)}}, nil
 	}
+	// Full stores refuse a new manifest, of which the caller has been warned. One that a summary names must exist.
+	isUnsaved := found.saveErr != nil && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return hasRecord(run, summaryPrefix+summary.Recording.String()) })
 	storeNames := c.client.GetStoreNames()
 	reports := make([]CopyReport, len(storeNames))
 	var group sync.WaitGroup
 	for index, storeName := range storeNames {
-		group.Go(func() { reports[index] = CopyReport{storeName, c.verifyStore(ctx, found.manifest, storeName)} })
+		group.Go(func() { reports[index] = CopyReport{storeName, c.verifyStore(ctx, found.manifest, storeName, isUnsaved)} })
 	}
 	group.Wait()
 	if slices.ContainsFunc(reports, func(report CopyReport) bool { return report.Err != nil }) && c.hasRemovedStream(ctx, found.manifest.Manifest) {
@@ -215,12 +217,12 @@ func (c *Catalog) hasRemovedStream(ctx context.Context, manifest *Manifest) bool
 	return isGone
 }
 
-func (c *Catalog) verifyStore(ctx context.Context, manifest *sealedManifest, storeName string) error {
+func (c *Catalog) verifyStore(ctx context.Context, manifest *sealedManifest, storeName string, isUnsaved bool) error {
 	from, err := c.newStoreSource(manifest.Manifest, storeName)
 	if err != nil {
 		return err
 	}
-	if manifest.countGaps(event.GapUnverified) == 0 {
+	if !isUnsaved && manifest.countGaps(event.GapUnverified) == 0 {
 		if err := from.retryRead(ctx, func() error { return verifyManifest(ctx, from.client, manifest) }); err != nil {
 			return fmt.Errorf("manifest: %w", err)
 		}
