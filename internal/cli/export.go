@@ -67,10 +67,10 @@ nothing that the others sent, received or were started with.`,
 			printUnsearched(unsearched, err)
 		}
 		var result export.Result
-		switch *path {
-		case "":
+		switch {
+		case *path == "":
 			return newUsageError("expected -o FILE")
-		case "-", "/dev/stdout":
+		case *path == "-" || *path == "/dev/stdout" || isSamePipe(*path, os.Stdout):
 			if *isJSON || term.IsTerminal(int(os.Stdout.Fd())) {
 				return newUsageError("-o %s needs a standard output that is not a terminal, and excludes --json", *path)
 			}
@@ -86,6 +86,13 @@ nothing that the others sent, received or were started with.`,
 		return writeExportSummary(command.OutOrStdout(), result)
 	})
 	return command
+}
+
+// isSamePipe reports whether file is a pipe or socket that path names too, as /dev/fd/1 does.
+func isSamePipe(path string, file *os.File) bool {
+	pathStatus, pathErr := os.Stat(path)
+	fileStatus, err := file.Stat()
+	return pathErr == nil && err == nil && fileStatus.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 && os.SameFile(pathStatus, fileStatus)
 }
 
 // exportRecord is the JSON output of export.
