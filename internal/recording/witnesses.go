@@ -1,8 +1,8 @@
 package recording
 
 // A script may be entirely in one group, together with all that refers to it. After the loss of that group, the other or later scripts of its run would
-// look like a complete run. An agent therefore names each stream of registrations in a second group. Since that may fail, the stores do the same for
-// a stream of a sealed run's failed scripts, for the first script of a run that a user has marked, pinned or combined, and for a run without any witness.
+// look like a complete run. An agent therefore names each stream of registrations or of a refusal in a second group. Since that may fail, the stores do the same for
+// a stream of a sealed run's failed or refused scripts, for the first script of a run that a user has marked, pinned or combined, and for a run without any witness.
 
 import (
 	"context"
@@ -53,7 +53,13 @@ func (c *Catalog) SaveWitnesses(ctx context.Context, run *quorum.Run) error {
 	if len(streams) == 0 && len(hasWitness) == 0 {
 		streams = run.Streams[:1]
 	}
-	return c.client.SaveWitnesses(ctx, streams, func(name string) bool { return hasWitness[name] })
+	isWitnessed := func(name string) bool { return hasWitness[name] }
+	if err := c.client.SaveWitnesses(ctx, streams, isWitnessed); err != nil {
+		return err
+	}
+	// The witness of a script that was recorded does not show the loss of a later refusal.
+	refusals := slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool { return !strings.Contains(stream.Name, storerpc.RefusalStreamPrefix) })
+	return c.client.SaveWitnesses(ctx, refusals, isWitnessed)
 }
 
 // selectStreamsOfKeptScripts returns the first stream of each failed script of a sealed run, and that of its first script if a user has kept it.

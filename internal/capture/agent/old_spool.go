@@ -84,7 +84,7 @@ func (s *stream) selectSpoolAction(ctx context.Context, file *spoolFile) (spoolA
 
 // selectActionAfterRemoval holds a file back while the restore of another group may still bring its run back.
 func (s *stream) selectActionAfterRemoval(ctx context.Context, file *spoolFile) (spoolAction, error) {
-	if isRefusalStream(file.origin) { // it has no events, and no witness
+	if isRefusalStream(file.origin) { // it has no events
 		return spoolDiscard, nil
 	}
 	switch isConfirmed, err := s.stores.IsRemovalConfirmed(ctx, s.run, file.ownerPrefix+file.origin); {

@@ -21,6 +21,7 @@ import (
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/storage/storerpc"
 	"reprise/internal/storage/quorum"
 )
 
@@ -33,7 +34,7 @@ const (
 	incompleteRefusalTimeout = time.Minute
 	// refusalStreamPrefix, and then the hash of its only segment, name the stream of a refusal. A tombstone
 	// thus tells a refusal that was removed with its run from one that belongs to a later run of that name.
-	refusalStreamPrefix = "refusal-"
+	refusalStreamPrefix = storerpc.RefusalStreamPrefix
 )
 
 type refusalDirectory struct {

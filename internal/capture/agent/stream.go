@@ -315,7 +315,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 	if s.relinking != nil { // an upload is saved only with its blobs
 		saved.Length = s.savedLength
 	}
-	if writer := s.writer; s.savedLength == 0 && saved.Length > 0 && s.isAdmissions && len(s.stores.GetStoreNames()) > quorum.GroupSize {
+	if writer := s.writer; s.savedLength == 0 && saved.Length > 0 && (s.isAdmissions || isRefusalStream(s.name)) && len(s.stores.GetStoreNames()) > quorum.GroupSize {
 		s.goroutines.Go(func() { s.saveWitness(ctx, writer) })
 	}
 	if isRefusalStream(s.name) && errors.Is(err, quorum.ErrRemoved) { // its one segment was saved earlier

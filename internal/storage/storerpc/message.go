@@ -64,6 +64,9 @@ func GetOwner(name string) string { return name[:max(strings.IndexByte(name, ' '
 // WitnessPrefix and the name of a stream name an empty record, which says that the stream has existed.
 const WitnessPrefix = "witness1/"
 
+// RefusalStreamPrefix follows the owner's prefix in the name of the stream of a script that ran unrecorded.
+const RefusalStreamPrefix = "refusal-"
+
 // IsWitness reports whether key is that of such a record.
 func IsWitness(key object.Key) bool {
 	return key.Kind == object.KindRecord && strings.HasPrefix(key.Name, WitnessPrefix)
