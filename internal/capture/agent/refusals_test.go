@@ -120,7 +120,11 @@ func TestRemovedRefusalDoesNotReturnInAnAddedGroup(t *testing.T) {
 			<-a.runs[runName].refusals[0].notifyWhenSaved()
 			cancel()
 			a.uploader.goroutines.Wait()
-			if err := admin.Remove(t.Context(), runName); (groupCount == 2) != errors.Is(err, quorum.ErrNotFound) {
+			// A witness may follow the removal, so only a stream shows that the refusal has returned.
+			if listed, err := admin.GetRun(t.Context(), runName); err != nil || !listed.IsVerified || len(listed.Streams) != 2-groupCount {
+				t.Fatalf("the listing of %s after a refusal with %d groups is %+v; error: %v", runName, groupCount, listed, err)
+			}
+			if err := admin.Remove(t.Context(), runName); groupCount == 1 && err != nil {
 				t.Fatalf("the removal of %s after a refusal with %d groups returned %v", runName, groupCount, err)
 			}
 		}
