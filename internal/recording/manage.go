@@ -219,7 +219,7 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		return len(runNames) > 0 && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return slices.Contains(runNames, run.Name) })
 	})
 	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error {
-		if err := c.removeStoredRun(ctx, found.runs[index], force); errors.Is(err, quorum.ErrPinned) {
+		if err := c.removeStoredRun(ctx, found.runs[index].Name, force); errors.Is(err, quorum.ErrPinned) {
 			return fmt.Errorf("run %q is pinned; unpin it, or pass --force", found.runs[index].Name)
 		} else if err != nil {
 			return err

@@ -31,8 +31,12 @@ func getScriptRecordName(id event.ScriptID) string { return scriptPrefix + hex.E
 func getEndedRecordName(id event.ScriptID) string { return endedPrefix + hex.EncodeToString(id[:]) }
 
 // removeStoredRun removes a run, except for the combination that may have its name.
-// Unless force is set, it fails with quorum.ErrPinned if the run has been pinned since the snapshot.
-func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run, force bool) error {
+// Unless force is set, it fails with quorum.ErrPinned if the run has been pinned meanwhile.
+func (c *Catalog) removeStoredRun(ctx context.Context, runName string, force bool) error {
+	run, err := c.client.GetRun(ctx, runName) // a script may have started while the caller waited for a store
+	if err != nil {
+		return err
+	}
 	names, endedNames, err := c.listUnfinishedScripts(ctx, run)
 	if _, isUndecodable := errors.AsType[undecodableError](err); err != nil && !isUndecodable {
 		return err

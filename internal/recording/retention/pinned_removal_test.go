@@ -55,6 +55,38 @@ func TestRemovalRefusesACombinationThatIsPinnedAfterItsFirstListing(t *testing.T
 	f.requireRuns("incident", "run00", "run01")
 }
 
+func TestScriptThatStartsAfterTheFirstListingOfARemovalIsRemovedWhole(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("run", "earlier", 1, 0)
+	script := recordingtest.NewScript(eventtest.NewLog(), "later", 8, 0)
+	startOnce := sync.OnceValue(func() error {
+		return (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script).AddEvents(script, 0, 10, 10).Save(f.ctx, f.client, "run")
+	})
+	client := f.newInterceptedClient(func(request *storerpc.Request) bool {
+		return request.Method == storerpc.MethodListQuarantined && startOnce() != nil
+	})
+	requireNoError(t, recording.NewCatalog(recording.Options{Client: client, CacheDirectory: t.TempDir()}).RemoveRun(f.ctx, "run", false))
+	requireNoError(t, startOnce())
+	f.SaveStream("run", (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, 10, len(script.Events), 10))
+	f.runMaintenance()
+	f.requireRuns()
+}
+
+// A restarted agent sends all spool files of a name in one stream.
+func TestRestOfARemovedScriptIsRemovedFromTheStreamOfALaterScript(t *testing.T) {
+	f, log := startFixture(t), eventtest.NewLog()
+	removed, later := recordingtest.NewScript(log, "removed", 8, 0), recordingtest.NewScript(log, "later", 8, 0)
+	f.SaveStream("run", (&recordingtest.StreamBuilder{Name: "first"}).AddScript(removed).AddEvents(removed, 0, 10, 10))
+	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "run", false))
+	f.SaveStream("run", recordingtest.NewStream("recovered", later).AddScript(removed).AddEvents(removed, 10, len(removed.Events), 10))
+	f.runMaintenance()
+	var checkErr error
+	if names := f.listScripts(f.newCatalog(), "run"); len(names) != 1 {
+		checkErr = fmt.Errorf("the run has the scripts %q", names)
+	}
+	knownissue.ExpectFailure(t, "removed-script-stays-after-spool-resend", `"removed"`, checkErr)
+}
+
 func TestPinAndTombstoneOfARemovalDoNotBothSucceed(t *testing.T) {
 	f := startFixture(t)
 	f.SaveRun("run", 1)
