@@ -1,0 +1,47 @@
+package retention
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/quorum"
+	"reprise/testbed/knownissue"
+)
+
+// The state is that after the loss of all three groups and the restore of the first.
+func TestNeighborStaysWhileTwoGroupsAreEmpty(t *testing.T) {
+	const failureCount = 32 // so that the first group has all of some neighbor, and nothing of its failure
+	f := startGroups(t, 3, disableArchive)
+	for index := range failureCount {
+		for prefix, exitCode := range map[string]int{"failed": 1, "neighbor": 0} {
+			script := eventtest.NewLog().AddScript("job", "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", fmt.Sprintf("10.0.1.%d:22", index)).ExitProcess(exitCode)
+			f.SaveStream(fmt.Sprint(prefix, index), recordingtest.NewStream("first", script))
+		}
+	}
+	f.runMaintenance()
+	for _, maintainer := range f.maintainers {
+		maintainer.getTime = func() time.Time { return time.Now().Add(3 * maxOverlapMargin) }
+	}
+	f.runMaintenance()
+	f.WaitUntilReplicated()
+	for _, changeStore := range []func(index int){f.EraseStore, f.StartStore} {
+		for index := range 2 * quorum.GroupSize {
+			changeStore(quorum.GroupSize + index)
+		}
+	}
+	f.WaitUntilCaughtUp()
+	listNeighbors := func() []string { return f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "neighbor*"}) }
+	expired := listNeighbors()
+	f.expireRuns()
+	remaining := listNeighbors()
+	var checkErr error
+	if expired = slices.DeleteFunc(expired, func(name string) bool { return slices.Contains(remaining, name) }); len(expired) > 0 {
+		checkErr = fmt.Errorf("the neighbors %q have expired", expired)
+	}
+	knownissue.ExpectFailure(t, "restore-in-turn-expires-race-neighbor", "have expired", checkErr)
+}
