@@ -197,7 +197,9 @@ func (c *Catalog) tryVerifyRecording(ctx context.Context, name string) (Summary,
 	reports := make([]CopyReport, len(storeNames))
 	var group sync.WaitGroup
 	for index, storeName := range storeNames {
-		group.Go(func() { reports[index] = CopyReport{storeName, c.verifyStore(ctx, found.manifest, storeName, isUnsaved)} })
+		group.Go(func() {
+			reports[index] = CopyReport{storeName, c.verifyStore(ctx, found.manifest, storeName, isUnsaved)}
+		})
 	}
 	group.Wait()
 	if slices.ContainsFunc(reports, func(report CopyReport) bool { return report.Err != nil }) && c.hasRemovedStream(ctx, found.manifest.Manifest) {

@@ -21,8 +21,8 @@ import (
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
-	"reprise/internal/storage/storerpc"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 const (
