@@ -263,44 +263,8 @@ func TestEditOfFileThatSeveralScriptsRenamedIsRefused(t *testing.T) {
 }
 
 func TestCopyFromAfterARenameToANewNameIsServed(t *testing.T) {
-	cluster := testcluster.Start(t)
-	const backUp = "mv app/lib.sh app/lib.bak"
-	for index, testCase := range []struct {
-		preparation, scripts, localBackup string
-		isServed                          bool
-	}{
-		{"", backUp, "echo first\n", true},
-		{"echo echo second >new.sh", backUp + "; mv new.sh app/lib.sh", "echo first\n", true},
-		{"", backUp, "echo previous\n", false},
-		// In these cases the copy may be from before the run.
-		{"echo echo stale >app/lib.bak", backUp, "echo stale\n", false},
-		{"echo echo stale >app/lib.bak", "rm app/lib.bak|" + backUp, "echo stale\n", false},
-		{"echo echo stale >app/lib.bak", "mv app/lib.bak old; " + backUp, "echo stale\n", false},
-		{"echo echo stale >app/lib.bak; ln -s app link", "rm link/lib.bak|" + backUp, "echo stale\n", false},
-	} {
-		run, directory := fmt.Sprint("job", index), t.TempDir()
-		writeFile(t, directory+"/app/lib.sh", "echo first\n")
-		writeFile(t, directory+"/app/main.sh", ". ${0%/*}/lib.bak\n")
-		writeFile(t, directory+"/copy/lib.sh", "echo second\n")
-		writeFile(t, directory+"/copy/lib.bak", testCase.localBackup)
-		requireNoError(t, os.Chtimes(directory+"/copy/lib.bak", time.Time{}, time.Unix(1, 0)))
-		requireNoError(t, exec.Command("sh", "-ec", "cd $0; "+testCase.preparation, directory).Run())
-		for commands := range strings.SplitSeq(testCase.scripts, "|") {
-			cluster.RequireSuccess("record", "--required", "--run", run, "sh", "-ec", "cd $0; "+commands, directory)
-		}
-		cluster.RequireSuccess("record", "--required", "--run", run, "bash", directory+"/app/main.sh")
-		replayed := cluster.RunCommand("replay", run, "--source", directory+"/app="+directory+"/copy")
-		if testCase.isServed && (replayed.ExitStatus != 0 || !strings.HasSuffix(replayed.Stdout, "first\n")) ||
-			!testCase.isServed && (replayed.ExitStatus == 0 || !strings.Contains(replayed.Stderr, "another script has renamed or linked")) {
-			t.Errorf("with %+v the replay is %+v", testCase, replayed)
-		}
-	}
-}
-
-func TestCopyFromAfterARenameOverABackupIsServed(t *testing.T) {
 	cluster, directory := testcluster.Start(t), t.TempDir()
 	writeFile(t, directory+"/app/lib.sh", "echo first\n")
-	writeFile(t, directory+"/app/lib.bak", "echo stale\n")
 	writeFile(t, directory+"/app/main.sh", ". ${0%/*}/lib.bak\n")
 	writeFile(t, directory+"/copy/lib.sh", "echo second\n")
 	writeFile(t, directory+"/copy/lib.bak", "echo first\n")

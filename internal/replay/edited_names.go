@@ -1,14 +1,7 @@
 package replay
 
 import (
-	"cmp"
-	"errors"
-	"io"
-	"path/filepath"
 	"slices"
-	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
@@ -19,7 +12,6 @@ import (
 // addUnselectedRenames tells Options.Sources how the processes that are not replayed changed the
 // names of files, up to the last access of a replayed process on their host.
 func (s *Session) addUnselectedRenames() {
-	s.options.Sources.SetNewNameCheck(s.newNameCheck())
 	if !slices.Contains(s.processes, nil) || !s.options.Sources.HasDirectory() {
 		return
 	}
@@ -65,75 +57,17 @@ func (s *Session) addUnselectedRenames() {
 }
 
 // visitAccesses calls visit at each Exit of a process until it returns false. It stops at unreadable events,
-// which must not prevent the replay of other processes. It reports whether it has read all events.
-func (s *Session) visitAccesses(source *access.Source, processIndex int, visit func(*access.Access, *descriptor.Table) bool) bool {
+// which must not prevent the replay of other processes.
+func (s *Session) visitAccesses(source *access.Source, processIndex int, visit func(*access.Access, *descriptor.Table) bool) {
 	reader, err := source.OpenTransient(s.lifetime, processIndex)
 	if err != nil {
-		return false
+		return
 	}
 	defer reader.Close()
 	for {
 		e, exited, err := reader.ReadEvent()
 		if err != nil || exited != nil && e.Kind == event.KindExit && !visit(exited, reader.GetTable()) {
-			return errors.Is(err, io.EOF)
+			return
 		}
 	}
-}
-
-// nameChanges has what the processes of one host did to directory entries during the whole run.
-type nameChanges struct {
-	// counts has the number of removals and renames by base name, since a symbolic link may give an entry another path.
-	counts map[string]int
-	// isCreated has the targets of the renames that would have failed if those had existed.
-	isCreated    map[string]bool
-	isIncomplete bool
-}
-
-// newNameCheck returns the argument of edit.Sources.SetNewNameCheck. Its first call reads
-// the recording, because the gates of a reader do not wait until the removals of other scripts are applied.
-func (s *Session) newNameCheck() func(bootID, path string) bool {
-	getChanges := sync.OnceValue(s.readNameChanges)
-	return func(bootID, path string) bool {
-		changes := getChanges()[bootID]
-		if changes == nil || changes.isIncomplete || !changes.isCreated[path] {
-			return false
-		}
-		count := 0
-		for ; len(path) > 1; path = filepath.Dir(path) {
-			count += changes.counts[filepath.Base(path)]
-		}
-		return count == 1
-	}
-}
-
-// readNameChanges returns the changes by boot ID.
-func (s *Session) readNameChanges() map[string]*nameChanges {
-	source, byHost := access.NewSource(s.options.Log), map[string]*nameChanges{}
-	for index, summary := range source.ListProcesses() {
-		changes := byHost[summary.Script.BootID]
-		if changes == nil {
-			changes = &nameChanges{counts: map[string]int{}, isCreated: map[string]bool{}}
-			byHost[summary.Script.BootID] = changes
-		}
-		hasGap := slices.ContainsFunc(summary.Gaps, func(gap event.Gap) bool { return gap.Kind != event.GapConcurrentThreads })
-		if changes.isIncomplete || hasGap || !s.visitAccesses(source, index, changes.addAccess) {
-			changes.isIncomplete = true
-		}
-	}
-	return byHost
-}
-
-func (c *nameChanges) addAccess(exited *access.Access, table *descriptor.Table) bool {
-	entry := exited.Entry
-	if exited.Exit.Result < 0 || !entry.Call.IsRename() && entry.Call.GetEffects().Paths[0] != event.FileRemove {
-		return true
-	}
-	paths := table.ResolvePaths(entry)
-	for index, listed := range entry.ListPaths() {
-		c.counts[filepath.Base(cmp.Or(paths[index], string(listed.Name)))]++
-	}
-	if entry.Call == unix.SYS_RENAMEAT2 && entry.Arguments[4]&unix.RENAME_NOREPLACE != 0 {
-		c.isCreated[paths[1]] = true
-	}
-	return true
 }

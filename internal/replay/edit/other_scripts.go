@@ -69,8 +69,7 @@ func (p *Process) checkRenamesOfOthers(path string, isUnedited func(content []by
 }
 
 // checkReplacementByOthers returns an error if other scripts have renamed a file of a served directory to the served path, and the two local files differ.
-// The local directory may be a copy from before or after the run, so only a local file with the recorded status is known to be the one that was opened,
-// or one with the recorded size that a copy from before the run cannot have.
+// The local directory may be a copy from before or after the run, so only a local file with the recorded status is known to be the one that was opened.
 func (p *Process) checkReplacementByOthers(path string, status event.FileStatus) error {
 	own, earlier := p.findFile(target{path: path}), p.files.names.findEntry(path, true).origin
 	if _, source := p.findLocalPath(earlier.path); own.source == nil || own.isNamed || earlier.generation > 0 || earlier.path != path && source != nil {
@@ -78,9 +77,6 @@ func (p *Process) checkReplacementByOthers(path string, status event.FileStatus)
 	}
 	renamed := p.findRenamedFile(earlier.path)
 	if renamed.source == nil || bytes.Equal(p.sources.readFile(own.localPath), p.sources.readFile(renamed.localPath)) || hasRecordedStatus(own.localPath, status) {
-		return nil
-	}
-	if isNewName := p.sources.isNewName.Load(); isNewName != nil && int64(len(p.sources.readFile(own.localPath))) == status.Size && (*isNewName)(p.files.bootID, path) {
 		return nil
 	}
 	return fmt.Errorf("--source cannot replace %q, which another script has renamed or linked, since %q and %q differ; name the edited files instead of their directory",

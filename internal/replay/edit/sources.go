@@ -26,14 +26,6 @@ type Sources struct {
 	files    sync.Map // local path to func() []byte
 	// renamers is the set of the *scriptFiles that have renamed or linked a served file.
 	renamers sync.Map
-	// isNewName is the argument of SetNewNameCheck, or nil.
-	isNewName atomic.Pointer[func(bootID, path string) bool]
-}
-
-// SetNewNameCheck takes a function that reports whether path was absent on the host with bootID until a rename created it,
-// and has named that file since.
-func (s *Sources) SetNewNameCheck(isNewName func(bootID, path string) bool) {
-	s.isNewName.Store(&isNewName)
 }
 
 type mapping struct {
