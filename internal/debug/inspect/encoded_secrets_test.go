@@ -114,8 +114,8 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 		return append(copyRows(statement, "")[:3], formatPostgresMessage('T', description)+formatPostgresMessage('D', row)+formatPostgresMessage('C', command+" 1\x00")+ready)
 	}
 	fetchRow := func(query string) []string {
-		declared := append(copyRows("DECLARE logins CURSOR WITH HOLD FOR "+query, "")[:3], formatPostgresMessage('C', "DECLARE CURSOR\x00")+ready)
-		return append(declared, selectRow(`FETCH FORWARD 100 FROM "logins";`, secret)[2:]...)
+		declared := append(copyRows("/* report */ DECLARE logins CURSOR WITH HOLD FOR "+query, "")[:3], formatPostgresMessage('C', "DECLARE CURSOR\x00")+ready)
+		return append(declared, selectRow(`FETCH FORWARD 100 FROM "logins" /* report */;`, secret)[2:]...)
 	}
 	for name, payloads := range map[string][]string{
 		"cursor of an alias":    fetchRow("SELECT name, password AS value FROM users"),

@@ -1,12 +1,14 @@
 package player
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/model/event"
+	"reprise/testbed/knownissue"
 )
 
 // sampledHost is sampled each second from firstSecond to lastSecond. Its monotonic clock equals the store's.
@@ -87,4 +89,17 @@ func TestClockShiftsAlignHostsWithCorrectWallClocks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestClockShiftsIgnoreTwoEarlierSkewedHosts(t *testing.T) {
+	skewed := sampledHost{uplinkDelay: 3 * time.Millisecond, skew: -100 * time.Millisecond, firstSecond: -4, lastSecond: -3}
+	log := sampledLog{hosts: []sampledHost{{lastSecond: 10}, {uplinkDelay: 200 * time.Millisecond, lastSecond: 10}, skewed, skewed}}
+	clocks := infer.NewHostClocks(log)
+	shifts := computeClockShifts(log, clocks)
+	reader, writer := processLimit{hostClock: clocks["0"], clockShift: shifts["0"]}, processLimit{hostClock: clocks["1"], clockShift: shifts["1"]}
+	var err error
+	if difference := writer.getCommonTime(int64(time.Second)).Sub(reader.getCommonTime(int64(time.Second))); difference.Abs() > time.Millisecond {
+		err = fmt.Errorf("the hosts differ by %v, expected at most 1ms", difference)
+	}
+	knownissue.ExpectFailure(t, "debugger-follows-two-earlier-skewed-hosts", "the hosts differ by", err)
 }

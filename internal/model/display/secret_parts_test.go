@@ -78,7 +78,7 @@ func TestPasswordOfMigrateIsMasked(t *testing.T) {
 	}
 	const password = "Zq7xK2mW9pLr"
 	for _, command := range []string{"MIGRATE host 6379 key 0 100 AUTH %s KEYS first", "MIGRATE host 6379 key 0 100 COPY AUTH %s",
-		"MIGRATE host 6379 key 0 100 AUTH2 default %s KEYS first", "HELLO 3 AUTH default %s", "AUTH default %s"} {
+		"MIGRATE host 6379 key 0 100 AUTH2 default %s KEYS first", "HELLO 3 AUTH default %s", "HELLO 3 SETNAME 4711 AUTH default %s", "AUTH default %s"} {
 		request := encodeCommand(fmt.Sprintf(command, password))
 		if masked := string((&Formatter{}).MaskBytes([]byte(request))); masked != strings.Replace(request, password, Mask, 1) {
 			t.Errorf("%q is shown as %q", command, masked)

@@ -63,7 +63,7 @@ func listSecretPatterns() []secretPattern {
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
 		{"auth\r", `\*2\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)`},
 		// In MIGRATE, AUTH follows the timeout or an option, and has no user. In HELLO it follows 2 or 3.
-		{"auth\r|auth2\r", `(?m)^(?:\d{2,}|[014-9]|COPY|REPLACE)\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)|` +
+		{"auth\r|auth2\r", `(?m)^(?:\d{2,}|[014-9]|COPY|REPLACE)\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)(?:\r\n(?:` + bulk + `(?:KEYS|COPY|REPLACE)\r|\*|\z)|\r?\z)|` +
 			`\$(?:4\r\nAUTH|5\r\nAUTH2)\r\n` + bulk + `[^\r]*\r\n` + bulk + `([^\r]*)`},
 		// The passwords that ACL SETUSER adds or removes, also as a line, and a list of passwords.
 		{"setuser", `SETUSER(?P<rules>(?:\r\n` + bulk + `[^\r]*)+(?:\r\n(?:` + bulk + `)?\z)?| [^\r\n]*)`},

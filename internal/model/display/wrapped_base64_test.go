@@ -2,10 +2,13 @@ package display
 
 import (
 	"encoding/base64"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+
+	"reprise/testbed/knownissue"
 )
 
 func TestSecretInWrappedBase64IsMasked(t *testing.T) {
@@ -31,4 +34,16 @@ func TestSecretInWrappedBase64IsMasked(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSecretInWrappedBase64OfAJSONStringIsMasked(t *testing.T) {
+	const secret = "Zq7xK2mW9pLr4AbCdEfGhIjKlMnOpQrS"
+	var formatter Formatter
+	formatter.AddSecrets([]string{secret})
+	encoded := base64.StdEncoding.EncodeToString([]byte(strings.Repeat(".", 39) + secret))
+	var err error
+	if masked := formatter.FormatText(`{"file": "` + encoded[:base64LineLength] + `\n` + encoded[base64LineLength:] + `\n"}`); !strings.Contains(masked, Mask) {
+		err = fmt.Errorf("nothing is masked in %s", masked)
+	}
+	knownissue.ExpectFailure(t, "embedded-wrapped-base64-shows-secret", "nothing is masked", err)
 }

@@ -103,8 +103,8 @@ func findKeyword(nodes []nameNode, keywords ...string) int {
 
 // isSubquery reports whether node is a query in parentheses.
 func (n *nameNode) isSubquery() bool {
-	return findKeyword(n.children, "SELECT", "RETURNING") >= 0 || len(n.children) > 0 && n.children[0].isSubquery() &&
-		(len(n.children) == 1 || findKeyword(n.children, "UNION", "EXCEPT", "INTERSECT") >= 0)
+	return findKeyword(n.children, "SELECT", "RETURNING") >= 0 || len(n.children) > 1 && n.children[0].keyword == "WITH" || len(n.children) > 0 && n.children[0].isSubquery() &&
+		(len(n.children) == 1 || findKeyword(n.children, "UNION", "EXCEPT", "INTERSECT", "LIMIT", "OFFSET", "FETCH", "ORDER") >= 0)
 }
 
 // listQueryColumns merges the columns of all operands of a UNION.

@@ -108,3 +108,11 @@ func TestOrdinaryColumnHasNoSecretNameOfAnotherQuery(t *testing.T) {
 		})
 	}
 }
+
+func TestNestedQueryKeepsSecretName(t *testing.T) {
+	requireLastColumns(t, true,
+		"SELECT l.* FROM (SELECT name, password AS p FROM users) t, LATERAL (SELECT t.*) l",
+		"SELECT 1, s.p FROM (WITH u AS (SELECT password AS p FROM users) (SELECT * FROM u)) s",
+		"SELECT 1, s.p FROM (WITH u AS (SELECT password AS p FROM users) TABLE u) s",
+		"SELECT 1, s.p FROM ((SELECT password AS p FROM users) LIMIT 5) s")
+}

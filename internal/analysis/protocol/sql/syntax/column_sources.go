@@ -93,6 +93,9 @@ func renameColumns(source relation, list []nameNode) relation {
 // listItems returns the items that qualifier names, or all if it is "".
 func (s *nameScope) listItems(qualifier string) (items []relation) {
 	if qualifier != "" {
+		if s.items[qualifier] == nil && s.outer != nil {
+			return s.outer.listItems(qualifier)
+		}
 		return s.items[qualifier]
 	}
 	for _, named := range s.items {

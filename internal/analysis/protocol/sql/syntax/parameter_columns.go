@@ -25,12 +25,39 @@ func (v parameterVisitor) visitNodes(nodes []nameNode) {
 		switch {
 		case node.kind == tokenGroup:
 			v.visitNodes(node.children)
-		case node.keyword == "=" && index > 0 && nodes[index-1].isIdentifier():
-			v.visitValue(nodes[index-1].text, nodes[index+1:])
+		case (node.keyword == "=" || node.keyword == "<>" || node.keyword == "!=") && index > 0:
+			v.visitComparison(nodes[:index], nodes[index+1:])
 		case index > 0 && (node.keyword == "VALUES" || node.keyword == "SELECT") && nodes[index-1].keyword == "(" && findKeyword(nodes[:1], "INSERT", "REPLACE", "WITH") == 0:
 			v.visitInsertion(nodes[index-1].children, nodes[index:])
 		}
 	}
+}
+
+// visitComparison takes the nodes on both sides of an operator, which may also be that of an assignment.
+func (v parameterVisitor) visitComparison(left, right []nameNode) {
+	last := len(left) - 1
+	if left[last].isIdentifier() {
+		v.visitValue(left[last].text, right)
+		return
+	}
+	if right = skipQualifiers(right); len(right) == 0 {
+		return
+	}
+	if right[0].isIdentifier() && (len(right) == 1 || right[1].keyword != "(") {
+		if last > 0 && left[last].keyword == "(" { // a function precedes its arguments
+			last--
+		}
+		v.visitOperand(right[0].text, left[last:])
+	} else if left[last].keyword == "(" && right[0].keyword == "(" && (last == 0 || findKeyword(left[last-1:last], "SET", ",", "WHERE", "AND", "OR") == 0) {
+		v.visitInsertion(left[last].children, []nameNode{{keyword: "VALUES"}, right[0]})
+	}
+}
+
+func skipQualifiers(nodes []nameNode) []nameNode {
+	for len(nodes) > 2 && nodes[1].keyword == "." {
+		nodes = nodes[2:]
+	}
+	return nodes
 }
 
 // visitInsertion takes the list of columns, and the nodes from VALUES or SELECT on.
@@ -54,32 +81,41 @@ func (v parameterVisitor) visitInsertion(columnList, source []nameNode) {
 	}
 }
 
-// visitValue takes the nodes from the start of an expression on. Of most functions only the first argument is the value.
+// visitValue takes the nodes from the start of an expression on, and follows each operand of a concatenation.
 func (v parameterVisitor) visitValue(column string, nodes []nameNode) {
-	if len(nodes) == 0 {
-		return
+	for nodes = v.visitOperand(column, nodes); len(nodes) > 0 && nodes[0].keyword == "||"; {
+		nodes = v.visitOperand(column, nodes[1:])
 	}
-	if digits, isParameter := strings.CutPrefix(nodes[0].text, parameterMarker); isParameter {
+}
+
+// visitOperand returns the nodes that follow the first operand. Of most functions only the first argument is the value.
+func (v parameterVisitor) visitOperand(column string, nodes []nameNode) (rest []nameNode) {
+	if nodes = skipQualifiers(nodes); len(nodes) == 0 {
+		return nil
+	}
+	function := ""
+	if len(nodes) > 1 && nodes[0].isIdentifier() && nodes[1].keyword == "(" {
+		function, nodes = strings.ToUpper(nodes[0].text), nodes[1:]
+	}
+	switch digits, isParameter := strings.CutPrefix(nodes[0].text, parameterMarker); {
+	case isParameter:
 		if index, err := strconv.Atoi(digits); err == nil {
 			v(column, index)
 		}
-		return
-	}
-	function := ""
-	for len(nodes) > 2 && nodes[1].keyword == "." { // the name of a schema
-		nodes = nodes[2:]
-	}
-	if len(nodes) > 1 && nodes[0].isIdentifier() {
-		function, nodes = strings.ToUpper(nodes[0].text), nodes[1:]
-	}
-	if nodes[0].keyword != "(" || nodes[0].isSubquery() {
-		return
-	}
-	for index, argument := range splitAtCommas(nodes[0].children) {
-		if index == 0 || slices.Contains([]string{"COALESCE", "IFNULL", "CONCAT"}, function) {
-			v.visitValue(column, argument)
+	case nodes[0].keyword == "CASE":
+		for index, node := range nodes[0].children {
+			if node.keyword == "THEN" || node.keyword == "ELSE" {
+				v.visitValue(column, nodes[0].children[index+1:])
+			}
+		}
+	case nodes[0].keyword == "(" && !nodes[0].isSubquery():
+		for index, argument := range splitAtCommas(nodes[0].children) {
+			if index == 0 || slices.Contains([]string{"COALESCE", "IFNULL", "CONCAT"}, function) {
+				v.visitValue(column, argument)
+			}
 		}
 	}
+	return nodes[1:]
 }
 
 func splitAtCommas(nodes []nameNode) (parts [][]nameNode) {

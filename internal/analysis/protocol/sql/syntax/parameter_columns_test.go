@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"reprise/testbed/knownissue"
 )
 
 func TestParameterIsFollowedToItsColumn(t *testing.T) {
@@ -16,6 +18,10 @@ func TestParameterIsFollowedToItsColumn(t *testing.T) {
 		"INSERT INTO users(id, password) VALUES ($1, md5($2)), ($3, encode(digest($4, $5), 1))": "id:0 password:1 id:2 password:3",
 		"UPDATE users SET password = (SELECT password FROM sites WHERE name = $1)":              "name:0",
 		"UPDATE users SET password = password WHERE ($1)":                                       "",
+		"UPDATE users SET password = md5('salt' || $1), name = $2":                              "password:0 name:1",
+		"UPDATE users SET password = CASE WHEN $1 THEN $2 ELSE password END":                    "password:1",
+		"SELECT id FROM users u WHERE md5($1) = u.password OR password <> $2":                   "password:0 password:1",
+		"UPDATE users SET (name, password) = ($1, $2)":                                          "name:0 password:1",
 		"WITH u AS (SELECT password) SELECT $1":                                                 "",
 		"INSERT INTO users() VALUES (), ($1":                                                    "",
 	} {
@@ -36,4 +42,12 @@ func FuzzVisitParameterColumns(f *testing.F) {
 			}
 		})
 	})
+}
+
+func TestArgumentOfATokenGeneratorIsNoSecret(t *testing.T) {
+	var err error
+	VisitParameterColumns("UPDATE users SET token = md5($1 || random())", Dialect{}, func(column string, index int) {
+		err = fmt.Errorf("parameter %d counts as the value of %s", index, column)
+	})
+	knownissue.ExpectFailure(t, "function-argument-masks-ordinary-value", "counts as the value of token", err)
 }
