@@ -73,6 +73,9 @@ const (
 	ReadsIsolationLevel
 	UsesSavepoint
 	SurvivesRollback // it changes a sequence, or builds an index in several transactions
+	AssignsVariable  // a user variable of MySQL, which no rollback restores
+	// UpdatesVariable means that it also reads the variable's previous value, so that a second execution has another result.
+	UpdatesVariable
 )
 
 // HasAny reports whether c and others have an element in common.

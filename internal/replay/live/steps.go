@@ -195,6 +195,9 @@ func (q *sequencer) preserveSessionState(ofConnection []*step) {
 				direct.statement.isUndoable, direct.statement.isObserver = false, false
 			}
 		}
+		if current.statement.constraints.HasAny(protocol.UpdatesVariable) {
+			current.statement.isUndoable, current.statement.isObserver = false, false
+		}
 		// The level cannot be set after a savepoint.
 		for earlier := current.previous; current.statement.transaction.TakesSnapshot && earlier != nil && earlier.statement.transaction.ID == current.statement.transaction.ID; earlier = earlier.previous {
 			current.statement.keepsIsolation = current.statement.keepsIsolation || earlier.statement.constraints.HasAny(protocol.UsesSavepoint)
@@ -286,7 +289,8 @@ func (q *sequencer) classifyStep(ofConnection []*step, index int) {
 	}
 	for earlier := current.previous; earlier != nil && earlier.statement.transaction.ID == info.transaction.ID; earlier = earlier.previous {
 		current.transactionStart = slices.Insert(current.transactionStart, 0, earlier.effect)
-		if earlier.statement.usesSequence || !earlier.statement.isUndoable && earlier.isBlocking || len(current.transactionStart) > maxRestartSize {
+		if earlier.statement.usesSequence || !earlier.statement.isUndoable && earlier.isBlocking || len(current.transactionStart) > maxRestartSize ||
+			earlier.statement.constraints.HasAny(protocol.UpdatesVariable) {
 			info.isUndoable = false
 			break
 		}
@@ -305,13 +309,14 @@ func (q *sequencer) classifyStep(ofConnection []*step, index int) {
 			}
 		}
 		// A query can be tried without the statements before it, unless they may have changed its rows.
-		if later.statement.isObserver && !later.isBlocking && !later.statement.isFailed && !info.isFailed && len(later.statement.snapshotReads) > 0 &&
+		assignsVariable := later.statement.constraints.HasAny(protocol.AssignsVariable)
+		if later.statement.isObserver && !assignsVariable && !later.isBlocking && !later.statement.isFailed && !info.isFailed && len(later.statement.snapshotReads) > 0 &&
 			len(current.laterQueries) < maxRestartSize && !mayOverlap(later.statement.snapshotReads, locked) {
 			current.laterQueries = append(current.laterQueries, later.effect)
 			continue
 		}
 		current.uncheckedReads, locked = append(current.uncheckedReads, later.statement.snapshotReads...), append(locked, later.statement.writes...)
-		if !later.statement.isUndoable || later.isBlocking && mayCascade || len(locked) > maxRestartSize {
+		if !later.statement.isUndoable || assignsVariable || later.isBlocking && mayCascade || len(locked) > maxRestartSize {
 			locked = []protocol.Operation{{Extent: protocol.ExtentComponent}}
 		}
 	}

@@ -71,6 +71,9 @@ func filterReply(code byte, reply []byte) (filtered [][]byte) {
 		case bytes.HasPrefix(payload, []byte{markerOK}) && len(filtered) == resultIndex && code != commandFetch: // its status differs in a trial
 			filtered = append(filtered, append([]byte{markerOK}, formatOK(payload)...))
 			firstIndex, resultIndex = len(filtered), len(filtered)
+		case bytes.HasPrefix(payload, []byte{markerNull}) && len(filtered) == resultIndex: // the request for a local file, which the result follows
+			filtered = append(filtered, payload)
+			firstIndex, resultIndex = len(filtered), len(filtered)
 		default:
 			filtered = append(filtered, payload)
 		}

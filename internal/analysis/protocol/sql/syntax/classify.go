@@ -21,7 +21,7 @@ var actionsByKind = [...]protocol.Action{
 // classifyStatement completes RequestAction, to which addCall has added the actions of functions. t is the whole statement.
 func (p *parser) classifyStatement(t tokens) {
 	p.RequestAction |= actionsByKind[p.Kind] | classifyKeywords(t)
-	p.trialConstraints, p.isBlock = findTrialConstraints(t), t.getAt(0).isWord("do")
+	p.trialConstraints, p.isBlock = findTrialConstraints(t)|findVariableConstraints(t), t.getAt(0).isWord("do")
 	if p.CallsUnknownFunction && !p.RequestAction.HasAny(protocol.ActionTerminate|protocol.ActionCancel) {
 		p.RequestAction |= protocol.ActionScript
 	}

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"slices"
 	"strings"
 
 	"reprise/internal/analysis/protocol"
@@ -50,6 +51,37 @@ func findTrialConstraints(t tokens) (found protocol.TrialConstraints) {
 			found |= protocol.UsesSavepoint
 		case "concurrently", "nextval", "setval":
 			found |= protocol.SurvivesRollback
+		}
+	}
+	return found
+}
+
+// findVariableConstraints takes a whole statement. A variable that it sets to a literal, as in `(SELECT @row := 0)`, has no previous value.
+func findVariableConstraints(statement tokens) (found protocol.TrialConstraints) {
+	var assigned, read, initialized []string
+	var visitTokens func(t tokens)
+	visitTokens = func(t tokens) {
+		isTarget := false // of INTO
+		for index, current := range t {
+			visitTokens(current.children)
+			isTarget = current.isWord("into") || isTarget && (current.kind == tokenVariable || current.isWord(","))
+			switch next := t.getAt(index + 1); {
+			case current.kind != tokenVariable || strings.HasPrefix(current.text, "@@"):
+			case isTarget, next.isWord(":="), next.isWord("=") && t[0].isWord("set") && t[index-1].isWord("set", ","):
+				assigned = append(assigned, current.text)
+				if value, end := t.getAt(index+2), t.getAt(index+3); next.isWord(":=") && (value.kind == tokenString || value.kind == tokenNumber || value.isWord("null")) &&
+					(end.kind == tokenNone || end.isWord(",", "as")) {
+					initialized = append(initialized, current.text)
+				}
+			default:
+				read = append(read, current.text)
+			}
+		}
+	}
+	visitTokens(statement)
+	for _, name := range assigned {
+		if found |= protocol.AssignsVariable; slices.Contains(read, name) && !slices.Contains(initialized, name) {
+			found |= protocol.UpdatesVariable
 		}
 	}
 	return found
