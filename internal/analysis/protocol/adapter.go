@@ -25,6 +25,8 @@ type Recorded struct {
 	Expirations []Expiration
 	// ExpiringKeys has the keys to which the request may give a time to live. Their Limit is not set.
 	ExpiringKeys []Expiration
+	// IsKeyFoundLater means that a later request found one of those keys, so its deadline had not passed by the server's clock.
+	IsKeyFoundLater bool
 }
 
 // Expiration says that a key is gone if, in the recorded run, its time to live ended by Limit.

@@ -132,7 +132,7 @@ func findStates[T any](uses []keyUse, keys map[keyName]T) map[keyName]protocol.S
 }
 
 // listFinalExpirations returns one effect for each login to a route. Its Expirations have the keys that may have
-// expired by the last reply, and its request shows the adapter how to address the service. It must precede addExpirations.
+// expired by the last reply or notification, and its request shows the adapter how to address the service. It must precede addExpirations.
 func listFinalExpirations(effects []*effect) (finals []*effect) {
 	type session struct {
 		route *route
@@ -145,9 +145,7 @@ func listFinalExpirations(effects []*effect) (finals []*effect) {
 	var endTime time.Time
 	foundTimes := map[keyName]time.Time{}
 	for _, current := range effects {
-		if current.getReplyTime().After(endTime) {
-			endTime = current.getReplyTime()
-		}
+		endTime = slices.MaxFunc([]time.Time{endTime, current.getReplyTime(), current.connection.route.notificationTime}, time.Time.Compare)
 		for _, use := range current.keyUses {
 			if use.state == protocol.StateExists && current.SendTime.After(foundTimes[use.keyName]) {
 				foundTimes[use.keyName] = current.SendTime

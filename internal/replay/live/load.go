@@ -76,6 +76,8 @@ type effect struct {
 	isFramed, hasUnreadRows bool
 	// hidesChoice marks a Redis script that may store a choice of the server which its reply does not show.
 	hidesChoice bool
+	// usesSubscriberCount and usesExpiry are those of redis.ScriptTraits.
+	usesSubscriberCount, usesExpiry bool
 	// login is that of its connection to Redis.
 	login *redis.SessionSetup
 	// endsStream marks an opaque request after whose Reply the script read the end of the stream.
@@ -106,6 +108,7 @@ type connectionLoader struct {
 	unsolicited                    []byte
 	getTime                        func(monotonic int64) time.Time
 	hasSubscription, hasStaleReads bool
+	notificationTime               time.Time // of the last one
 }
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
@@ -118,6 +121,9 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 	if last := len(l.effects) - 1; followsSessionEnd && len(request.Operations) > 0 && last >= 0 {
 		l.effects = append(l.effects, &effect{Recorded: protocol.Recorded{SendTime: l.getTime(request.Send.Last.Time)}, id: request.ID, summary: request.GetSummary(),
 			sendAccess: request.GetAccess(), statement: newStatementInfo(request.Request), isDisconnect: true, followsSessionEnd: true, idleStartTime: l.effects[last].getReplyTime()})
+	}
+	if request.IsNotification && request.Reply.IsPresent() {
+		l.notificationTime = l.getTime(request.Reply.Last.Time)
 	}
 	if request.IsNotification || answersChallenge || followsSessionEnd {
 		if isOpaque && !request.Connection.Endpoint.IsDatagram {
@@ -261,6 +267,8 @@ func completeRedisEffects(effects []*effect, findScript func(hash string) []byte
 		current.login = login
 		current.hidesChoice = redis.HidesChoice(&current.Recorded, findScript) &&
 			(current.hasUnknownEffects || slices.ContainsFunc(current.keyUses, func(use keyUse) bool { return use.isMutation }))
+		traits := redis.GetScriptTraits(&current.Recorded, findScript)
+		current.usesSubscriberCount, current.usesExpiry = traits.UsesSubscriberCount, traits.UsesExpiry
 		used, expiring := redis.ListTransferredKeys(&current.Recorded, login.Database)
 		for _, key := range used {
 			current.keyUses, current.isOpaque = append(current.keyUses, keyUse{keyName: keyName{key.Namespace, key.Key}, isMutation: true}), false
@@ -326,11 +334,19 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 		script, _ := resolver.FindScript(context.WithoutCancel(ctx), hash) // without it, the scratch service reports NOSCRIPT
 		return script
 	}
+	for _, loader := range slices.Concat(byClient...) {
+		if target := routes[loader.recorded.Channel.ID]; loader.notificationTime.After(target.notificationTime) {
+			target.notificationTime = loader.notificationTime
+		}
+	}
 	loaders := mergeSharedLoaders(slices.Concat(byClient...))
 	for _, loader := range loaders {
 		if err := loader.linkEffects(routes[loader.recorded.Channel.ID], s.processes, findScript); err != nil {
 			return err
 		}
+	}
+	if err := markCountsOfClosedSubscribers(ctx, resolver, loaders); err != nil {
+		return err
 	}
 	return setPopCloseTimes(ctx, resolver, loaders)
 }

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -38,6 +39,8 @@ type route struct {
 	// scratch holds the checked results of name resolution. The name is never resolved again.
 	scratch []netip.AddrPort
 	effects []*effect
+	// notificationTime is when a client last received a notification, such as a watch event.
+	notificationTime time.Time
 	// adapters has the protocol.Adapter, or nil, of each protocol in use.
 	adapters map[string]protocol.Adapter
 	http2    http2Client

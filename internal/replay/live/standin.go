@@ -152,8 +152,7 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 		return nil, err
 	}
 	// Two routes may be addresses of one server, so keys are matched across them.
-	var further []*dependency
-	var effects []*effect
+	further, effects := []*dependency{}, []*effect{}
 	for _, id := range slices.Sorted(maps.Keys(routes)) {
 		further, effects = slices.Concat(further, orderCreations(routes[id].effects), orderReplacements(routes[id].effects)), append(effects, routes[id].effects...)
 	}
@@ -167,6 +166,7 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
 		return !current.connection.protocol.Traits.HasAny(protocol.TraitTimeToLive | protocol.TraitResourcePaths)
 	})
+	addIndirectUses(effects)
 	s.finalExpirations = listFinalExpirations(effects)
 	further = slices.Concat(further, addExpirations(effects), orderListings(effects), s.orderWatchers(effects), s.orderUnansweredWrites(effects))
 	if !options.UseInferred {

@@ -30,6 +30,9 @@ const (
 	end`
 )
 
+// pastDeadline is a Unix time in milliseconds that has passed on any server.
+const pastDeadline = "1"
+
 // PingCommand has no effect.
 const PingCommand = "*1\r\n$4\r\nPING\r\n"
 
@@ -73,7 +76,7 @@ func (a adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, c
 	var commands, resets [][]byte
 	addCommand := func(command []byte, reply value) {
 		requests, resets = append(requests, formatIdleTimeUpdates(command, reply, backdatedIdleTime)...), append(resets, formatIdleTimeUpdates(command, reply, "0")...)
-		commands = append(commands, a.rewriteCommand(command, reply, recorded.SendTime))
+		commands = append(commands, a.rewriteCommand(command, reply, recorded))
 	}
 	if name == "EXEC" {
 		commands = append(commands, formatCommand("MULTI"))
@@ -92,7 +95,11 @@ func (a adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, c
 }
 
 // rewriteCommand makes a command deterministic, much as a primary does for its replicas.
-func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time) []byte {
+func (a adapter) rewriteCommand(command []byte, reply value, recorded *protocol.Recorded) []byte {
+	sendTime, minimumLifetime := recorded.SendTime, int64(0)
+	if recorded.IsKeyFoundLater {
+		minimumLifetime = 1
+	}
 	name, arguments, _ := parseCommand(command)
 	if len(arguments) == 0 {
 		return command
@@ -105,7 +112,7 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 	}
 	switch name {
 	case "EVAL", "EVAL_RO":
-		if extended := addLifetimePrelude(arguments, reply, sendTime); len(extended) != len(arguments) {
+		if extended := addLifetimePrelude(arguments, sendTime); len(extended) != len(arguments) {
 			return formatCommand(name, extended...)
 		}
 	case "CLIENT": // no command ends a pause of all commands, and the recorded order already has its effect
@@ -115,7 +122,10 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 		}
 	case "RESTORE":
 		if index := slices.IndexFunc(arguments[min(3, len(arguments)):], func(option []byte) bool { return bytes.EqualFold(option, []byte("ABSTTL")) }); index >= 0 && string(arguments[1]) != "0" && !reply.isError() {
-			arguments[1] = convertDeadline(arguments[1], false, sendTime, 1)
+			if arguments[1] = convertDeadline(arguments[1], false, sendTime, minimumLifetime); string(arguments[1]) == "0" {
+				arguments[1] = []byte(pastDeadline)
+				return formatCommand(name, arguments...)
+			}
 			return formatCommand(name, slices.Delete(arguments, 3+index, 4+index)...)
 		}
 	case "EVALSHA", "EVALSHA_RO":
@@ -124,7 +134,7 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 			return formatCommand(name, arguments...)
 		}
 		if arguments[0] = a.findScript(strings.ToLower(string(arguments[0]))); arguments[0] != nil {
-			return formatCommand(strings.Replace(name, "SHA", "", 1), addLifetimePrelude(arguments, reply, sendTime)...)
+			return formatCommand(strings.Replace(name, "SHA", "", 1), addLifetimePrelude(arguments, sendTime)...)
 		}
 	case "SPOP":
 		members := [][]byte{arguments[0]}
@@ -148,8 +158,11 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 		return rewriteExpire(name, arguments, reply, sendTime)
 	case "SET", "GETEX":
 		for index := map[string]int{"SET": 2, "GETEX": 1}[name]; index+1 < len(arguments); index++ {
-			if option := strings.ToUpper(string(arguments[index])); option == "EXAT" || option == "PXAT" {
-				arguments[index], arguments[index+1] = []byte("PX"), convertDeadline(arguments[index+1], option == "EXAT", sendTime, 1)
+			if option := strings.ToUpper(string(arguments[index])); (option == "EXAT" || option == "PXAT") && !reply.isError() {
+				arguments[index], arguments[index+1] = []byte("PX"), convertDeadline(arguments[index+1], option == "EXAT", sendTime, minimumLifetime)
+				if string(arguments[index+1]) == "0" {
+					arguments[index], arguments[index+1] = []byte("PXAT"), []byte(pastDeadline)
+				}
 				return formatCommand(name, arguments...)
 			}
 		}
@@ -268,6 +281,26 @@ func ListTransferredKeys(recorded *protocol.Recorded, database int) (used, expir
 		}
 	})
 	return used, expiring
+}
+
+// MayReadUndeclaredKeys reports whether the request has a script, a function or a SORT.
+func MayReadUndeclaredKeys(recorded *protocol.Recorded) (mayRead bool) {
+	visitCommands(recorded, func(name string, _ [][]byte, _ value) {
+		mayRead = mayRead || slices.Contains([]string{"EVAL", "EVALSHA", "FCALL", "SORT"}, name)
+	})
+	return mayRead
+}
+
+// ListSwappedNamespaces returns the two namespaces of each successful SWAPDB of the request.
+func ListSwappedNamespaces(recorded *protocol.Recorded) (swaps [][2]string) {
+	visitCommands(recorded, func(name string, arguments [][]byte, reply value) {
+		if name == "SWAPDB" && len(arguments) == 2 && !reply.isError() {
+			first, _ := parseInteger(arguments[0])
+			second, _ := parseInteger(arguments[1])
+			swaps = append(swaps, [2]string{string(getNamespace(first)), string(getNamespace(second))})
+		}
+	})
+	return swaps
 }
 
 // ParseDatabase returns the number of the database that has namespace.

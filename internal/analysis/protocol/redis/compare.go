@@ -44,6 +44,8 @@ func compareResults(name string, arguments [][]byte, recorded, actual value) boo
 		return recorded.getInteger() >= 0 && actual.getInteger() >= recorded.getInteger()
 	case "DUMP", "RANDOMKEY", "SRANDMEMBER", "HRANDFIELD", "ZRANDMEMBER":
 		return recorded.marker == actual.marker && recorded.childCount == actual.childCount && !recorded.isError()
+	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO":
+		return isSameErrorAfterPrelude(recorded, actual)
 	case "XPENDING":
 		return comparePendingEntries(arguments, recorded, actual)
 	case "SPOP": // the adapter sends SREM with the recorded members

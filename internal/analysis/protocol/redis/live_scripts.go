@@ -32,20 +32,42 @@ var lifetimePrelude = strings.Join(strings.Fields(`local redis = (function(serve
 	local function wrap_call(call) return function(...)
 		local name, key, amount, option = ...
 		name, option = string.upper(tostring(name)), string.upper(tostring(option))
-		local unit = (name == 'TTL' or name == 'EXPIRE') and 1000 or (name == 'PTTL' or name == 'PEXPIRE') and 1
-		local is_read = name == 'TTL' or name == 'PTTL'
+		local unit = (name == 'TTL' or name == 'EXPIRE' or name == 'EXPIRETIME') and 1000 or (name == 'PTTL' or name == 'PEXPIRE' or name == 'PEXPIRETIME') and 1
+		local is_absolute = name == 'EXPIRETIME' or name == 'PEXPIRETIME'
+		local is_read = name == 'TTL' or name == 'PTTL' or is_absolute
 		local lifetime = unit and key and (is_read or (option == 'GT' or option == 'LT') and (tonumber(amount) or 0) > 0) and get_lifetime(key)
 		if not lifetime then return call(...) end
-		if is_read then return math.floor(lifetime / unit + 0.5) end
+		if is_read then return math.floor((is_absolute and now + lifetime or lifetime) / unit + 0.5) end
 		return call('PEXPIREAT', key, string.format('%.0f', 9e13 + now + amount * unit), option)
 	end end
 	return setmetatable({call = wrap_call(server.call), pcall = wrap_call(server.pcall)}, {__index = server})
 end)(redis, tonumber(table.remove(ARGV)));`), " ")
 
+const lifetimeWords = `(p?ttl|p?expiretime|gt|lt)`
+
 var (
-	lifetimeUsePattern = regexp.MustCompile(`(?i)['"](p?ttl|gt|lt)['"]`)
-	choiceCallPattern  = regexp.MustCompile(`(?i)call\s*\(\s*['"](spop|xadd|srandmember|randomkey|hrandfield|zrandmember|time)['"]`)
-	choiceNames        = []string{"SPOP", "SRANDMEMBER", "RANDOMKEY", "HRANDFIELD", "ZRANDMEMBER", "TIME"}
+	lifetimeUsePattern      = regexp.MustCompile(`(?i)['"]` + lifetimeWords + `['"]`)
+	lifetimeArgumentPattern = regexp.MustCompile(`(?i)^` + lifetimeWords + `$`)
+	// scriptPositionPattern matches the parts of an error that the prelude changes.
+	scriptPositionPattern = regexp.MustCompile(`[0-9a-f]{40}|user_script: ?\d+`)
+	scriptHashPattern     = regexp.MustCompile(`(?:script: |f_)[0-9a-f]{40}`)
+	// choiceNames has PEXPIRETIME, because a repeated deadline can be off by the latency of a request.
+	choiceNames = []string{"SPOP", "SRANDMEMBER", "RANDOMKEY", "HRANDFIELD", "ZRANDMEMBER", "TIME", "PEXPIRETIME"}
+	// unorderedNames are the reads whose order depends on the server's hash seed.
+	unorderedNames    = []string{"SMEMBERS", "SINTER", "SUNION", "SDIFF", "KEYS", "SCAN", "SSCAN"}
+	examinedNames     = slices.Concat(choiceNames, unorderedNames, []string{"XADD"})
+	choiceCallPattern = regexp.MustCompile(`(?i)call\s*\(\s*['"](` + strings.Join(examinedNames, "|") + `)['"]`)
+	// choiceLiteralPattern leaves out the later arguments of a call, such as a field "time".
+	choiceLiteralPattern = regexp.MustCompile(`(?i)(?:[^,\s]|call\s*,)\s*['"](` + strings.Join(examinedNames, "|") + `)['"]`)
+	// orderUsePattern matches a write that keeps an order, and a loop over a part of an array.
+	orderUsePattern = regexp.MustCompile(`(?i)['"](?:[lr]pushx?|linsert|append|xadd)['"]|\bfor\s+\w+\s*=\s*[^#\s,][^,]*,\s*[^#\s]`)
+	// unorderedResultPattern has the variable that gets the result of an unordered read, and elementUsePattern one whose order is used.
+	unorderedResultPattern = regexp.MustCompile(`(?i)(\w+)\s*=\s*[\w.]+\s*\(\s*['"](?:smembers|sinter|sunion|sdiff|keys)['"]|['"](?:smembers|sinter|sunion|sdiff|keys)['"][^()]*\)\s*\[`)
+	elementUsePattern      = regexp.MustCompile(`(\w+)\s*\[\s*[\d#]|(?:\.concat|\.remove|\.encode|\bnext)\s*\(\s*(\w+)`)
+	breakPattern           = regexp.MustCompile(`\bbreak\b`)
+	// subscriberCountPattern matches a PUBLISH within a condition, an assignment or an argument.
+	subscriberCountPattern = regexp.MustCompile(`(?i)(?:[=(,+<>{]|\b(?:if|elseif|while|until|and|or|not)\s)\s*[\w.]+\s*\(\s*['"]s?publish['"]`)
+	expiryPattern          = regexp.MustCompile(`(?i)expire|setex|['"][ep]x(?:at)?['"]`)
 	// callUsePattern matches each use of call or pcall, with the command's name if that is a literal, and each use of the library as a value.
 	callUsePattern = regexp.MustCompile(`call\s*\(\s*['"](\w+)['"]\s*[,)]|call|\b(?:redis|server)\b[^.]`)
 	// readNames are commands that never write, whatever their arguments.
@@ -55,11 +77,11 @@ var (
 		ZSCAN ZRANDMEMBER XRANGE XREVRANGE XLEN XPENDING XINFO`)
 )
 
-// addLifetimePrelude takes the arguments of an EVAL. It returns them unchanged if the script has failed, since the error contains its hash,
+// addLifetimePrelude takes the arguments of an EVAL. It returns them unchanged if the script uses no time to live,
 // or if the number of keys is invalid, which a further argument could change.
-func addLifetimePrelude(arguments [][]byte, reply value, sendTime time.Time) [][]byte {
+func addLifetimePrelude(arguments [][]byte, sendTime time.Time) [][]byte {
 	script := arguments[0]
-	if len(arguments) < 2 || reply.isError() && bytes.Contains(reply.content, []byte(HashScript(script))) || !lifetimeUsePattern.Match(script) {
+	if len(arguments) < 2 || !lifetimeUsePattern.Match(script) && !slices.ContainsFunc(arguments[2:], lifetimeArgumentPattern.Match) {
 		return arguments
 	}
 	if keyCount, isValid := parseInteger(arguments[1]); !isValid || keyCount > int64(len(arguments)-2) {
@@ -80,8 +102,14 @@ func hasOnlyReads(source []byte) bool {
 	})
 }
 
-// HidesChoice reports whether a script of the request may have got a random element, a generated ID or the time, which its reply does not show.
-func HidesChoice(recorded *protocol.Recorded, findScript func(hash string) []byte) (isHidden bool) {
+// isSameErrorAfterPrelude reports whether two errors name different scripts, and otherwise differ only in line numbers.
+func isSameErrorAfterPrelude(recorded, actual value) bool {
+	return recorded.isError() && actual.isError() && !bytes.Equal(scriptHashPattern.Find(recorded.content), scriptHashPattern.Find(actual.content)) &&
+		bytes.Equal(scriptPositionPattern.ReplaceAll(recorded.content, nil), scriptPositionPattern.ReplaceAll(actual.content, nil))
+}
+
+// visitScripts visits each script of the request that may have run, with the arguments from the number of keys on.
+func visitScripts(recorded *protocol.Recorded, findScript func(hash string) []byte, visit func(source []byte, arguments [][]byte, reply value)) {
 	visitCommands(recorded, func(name string, arguments [][]byte, reply value) {
 		if name != "EVAL" && name != "EVALSHA" || len(arguments) < 2 || reply.isError() && bytes.HasPrefix(reply.content, []byte("NO")) { // NOSCRIPT, NOPERM or NOAUTH
 			return
@@ -90,22 +118,75 @@ func HidesChoice(recorded *protocol.Recorded, findScript func(hash string) []byt
 		if name == "EVALSHA" {
 			source = findScript(strings.ToLower(string(source)))
 		}
-		isHidden = isHidden || hasHiddenChoice(source, arguments[1:], reply)
+		visit(source, arguments[1:], reply)
+	})
+}
+
+// ScriptTraits says what the texts of a request's scripts show.
+type ScriptTraits struct {
+	// UsesSubscriberCount means that one uses the result of a PUBLISH, and UsesExpiry that one may set a time to live.
+	UsesSubscriberCount, UsesExpiry bool
+}
+
+// GetScriptTraits returns the zero value for a request without a script.
+func GetScriptTraits(recorded *protocol.Recorded, findScript func(hash string) []byte) (traits ScriptTraits) {
+	visitScripts(recorded, findScript, func(source []byte, _ [][]byte, _ value) {
+		traits.UsesSubscriberCount = traits.UsesSubscriberCount || bytes.Contains(bytes.ToUpper(source), []byte("PUBLISH")) && subscriberCountPattern.Match(source)
+		traits.UsesExpiry = traits.UsesExpiry || expiryPattern.Match(source)
+	})
+	return traits
+}
+
+// HidesChoice reports whether a script of the request may have got a random element or order, a generated ID or the time, which its reply does not show.
+func HidesChoice(recorded *protocol.Recorded, findScript func(hash string) []byte) (isHidden bool) {
+	visitScripts(recorded, findScript, func(source []byte, arguments [][]byte, reply value) {
+		isHidden = isHidden || hasHiddenChoice(source, arguments, reply)
 	})
 	return isHidden
 }
 
+// mayUseOrder reports whether source may use the order of the result of the unordered read with the given name.
+// A loop over all elements does not, as long as its writes commute.
+func mayUseOrder(source []byte, name string) bool {
+	if bytes.Contains(source, []byte("table.sort")) {
+		return false
+	} else if orderUsePattern.Match(source) || !strings.HasSuffix(name, "SCAN") && breakPattern.Match(source) { // a scan ends its own loop
+		return true
+	}
+	uses := elementUsePattern.FindAllSubmatch(source, -1)
+	return slices.ContainsFunc(unorderedResultPattern.FindAllSubmatch(source, -1), func(result [][]byte) bool {
+		return result[1] == nil || slices.ContainsFunc(uses, func(use [][]byte) bool { return bytes.Equal(use[1], result[1]) || bytes.Equal(use[2], result[1]) })
+	})
+}
+
+// listChoiceNames returns the examinedNames that a script may call and whose result may differ on another server.
+func listChoiceNames(source []byte, arguments [][]byte) (names []string) {
+	pattern := choiceCallPattern
+	if slices.ContainsFunc(callUsePattern.FindAllSubmatch(source, -1), func(match [][]byte) bool { return match[1] == nil }) { // an alias, or a computed name
+		pattern = choiceLiteralPattern
+		for _, name := range examinedNames {
+			if slices.ContainsFunc(arguments, func(argument []byte) bool { return bytes.EqualFold(argument, []byte(name)) }) {
+				names = append(names, name)
+			}
+		}
+	}
+	for _, match := range pattern.FindAllSubmatch(source, -1) {
+		names = append(names, strings.ToUpper(string(match[1])))
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(unorderedNames, name) && !mayUseOrder(source, name) })
+}
+
 // hasHiddenChoice takes the arguments from the number of keys on.
 func hasHiddenChoice(source []byte, arguments [][]byte, reply value) bool {
-	matches := choiceCallPattern.FindAllSubmatch(source, -1)
-	if len(matches) == 0 || hasOnlyReads(source) {
+	names := listChoiceNames(source, arguments)
+	if len(names) == 0 || hasOnlyReads(source) {
 		return false
 	}
 	_, paths, isKnown := new(session).listScriptPaths(slices.Concat([][]byte{[]byte("EVAL"), source}, arguments))
 	if !isKnown {
 		hasWildcard := bytes.Contains(source, []byte(`'*'`)) || bytes.Contains(source, []byte(`"*"`)) ||
 			slices.ContainsFunc(arguments, func(argument []byte) bool { return string(argument) == "*" })
-		return hasWildcard || slices.ContainsFunc(matches, func(match [][]byte) bool { return !bytes.EqualFold(match[1], []byte("XADD")) })
+		return hasWildcard || slices.ContainsFunc(names, func(name string) bool { return name != "XADD" })
 	}
 	hasResult := reply.marker != markerMissing && !reply.isError()
 	return slices.ContainsFunc(paths, func(path lua.Path) bool {
@@ -119,7 +200,7 @@ func hasHiddenChoice(source []byte, arguments [][]byte, reply value) bool {
 		for index, call := range path.Calls {
 			name := strings.ToUpper(call.Arguments[0].Text)
 			generatesID := name == "XADD" && slices.ContainsFunc(call.Arguments, func(argument lua.Value) bool { return argument.Text == "*" })
-			if replies[index].marker == markerMissing && (generatesID || slices.Contains(choiceNames, name)) {
+			if replies[index].marker == markerMissing && (generatesID || slices.Contains(choiceNames, name) || name != "XADD" && slices.Contains(names, name)) {
 				return true
 			}
 		}
