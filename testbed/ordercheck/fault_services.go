@@ -133,8 +133,9 @@ func startFaultPostgres(ctx context.Context, s *service) (string, error) {
 }
 
 // startFaultMariaDB selects an isolation level without gap locks, which the generator does not model.
+// The generator runs other sessions between a greeting and its login, so the server must not end a login after its default of 10 s.
 func startFaultMariaDB(ctx context.Context, s *service) (string, error) {
-	port, err := s.startMariaDBServer(ctx, faultSchema+"SET GLOBAL TRANSACTION ISOLATION LEVEL READ COMMITTED;")
+	port, err := s.startMariaDBServer(ctx, faultSchema+"SET GLOBAL TRANSACTION ISOLATION LEVEL READ COMMITTED; SET GLOBAL connect_timeout = 3600;")
 	return "127.0.0.1:" + port, err
 }
 
