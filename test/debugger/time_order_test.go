@@ -3,6 +3,7 @@ package debugger_test
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -35,6 +36,11 @@ func recordOrderWithoutEdge(t *testing.T, cluster *testcluster.Cluster) {
 		t.Fatal(err)
 	}
 	_, readErr := bufio.NewReader(output).ReadString('\n')
+	// The line arrives before its write returns, and the times could then place that return after accesses of sender.
+	testcluster.WaitUntil(t, "reader has entered its read", func() bool {
+		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", reader.Process.Pid))
+		return strings.HasPrefix(string(call), "0 0x0 ")
+	})
 	cluster.RequireSuccess(listArguments("sender", `import socket, sys
 sum(range(5_000_000))
 with socket.create_connection(("127.0.0.1", int(sys.argv[1]))) as server:
