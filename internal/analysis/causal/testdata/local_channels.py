@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import signal
 import struct
 import sys
 
@@ -11,6 +12,7 @@ IPC_PRIVATE, IPC_RMID = 0, 0
 
 
 def use_terminal():
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # a background job inherits SIG_IGN, with which bash refuses the trap
     script = 'trap "exit 0" INT; echo name; read -r name; echo "hello $name!"; while :; do sleep 0.01; done'
     child = pexpect.spawn("/bin/bash", ["-c", script], timeout=None)
     child.expect("name")
