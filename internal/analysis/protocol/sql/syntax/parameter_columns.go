@@ -17,7 +17,21 @@ type parameterVisitor func(column string, parameterIndex int)
 func VisitParameterColumns(text string, dialect Dialect, visit func(column string, parameterIndex int)) {
 	lister := nameLister{source: lexer{text: text, Dialect: dialect}, isQueryName: map[string]bool{},
 		getParameter: func(index int) string { return parameterMarker + strconv.Itoa(index) }}
-	parameterVisitor(visit).visitNodes(lister.readNodes("", 0))
+	parameterVisitor(visit).visitNodes(removeCasts(lister.readNodes("", 0)))
+}
+
+// removeCasts removes each "::TYPE" in place.
+func removeCasts(nodes []nameNode) []nameNode {
+	kept := nodes[:0]
+	for index := 0; index < len(nodes); index++ {
+		if nodes[index].keyword == "::" {
+			index++
+		} else {
+			nodes[index].children = removeCasts(nodes[index].children)
+			kept = append(kept, nodes[index])
+		}
+	}
+	return kept
 }
 
 func (v parameterVisitor) visitNodes(nodes []nameNode) {
@@ -40,7 +54,11 @@ func (v parameterVisitor) visitComparison(left, right []nameNode) {
 		v.visitValue(left[last].text, right)
 		return
 	}
-	if right = skipQualifiers(right); len(right) == 0 {
+	if arguments := skipQualifiers(left[last].children); left[last].keyword == "(" && len(arguments) == 1 && arguments[0].isIdentifier() {
+		v.visitValue(arguments[0].text, right) // as in trim(password)
+		return
+	}
+	if right = skipQualifiers(right); len(right) == 0 || last > 0 && strings.HasPrefix(left[last-1].keyword, ">") { // the key of a member follows ->>
 		return
 	}
 	if right[0].isIdentifier() && (len(right) == 1 || right[1].keyword != "(") {

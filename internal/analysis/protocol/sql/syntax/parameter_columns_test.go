@@ -22,6 +22,8 @@ func TestParameterIsFollowedToItsColumn(t *testing.T) {
 		"UPDATE users SET password = CASE WHEN $1 THEN $2 ELSE password END":                    "password:1",
 		"SELECT id FROM users u WHERE md5($1) = u.password OR password <> $2":                   "password:0 password:1",
 		"UPDATE users SET (name, password) = ($1, $2)":                                          "name:0 password:1",
+		"UPDATE users SET password = 'a'::text || $1 WHERE $2::text = password":                 "password:0 password:1",
+		"SELECT 1 FROM users u WHERE lower(u.password) = lower($1) AND data ->> $2 = token":     "password:0",
 		"WITH u AS (SELECT password) SELECT $1":                                                 "",
 		"INSERT INTO users() VALUES (), ($1":                                                    "",
 	} {
