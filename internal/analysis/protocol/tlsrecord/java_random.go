@@ -34,7 +34,9 @@ type javaRandom struct {
 	mixLimit int
 	// readOffsets are those of the recent reads, and shifts the recent distinct results of getShift.
 	readOffsets, shifts []int
-	missCount           int
+	// keyDistances are the recent distinct distances in the mix from a hello to its key, the latest first.
+	keyDistances []int
+	missCount    int
 	// drawCount is the number of candidates by which the searches so far have exceeded averageDrawCount.
 	drawCount int
 }
@@ -121,14 +123,19 @@ func (r *javaRandom) confirmDraw(found position) {
 func (r *javaRandom) searchDraws(helloDraw position, isRecent bool, isKey func(draw []byte) bool) {
 	r.drawCount = max(r.drawCount-averageDrawCount, 0)
 	draw, limit := make([]byte, maxDrawSize), (r.drawCount+maxDrawCount)/2 // a failure leaves some for the next key
+	// These candidates are few, and do not count toward limit.
+	for _, candidate := range r.listRepeatedCandidates(helloDraw) {
+		if r.readDraw(candidate, draw) && isKey(draw) {
+			r.confirmKey(helloDraw, candidate)
+			return
+		}
+	}
 	for candidate := range r.listCandidates(helloDraw, isRecent) {
-		deviceIndex, mixIndex := candidate.device-r.start.device, candidate.mix-r.start.mix
-		if min(deviceIndex, mixIndex) < 0 || deviceIndex >= len(r.device) || mixIndex >= len(r.mix) {
+		if !r.readDraw(candidate, draw) {
 			continue
 		}
-		subtle.XORBytes(draw, r.device[deviceIndex:min(deviceIndex+maxDrawSize, len(r.device))], r.mix[mixIndex:])
 		if isKey(draw) {
-			r.confirmDraw(candidate)
+			r.confirmKey(helloDraw, candidate)
 			return
 		}
 		r.drawCount++
@@ -136,6 +143,42 @@ func (r *javaRandom) searchDraws(helloDraw position, isRecent bool, isKey func(d
 			return
 		}
 	}
+}
+
+// readDraw writes the output at candidate to draw, and reports whether both streams contain candidate.
+func (r *javaRandom) readDraw(candidate position, draw []byte) bool {
+	deviceIndex, mixIndex := candidate.device-r.start.device, candidate.mix-r.start.mix
+	if min(deviceIndex, mixIndex) < 0 || deviceIndex >= len(r.device) || mixIndex >= len(r.mix) {
+		return false
+	}
+	subtle.XORBytes(draw, r.device[deviceIndex:min(deviceIndex+maxDrawSize, len(r.device))], r.mix[mixIndex:])
+	return true
+}
+
+func (r *javaRandom) confirmKey(helloDraw, keyDraw position) {
+	const maxDistanceCount, maxKeyDistance = 4, 192 // a longer distance includes draws of other threads
+	r.confirmDraw(keyDraw)
+	if distance := keyDraw.mix - helloDraw.mix; distance > 0 && distance <= maxKeyDistance {
+		others := slices.DeleteFunc(r.keyDistances, func(other int) bool { return other == distance })
+		r.keyDistances = append([]int{distance}, others[:min(len(others), maxDistanceCount-1)]...)
+	}
+}
+
+// listRepeatedCandidates returns the positions of the key if the handshake has drawn the same sizes as an earlier one.
+// Nothing of the mix is discarded, so only the offset in the device depends on the duration of the handshake.
+func (r *javaRandom) listRepeatedCandidates(helloDraw position) (candidates []position) {
+	const maxReadCount = 5 // one for each draw after helloDraw
+	firstIndex, _ := slices.BinarySearch(r.readOffsets, helloDraw.device+1)
+	readOffsets := r.readOffsets[firstIndex:min(firstIndex+maxReadCount, len(r.readOffsets))]
+	for _, distance := range r.keyDistances {
+		candidates = append(candidates, position{helloDraw.device + distance, helloDraw.mix + distance})
+		for _, offset := range readOffsets {
+			for size := 0; size < distance; size += drawAlignment {
+				candidates = append(candidates, position{offset + size, helloDraw.mix + distance})
+			}
+		}
+	}
+	return candidates
 }
 
 // listCandidates yields the positions with a known shift, and then those at a growing distance from each origin.
