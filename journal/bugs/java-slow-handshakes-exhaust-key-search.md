@@ -1,4 +1,4 @@
-# Fixed: `java-slow-handshakes-exhaust-key-search`
+# Slow handshakes exhausted the search for the TLS keys of Java
 
 **Found by** CI on an overloaded machine, where both TLS 1.2 cases of `TestJavaTLSIsDecrypted` failed.
 

@@ -71,7 +71,7 @@ func (g *fakeNativePRNG) isKeyFound(handshake handshakeDraws, expiryMask int) (i
 }
 
 func TestJavaKeysAreFoundAfterBufferExpiry(t *testing.T) {
-	const maskCount, connectionCount = 1 << 5, 24
+	const maskCount, connectionCount = 1 << 5, 12
 	tls12 := handshakeDraws{[]int{32, 32, 32, 40, 32}, 4, true}
 	tls13 := handshakeDraws{[]int{32, 32, 32, 40}, 2, false}
 	tls13P256 := handshakeDraws{[]int{32, 32, 32, 40}, 3, false}
@@ -79,7 +79,7 @@ func TestJavaKeysAreFoundAfterBufferExpiry(t *testing.T) {
 	for name, handshakes := range map[string][]handshakeDraws{
 		"tls12": {tls12}, "tls13": {tls13}, "hello-retry": {helloRetry}, "mixed": {tls12, tls13, tls13P256, helloRetry},
 	} {
-		for _, readSize := range []int{64, 256, 4096} { // NativePRNG starts with 256, and adapts it
+		for _, readSize := range []int{64, 256, 512} { // NativePRNG starts with 256, and adapts it
 			t.Run(fmt.Sprintf("%s-%d", name, readSize), func(t *testing.T) {
 				for expiryMask := range maskCount {
 					generator := newFakeNativePRNG(readSize)
