@@ -74,8 +74,9 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		}
 	}
 	if err == nil {
-		a.submitTask(func() { s.isPending, s.run.hasUnlistedScripts = false, true })
-		err = s.saveOrigin(*s.run.admissions.origin.Load())
+		origin := s.run.admissions.origin.Load()
+		a.submitTask(func() { s.finishAdmission(origin) })
+		err = s.saveOrigin(*origin)
 	}
 	isAdmitted := err == nil
 	if isAdmitted {
@@ -90,6 +91,14 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	}
 	a.metrics.admissions.Inc()
 	return nil
+}
+
+// finishAdmission makes origin, the stream that has the registration of s, the origin of the events of its run.
+func (s *script) finishAdmission(origin *string) {
+	s.isPending, s.run.hasUnlistedScripts = false, true
+	if s.processes != nil { // otherwise it has ended, and moveScript has left it in the run of earlier scripts
+		s.run.events.origin.Store(origin)
+	}
 }
 
 // refuseAbandonedScript ends the registration of a client that no longer waits. One that has been killed writes no refusal, and its script would seem lost.

@@ -91,12 +91,13 @@ func (a *Agent) getRun(name string) *run {
 	}
 	if r == nil || len(r.scripts) == 0 && len(r.refusals) == 0 && r.closeIfIdle(time.Now()) {
 		r = &run{name: name, scripts: map[*script]bool{}, blobs: map[event.Hash]int{}, lastFlushTime: time.Now(), creationTime: time.Now()}
-		origin, onReset := new(atomic.Pointer[string]), func() {
+		onReset := func() {
 			r.wasReset.Store(true) // before the stream confirms another registration
 			a.submitTask(func() { r.hasUnlistedScripts = true })
 		}
-		r.events, a.runs[name] = a.uploader.startStream(name, origin, onReset), r
-		r.admissions = a.uploader.serveStream(&stream{run: name, origin: origin, onReset: onReset, isAdmissions: true})
+		r.events, a.runs[name] = a.uploader.startStream(name, new(atomic.Pointer[string]), onReset), r
+		// Its origin is separate: after a reset it names a stream of scripts that move to other streams, and expire on their own.
+		r.admissions = a.uploader.serveStream(&stream{run: name, origin: new(atomic.Pointer[string]), onReset: onReset, isAdmissions: true})
 	}
 	return r
 }

@@ -34,7 +34,7 @@ type stream struct {
 	run string
 	// onReset is called when registrations that the stream was given may be missing from the run.
 	onReset func()
-	// origin, which the streams of a run share, is the spoolContent.Origin of their next file.
+	// origin is the spoolContent.Origin of the next file. finishAdmission also sets that of the events.
 	origin       *atomic.Pointer[string]
 	isAdmissions bool
 	// isHeldBack is set while an earlier agent's spool is being resent. Events that overtook it would make a seal take the spooled ones for lost.
