@@ -129,6 +129,8 @@ type entry struct {
 	RevivalTime time.Time `json:",omitzero"`
 	// RestoreDeadline is until when its restored garbage is kept (revived_starts.go), or zero.
 	RestoreDeadline time.Time `json:",omitzero"`
+	// MinExpiryTime is until when the restore of another group may show that the run is kept (revived_starts.go), or zero.
+	MinExpiryTime time.Time `json:",omitzero"`
 	// DueTime is when it next needs a look, or zero.
 	DueTime time.Time `json:",omitzero"`
 
@@ -228,6 +230,7 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	var err error
 	if next.HasStreams {
 		err = m.updateSummary(ctx, next, run, &described, startTime)
+		m.updateMinExpiryTime(known, next, run)
 	} else {
 		*next = entry{Objects: next.Objects, IDs: next.IDs, RestoreDeadline: next.RestoreDeadline, IsAlias: next.IsAlias}
 	}

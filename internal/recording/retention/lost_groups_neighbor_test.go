@@ -10,7 +10,6 @@ import (
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
-	"reprise/testbed/knownissue"
 )
 
 // The state is that after the loss of all three groups and the restore of the first.
@@ -39,9 +38,7 @@ func TestNeighborStaysWhileTwoGroupsAreEmpty(t *testing.T) {
 	expired := listNeighbors()
 	f.expireRuns()
 	remaining := listNeighbors()
-	var checkErr error
 	if expired = slices.DeleteFunc(expired, func(name string) bool { return slices.Contains(remaining, name) }); len(expired) > 0 {
-		checkErr = fmt.Errorf("the neighbors %q have expired", expired)
+		t.Errorf("the neighbors %q have expired", expired)
 	}
-	knownissue.ExpectFailure(t, "restore-in-turn-expires-race-neighbor", "have expired", checkErr)
 }

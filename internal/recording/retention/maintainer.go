@@ -330,7 +330,7 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 		return false, m.classifyError(notes, m.client.Expire(ctx, run, remainders))
 	case look.rank == 0:
 		isCurrent, codeErr := m.catalog.CheckCode(ctx, run)
-		isPending, err = isPending || !isCurrent, cmp.Or(codeErr, m.catalog.SaveWitnesses(ctx, run), m.catalog.SaveDeltas(ctx, run))
+		isPending, err = isPending || !isCurrent, cmp.Or(codeErr, m.saveWitnesses(ctx, look.next, run), m.catalog.SaveDeltas(ctx, run))
 	}
 	var isLost bool
 	if err == nil && len(run.Streams) == 0 && !isAlias {

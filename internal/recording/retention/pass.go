@@ -217,6 +217,8 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 	case p.retention == 0 || !next.HasStreams || !next.Status.HasRepeatedScript && !next.Status.IsClean():
 	case !oldestTime.Before(p.startTime.Add(-p.retention)):
 		scheduled.DueTime = oldestTime.Add(p.retention)
+	case p.startTime.Before(next.MinExpiryTime):
+		scheduled.DueTime = next.MinExpiryTime
 	case !p.current.isUsable():
 		return false
 	case next.Status.HasRepeatedScript:

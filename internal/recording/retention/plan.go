@@ -78,7 +78,7 @@ func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *rec
 
 // mayExpire reports, without asking a store, whether a start of run may have been saved before deadline and be expirable. known may be nil.
 func (m *Maintainer) mayExpire(current *index, known *entry, run *quorum.Run, deadline time.Time) bool {
-	if m.retention == 0 || known == nil || !known.HasTimes || !known.OldestTime.Before(deadline) || !current.isUsable() {
+	if m.retention == 0 || known == nil || !known.HasTimes || !known.OldestTime.Before(deadline) || !current.isUsable() || m.getTime().Before(known.MinExpiryTime) {
 		return false
 	}
 	if known.Status.HasRepeatedScript {

@@ -10,8 +10,10 @@ import (
 	"slices"
 	"time"
 
+	"reprise/internal/recording"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 func (m *Maintainer) updateRevivalTime(ctx context.Context, next *entry, run *quorum.Run) (err error) {
@@ -38,6 +40,35 @@ func (m *Maintainer) planRevivedExpiry(ctx context.Context, known *entry, run *q
 // maxRestoreDuration is how long the restore of one group may precede that of the next.
 const maxRestoreDuration = 24 * time.Hour
 
+// computeRestoreDeadline returns the time by which all groups must be restored if the first one was restored now.
+func (m *Maintainer) computeRestoreDeadline() time.Time {
+	return m.getTime().Add(min(cmp.Or(m.retention, maxRestoreDuration), maxRestoreDuration))
+}
+
+// updateMinExpiryTime postpones the expiry of a run whose first start is new to this store, since a backup may have brought it. With three
+// groups or more, those that are still empty can have all objects of the owner of a hold, or the run's holds and its witness.
+// A run that is being recorded is not due before that time anyway. known may be nil.
+func (m *Maintainer) updateMinExpiryTime(known, next *entry, run *quorum.Run) {
+	isNew := known == nil || !known.HasStreams || next.Status.StartTime.Before(known.Status.StartTime)
+	if !isNew || len(m.client.GetGroups()) <= 2 {
+		return
+	}
+	hasWitness := slices.ContainsFunc(run.Records, func(record quorum.Object) bool { return storerpc.IsWitness(record.Key) })
+	if !hasWitness || len(recording.ListHoldRecords(run)) > 0 {
+		next.MinExpiryTime = m.computeRestoreDeadline()
+	}
+}
+
+// saveWitnesses omits an old run that only MinExpiryTime keeps. With a new witness, a store that sees it later would not postpone its expiry.
+func (m *Maintainer) saveWitnesses(ctx context.Context, known *entry, run *quorum.Run) error {
+	status, now := &known.Status, m.getTime()
+	isExpirable := m.retention > 0 && status.IsClean() && !status.IsKept() && len(status.Combinations) == 0 && len(status.Holds) == 0
+	if isExpirable && now.Before(known.MinExpiryTime) && now.Sub(getLater(status.EndTime, known.OldestTime)) > m.retention/2 {
+		return nil
+	}
+	return m.catalog.SaveWitnesses(ctx, run)
+}
+
 // planCollection returns the garbage of run, or else the results of recording.Catalog.SelectRemainders. It omits what a backup has
 // brought back until the RestoreDeadline, which it maintains in known: the tombstones that justify the removal may go with the restore of the next group.
 func (m *Maintainer) planCollection(ctx context.Context, current *index, known *entry, run *quorum.Run) (garbage, remainders []quorum.Object, isPending bool, err error) {
@@ -58,7 +89,7 @@ func (m *Maintainer) planCollection(ctx context.Context, current *index, known *
 		}
 	}
 	if previous := *known; hasRestored && known.RestoreDeadline.IsZero() {
-		known.RestoreDeadline = m.getTime().Add(min(cmp.Or(m.retention, maxRestoreDuration), maxRestoreDuration))
+		known.RestoreDeadline = m.computeRestoreDeadline()
 		current.replaceEntry(run.Name, &previous, known)
 	} else if !hasRestored && err == nil && !known.RestoreDeadline.IsZero() {
 		known.RestoreDeadline = time.Time{}
