@@ -181,6 +181,12 @@ func listUntaggedPinNames(run *quorum.Run) (pinNames []string) {
 	return slices.Compact(pinNames)
 }
 
+// hasEqualUntaggedPins reports whether they all cover the same starts. Otherwise nothing tells which a combination may withdraw.
+func hasEqualUntaggedPins(run *quorum.Run) bool {
+	pins := listPins(run, isUntaggedPin)
+	return !slices.ContainsFunc(pins, func(pin quorum.Object) bool { return pin.Head != pins[0].Head })
+}
+
 // findUntaggedPinOwnership returns, by run name, the pins without a tag that go with those of the combination. An earlier
 // release saved one in each run and in the name whenever it pinned a combination, so a run with more has another reason to stay.
 func (c *Catalog) findUntaggedPinOwnership(ctx context.Context, found *target) (map[string][]string, error) {
@@ -210,7 +216,7 @@ func (c *Catalog) findUntaggedPinOwnership(ctx context.Context, found *target) (
 		switch pinNames := listUntaggedPinNames(run); {
 		case !isShared[run.Name] && len(pinNames) <= ownCount:
 			ownedNames[run.Name] = pinNames
-		case isShared[run.Name] && len(pinNames) > ownCount: // the last combination must not take these for the run's own
+		case isShared[run.Name] && len(pinNames) > ownCount && hasEqualUntaggedPins(run): // the last combination must not take these for the run's own
 			ownedNames[run.Name] = pinNames[:ownCount]
 		}
 	}

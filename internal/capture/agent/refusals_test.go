@@ -118,13 +118,15 @@ func TestRemovedRefusalDoesNotReturnInAnAddedGroup(t *testing.T) {
 				spool: &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: a.metrics}}
 			a.saveRefusal(runName, name, &upload{segments: [][]byte{{1}}, isFromEarlierAgent: true})
 			<-a.runs[runName].refusals[0].notifyWhenSaved()
+			if groupCount == 1 && len(a.uploader.stores.GetGroups()) > 1 { // a canceled write of the witness could follow the removal
+				cluster.WaitUntil("the witness is saved", func() bool {
+					listed, err := admin.GetRun(t.Context(), runName)
+					return err == nil && len(listed.ListObjects()) > len(listed.Streams)
+				})
+			}
 			cancel()
 			a.uploader.goroutines.Wait()
-			// A witness may follow the removal, so only a stream shows that the refusal has returned.
-			if listed, err := admin.GetRun(t.Context(), runName); err != nil || !listed.IsVerified || len(listed.Streams) != 2-groupCount {
-				t.Fatalf("the listing of %s after a refusal with %d groups is %+v; error: %v", runName, groupCount, listed, err)
-			}
-			if err := admin.Remove(t.Context(), runName); groupCount == 1 && err != nil {
+			if err := admin.Remove(t.Context(), runName); (groupCount == 2) != errors.Is(err, quorum.ErrNotFound) {
 				t.Fatalf("the removal of %s after a refusal with %d groups returned %v", runName, groupCount, err)
 			}
 		}

@@ -3,6 +3,7 @@ package retention
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
 	"reprise/testbed/knownissue"
 )
@@ -114,5 +116,23 @@ func TestUnpinOfACombinationLeavesARunsOwnUntaggedPin(t *testing.T) {
 			f.expireRuns()
 			f.requireRuns("first", "run00", "run01")
 		})
+	}
+}
+
+func TestUnpinOfACombinationLeavesTheUntaggedPinOfALaterStart(t *testing.T) {
+	f := startFixture(t)
+	for _, run := range []string{"a", "ab", "b"} {
+		f.saveScript(run, "job", 0, 0)
+	}
+	f.combineRuns("first", "a*")
+	requireNoError(t, errors.Join(f.client.Pin(f.ctx, "first"), f.client.Pin(f.ctx, "a"), f.client.Pin(f.ctx, "ab")))
+	f.saveScript("ab", "later", 0, 0)
+	f.combineRuns("second", "*b")
+	requireNoError(t, errors.Join(f.client.Pin(f.ctx, "second"), f.client.Pin(f.ctx, "ab"), f.client.Pin(f.ctx, "b")))
+	requireNoError(t, f.newCatalog().UnpinRun(f.ctx, "first"))
+	shared, err := f.client.GetRun(f.ctx, "ab")
+	requireNoError(t, err)
+	if pins := slices.DeleteFunc(shared.ListObjects(), func(listed quorum.Object) bool { return listed.Kind != object.KindPin }); len(pins) != 2 {
+		t.Errorf("the shared run has the pins %v, expected both, since nothing tells which covers the later start for the second combination", pins)
 	}
 }
