@@ -6,7 +6,7 @@
 
 **Cause.** For `wait4(-1)`, `FindSourceProcess` took the child whose end is nearest, which holds only for a wait that returned.
 
-**Fix.** If an earlier child opened `/dev/null` in place of its standard input, and the last child runs a program with the script's own, the interrupted wait was for the last child.
+**Fix.** If an earlier child opened `/dev/null` in place of its standard input, and the last child runs a program with the script's own, the interrupted wait was for the last child. That holds [only if](later-job-named-as-awaited.md) the child whose end is nearest sent the shell a signal.
 
 **Failed attempt.** Taking the last child if only the first reads `/dev/null` named the last job in `A & p=$!; B | cat & wait $p`, where the answer had been right.
 

@@ -2,7 +2,7 @@
 
 **Found by** a test of the fix of [the case of a plain command](background-child-named-as-awaited.md).
 
-**Symptom.** If a shell is killed while it waits for a pipeline or a command with redirected input, `why` can say that it waited for its background job.
+**Symptom.** If a shell is killed while it waits for a pipeline or a command with redirected input, `why` can say that it waited for its background job. That holds for any command if the job did not send the signal.
 
 **Cause.** For `wait4(-1)`, `FindSourceProcess` takes the child whose end is nearest. Bash gives such children the same descriptors in the foreground and in the background.
 

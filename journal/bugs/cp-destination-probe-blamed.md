@@ -6,7 +6,7 @@
 
 **Cause.** `explainFailedCall` accepted any recent `ENOENT`, and the failed `stat` of the source is no access.
 
-**Fix.** An `ENOENT` is no finding if the message reports that error only for another path, which the process failed to find afterwards. `why` then quotes the program's message, or names the absent file.
+**Fix.** An `ENOENT` is no finding if the message reports that error only for another path [in quotes](cleanup-check-hides-missing-file.md), which the process failed to find afterwards. `why` then quotes the program's message, or names the absent file.
 
 **Cost.** None is known.
 

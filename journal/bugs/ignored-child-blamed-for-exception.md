@@ -6,7 +6,7 @@
 
 **Cause.** The trial with the exit status 0 failed in the same way, but it does not count for a child whose output is captured. The pipe by which `subprocess` learns of a failed `execve` was taken for such output.
 
-**Fix.** Handles that the child closed up to its `execve` are no output if the parent then raised an exception without using a path or receiving data. The child is then an `unconfirmed` lead, with the result of the trial.
+**Fix.** Handles that the child closed up to its `execve` are no output if the parent then got [an error of the interpreter](expected-nonzero-status-discounted.md) without using a path or receiving data. The child is then an `unconfirmed` lead, with the result of the trial.
 
 **Failed attempt.** Without the condition on later input, the trial also discounted a child whose status the script read with `waitid`, which a trial does not change.
 

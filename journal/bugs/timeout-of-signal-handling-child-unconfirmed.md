@@ -10,6 +10,6 @@
 
 **Failed attempt.** Skipping the trial for a wait whose process got a signal from its parent did not change the result.
 
-**Cost.** None is known. `timeout 1 ssh ... || true` is still `unconfirmed`.
+**Cost.** A shell that becomes `timeout` is [still open](exec-of-timeout-discounts-wait.md). `timeout 1 ssh ... || true` is still `unconfirmed`.
 
 **Test.** `TestFixedIssues/timeout-of-signal-handling-child-unconfirmed` in `test/reproducers`.

@@ -10,6 +10,6 @@
 
 **Failed attempt.** Counting every expired futex wait of such a thread called a loop a `timeout` whose `SIGTERM` handler waited for another event before it exited.
 
-**Cost.** None is known.
+**Cost.** The fix holds [only for `SIGHUP`](stop-flag-signal-omitted.md).
 
 **Test.** `TestFixedIssues/why-calls-exhausted-event-poll-killed` in `test/reproducers`, and `TestFutexWaitAfterASignalEndsAPollOnlyIfResumed` in `internal/debug/explain`.

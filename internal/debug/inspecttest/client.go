@@ -3,6 +3,7 @@ package inspecttest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,11 +67,12 @@ func RequireValue[T any](value T, err error) T {
 	return value
 }
 
-// NewAnalyzer gives each script of log its standard streams, and indexes it.
+// NewAnalyzer gives each script of log its output streams, keeps any standard input, and indexes it.
 func NewAnalyzer(t testing.TB, log event.Log) *inspect.Analyzer {
 	t.Helper()
 	for _, process := range log.ListProcesses() {
-		process.Script.Descriptors = []event.Inherited{{Descriptor: 1, Mode: unix.S_IFCHR}, {Descriptor: 2, Mode: unix.S_IFCHR}}
+		stdin := slices.DeleteFunc(process.Script.Descriptors, func(open event.Inherited) bool { return open.Descriptor != unix.Stdin })
+		process.Script.Descriptors = append(stdin, []event.Inherited{{Descriptor: 1, Mode: unix.S_IFCHR}, {Descriptor: 2, Mode: unix.S_IFCHR}}...)
 	}
 	index := RequireValue(causal.Open(t.Context(), log, causal.Options{}))
 	t.Cleanup(func() {

@@ -255,7 +255,7 @@ func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.T
 }
 
 // reportsLaterCheck reports whether call did not find the file target, and the message has that error only for another path, which
-// the process checked afterwards.
+// the process checked afterwards. That path must be in quotes, since a bare word may be prose or part of another name.
 func (d *FailureDetector) reportsLaterCheck(source *graph.Trace, call graph.FailedCall, target string) bool {
 	if call.Errno != unix.ENOENT || call.Description.IsSocket() || !graph.QuotesErrno(d.Failure.Full, unix.ENOENT) {
 		return false
@@ -263,9 +263,10 @@ func (d *FailureDetector) reportsLaterCheck(source *graph.Trace, call graph.Fail
 	return slices.ContainsFunc(source.FailedChecks, func(check graph.FailedCheck) bool {
 		// A missing directory is the same fault as a missing path in it, and one file can have a relative and an absolute path.
 		checked, missing := "/"+strings.Trim(path.Clean(check.Path), "/")+"/", "/"+strings.Trim(path.Clean(target), "/")+"/"
+		quotedPath := "'" + check.Path + "'"
 		return check.AccessNumber >= call.AccessNumber && !strings.Contains(checked, missing) && !strings.Contains(missing, checked) &&
-			graph.ContainsWord(d.Failure.Full, check.Path) &&
-			!graph.ContainsWord(strings.ReplaceAll(d.Failure.Full, check.Path, " "), path.Base(target))
+			strings.Contains(d.Failure.Full, quotedPath) &&
+			!graph.ContainsWord(strings.ReplaceAll(d.Failure.Full, quotedPath, " "), path.Base(target))
 	})
 }
 

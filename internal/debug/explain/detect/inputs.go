@@ -77,9 +77,17 @@ func (d *FailureDetector) findPoll(ctx context.Context, read *graph.Operation, i
 		isLast && isWait && (different == nil || d.SaysTimeout() || !d.hadResultBefore(read.Request, different)))
 	if isLast && !d.SaysTimeout() && d.ListPollAttemptsUntil(d.Failure.Time) != nil {
 		// Only a signal that no attempt and no complete pause follows can have ended the loop.
-		start := d.findLastPauseEnd(read.Request)
-		radius := d.Failure.Time.Sub(start) / 2
-		if signal := d.FindUnknownSignal(ctx, read.ID.Process, start.Add(radius), radius+graph.TimeTolerance); signal != 0 {
+		findSignal := func(includesFutexWaits bool) unix.Signal {
+			start := d.findLastPauseEnd(read.Request, includesFutexWaits)
+			radius := d.Failure.Time.Sub(start) / 2
+			return d.FindUnknownSignal(ctx, read.ID.Process, start.Add(radius), radius+graph.TimeTolerance)
+		}
+		// A loop also resumes its futex wait if the handler only sets a stop flag. Only SIGHUP commonly requests a reload instead.
+		signal := findSignal(false)
+		if signal == unix.SIGHUP {
+			signal = findSignal(true)
+		}
+		if signal != 0 {
 			found.Kind = finding.Killed
 			addUnknownSignal(found, signal)
 		}
@@ -89,13 +97,13 @@ func (d *FailureDetector) findPoll(ctx context.Context, read *graph.Operation, i
 
 // findLastPauseEnd returns the end of the last uninterrupted wait of the failed process or the thread of attempt that lies between
 // attempt and the failure. Without one it returns the time of attempt.
-func (d *FailureDetector) findLastPauseEnd(attempt *graph.Request) time.Time {
+func (d *FailureDetector) findLastPauseEnd(attempt *graph.Request, includesFutexWaits bool) time.Time {
 	end := attempt.SendTime
 	for _, processIndex := range []int{attempt.ID.Process, d.Failure.ID.Process} {
 		// An expired futex wait is a pause only in a thread that had one before attempt. Otherwise it may be a join during clean-up.
 		hasFutexPause := false
 		for _, block := range d.GetTimeline(processIndex).Blocks {
-			isFutexPause := block.IsExpired && (processIndex == attempt.ID.Process && block.Thread == attempt.Thread ||
+			isFutexPause := includesFutexWaits && block.IsExpired && (processIndex == attempt.ID.Process && block.Thread == attempt.Thread ||
 				processIndex != attempt.ID.Process && block.Thread == 0)
 			hasFutexPause = hasFutexPause || isFutexPause && !block.End.After(attempt.SendTime)
 			isComplete := isFutexPause && hasFutexPause || !block.IsUnfinished && block.Record != nil && block.Record.GetErrno() != unix.EINTR

@@ -72,11 +72,16 @@ func (t *Tester) findStatusSource(ctx context.Context, child int) int {
 	return child
 }
 
-// hasCapturedOutput reports whether the script may have expected a result from child. If the parent raised an exception with no
+// getInterpreterErrorPattern matches an exception that Python raises by itself. Any other may come from a check that expects a nonzero
+// exit status, which also fails in a trial with the status 0.
+var getInterpreterErrorPattern = graph.CompileLazily(`^(?:Attribute|Index|Key|Name|Type|UnboundLocal|ZeroDivision)Error\b`)
+
+// hasCapturedOutput reports whether the script may have expected a result from child. If the parent got an interpreter error with no
 // input after wait, the handles that child closed up to its execve, such as the pipe for the errno, do not count.
 func (t *Tester) hasCapturedOutput(ctx context.Context, child int, wait causal.AccessID) bool {
 	var execTime time.Time
-	if traceback := t.Failure.TracebackAccesses[wait.Process]; traceback > wait.Number && !t.hasInputBetween(ctx, wait, traceback) {
+	if traceback := t.Failure.TracebackAccesses[wait.Process]; traceback > wait.Number &&
+		getInterpreterErrorPattern().MatchString(t.Failure.Summary) && !t.hasInputBetween(ctx, wait, traceback) {
 		t.KeepReadError(t.VisitRecords(ctx, child, func(record *inspect.Record) (bool, error) {
 			if record.Access != nil && record.Access.Exit != nil && record.GetCall().IsExec() && record.GetErrno() == 0 {
 				execTime = record.GetTime()

@@ -14,6 +14,8 @@ import (
 type timelineCache struct {
 	read      func(processIndexes []int) []*inspect.Timeline
 	byProcess map[int]*inspect.Timeline
+	// visitRecords is Reader.VisitRecords with the context of read.
+	visitRecords func(processIndex int, visit func(*inspect.Record) (bool, error)) error
 	// eventCount is the size of the processes that were read.
 	eventCount uint64
 }
@@ -30,6 +32,8 @@ func (g *Graph) EnableTimelines(ctx context.Context, until time.Time) {
 		})
 		g.KeepReadError(err)
 		return timelines
+	}, visitRecords: func(processIndex int, visit func(*inspect.Record) (bool, error)) error {
+		return g.VisitRecords(ctx, processIndex, visit)
 	}}
 }
 

@@ -366,9 +366,6 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 		}); index >= 0 {
 			return sources[index]
 		}
-		if child := g.findForegroundChild(waited, sources, instant); child >= 0 {
-			return child
-		}
 	case waited.Awaited != nil && !waited.Awaited.IsOutput &&
 		(len(waited.Awaited.LastPayload) == 0 || !waited.Awaited.Description.IsTerminalMaster):
 		for _, end := range g.ListOtherEnds(waited.Awaited.Handle, instant) {
@@ -383,7 +380,24 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 		_, end := g.GetLifetime(index)
 		return end.Sub(waited.End).Abs()
 	}
-	return slices.MinFunc(sources, func(first, second int) int { return cmp.Compare(getDelay(first), getDelay(second)) })
+	nearest := slices.MinFunc(sources, func(first, second int) int { return cmp.Compare(getDelay(first), getDelay(second)) })
+	// A watchdog ends with the wait because it interrupted that wait.
+	if waited.HasBlock(inspect.BlockOnChild) {
+		if child := g.findForegroundChild(waited, sources, instant); child >= 0 && g.hasSignaledWaiter(nearest, waited) {
+			return child
+		}
+	}
+	return nearest
+}
+
+// hasSignaledWaiter reports whether sender sent a signal to the PID of the process of waited after that wait began.
+func (g *Graph) hasSignaledWaiter(sender int, waited *Wait) (isSent bool) {
+	g.KeepReadError(g.timelines.visitRecords(sender, func(record *inspect.Record) (bool, error) {
+		isSent = getSentSignal(record) != 0 && record.GetCall() == unix.SYS_KILL && record.GetTime().After(waited.Start) &&
+			int32(record.Access.Entry.Arguments[0]) == int32(g.Processes[waited.Process].PID)
+		return !isSent, nil
+	}))
+	return isSent
 }
 
 // findForegroundChild returns the one of children for which an interrupted wait4 of a shell was, or -1 if that is not known. A shell

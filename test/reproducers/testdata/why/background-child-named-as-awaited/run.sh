@@ -6,19 +6,26 @@ start_redis
 cat >script.sh <<'EOF'
 run_watchdog() {
 	read -r _ <blocked
+	exec 3>running
 	sleep 1
 	kill $$
 }
 if [ "$CONTROL" = 0 ]; then run_watchdog & else (run_watchdog &); fi
-redis-cli -p "$1" blpop jobs 5
+redis-cli -p "$1" blpop jobs 0
 echo finished
 EOF
-mkfifo blocked
+mkfifo blocked running
 CONTROL=$CONTROL record_script run main bash script.sh "$redis_port" &
 script_pid=$!
-for _ in $(seq 200); do redis-cli -p "$redis_port" info clients | grep -q '^blocked_clients:1' && break; sleep 0.1; done
+until redis-cli -p "$redis_port" info clients | grep -q '^blocked_clients:1'; do
+	kill -0 "$script_pid" || fail_setup "the script ended before its BLPOP"
+	sleep 0.1
+done
 echo >blocked
+cat running # returns when the watchdog has exited
 wait "$script_pid" && fail_setup "the script passed"
+sleep 4 # the minimum time by which the foreground command outlives the watchdog
+redis-cli -p "$redis_port" lpush jobs job >/dev/null
 for _ in $(seq 100); do "$REPRISE" ps run --json | grep -qv '"gap_count":0' || break; sleep 0.1; done
 "$REPRISE" why run --experiment-timeout 20s >why.out || fail_setup "reprise why"
 cat why.out

@@ -2,30 +2,44 @@
 import os
 import signal
 import subprocess
-import time
 
-from harness import IS_CONTROL, PYTHON, Workspace, check_setup, run_scenario
+from harness import IS_CONTROL, PYTHON, Workspace, check_setup, run_scenario, wait_until
 
 SOURCE = """import os, signal, sys, threading, redis
-signal.signal(signal.SIGHUP, lambda *_: None)
+def handle_signal(*_):
+    raise InterruptedError
+signal.signal(signal.SIGHUP, handle_signal)
+lock = threading.Lock()  # Event.wait acquires such a lock, but a new one in each call.
+lock.acquire()
 client = redis.Redis(host="127.0.0.1", port=int(sys.argv[1]))
 for attempt in range(4):
     if client.get("ready"):
         break
-    if attempt == 3:
+    if attempt < 3 or sys.argv[2] == "control":
+        threading.Event().wait(2)
+        continue
+    # The last pause lasts until the signal, and is then resumed with the usual timeout.
+    try:
         print(os.getpid(), flush=True)
-    threading.Event().wait(2)
+        lock.acquire(timeout=600)
+    except InterruptedError:
+        lock.acquire(timeout=2)
 else:
     sys.exit("not ready")
 """
 
 
+def is_in_pause(process_id: int) -> bool:
+    with open(f"/proc/{process_id}/wchan") as wait_channel:
+        return "futex" in wait_channel.read()
+
+
 def check_scenario(workspace: Workspace) -> tuple:
-    command = [PYTHON, workspace.write_file("job.py", SOURCE), str(workspace.start_redis())]
+    command = [PYTHON, workspace.write_file("job.py", SOURCE), str(workspace.start_redis()), "control" if IS_CONTROL else "signal"]
     job = workspace.start_process([workspace.binary, "record", "--required", "--run", "poll", "--name", "job", "--", *command], stdout=subprocess.PIPE)
-    process_id = int(job.stdout.readline())
     if not IS_CONTROL:
-        time.sleep(0.5)  # the signal must arrive inside the last pause of 2 s
+        process_id = int(job.stdout.readline())
+        wait_until(lambda: is_in_pause(process_id), "the last pause")
         os.kill(process_id, signal.SIGHUP)
     check_setup(job.wait(60) == 1, "job did not exit with 1")
     cause = workspace.read_json("why", "poll", "--stacks=false")[0]["cause"] or {}
