@@ -177,7 +177,6 @@ bool is_exec_excluded(const char *path, uint64_t argv) {
 
 static void exclude_process(struct record_thread *thread, int gap_reason) {
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(gap_reason), 0);
-  STORE(thread->process->chunk->has_default_actions, UNRECORDED_PROGRAM);
   thread->process->is_excluded = true;
   thread->process->private_chunk.pid = thread->process->chunk->pid;
   attach_chunk(thread->process, &thread->process->private_chunk);

@@ -331,10 +331,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
     return plan.is_trapped ? plan.number : result;
   wait_for_sent_files();
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
-  uint32_t previous = EXCHANGE(thread->process->chunk->has_default_actions, UNRECORDED_PROGRAM);
   if (plan.is_linkable && IS_PERMITTED(HELPERS) && !has_foreign_root && is_launcher_current())
     execute_launcher(thread, path, arguments);
-  result = invoke_unrecorded_exec(thread, call->number, call->arguments);
-  STORE(thread->process->chunk->has_default_actions, previous);
-  return result;
+  return invoke_unrecorded_exec(thread, call->number, call->arguments);
 }

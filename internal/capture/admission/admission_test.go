@@ -2,6 +2,7 @@ package admission
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording"
+	"reprise/testbed/knownissue"
 )
 
 // readRefusals omits a file that is incomplete.
@@ -107,4 +110,33 @@ func TestAbridgedCommandLinesDifferIfTheirOmittedPartsDo(t *testing.T) {
 	if drain == abridgeCommand("netctl", devices, "--verify") || drain == abridgeCommand("netctl", devices+"router", "--drain") {
 		t.Error("two different command lines are equal after abridgeScript")
 	}
+}
+
+func TestArgumentsThatAreNotUTF8DifferInJSON(t *testing.T) {
+	encodeArgument := func(argument string) string {
+		argv := []string{"deploy", argument}
+		encoded, err := json.Marshal(abridgeScript(event.Script{Argv: argv}).Argv)
+		if err != nil || argv[1] != argument {
+			t.Fatalf("for %q, the error is %v and the caller's argument is %q", argument, err, argv[1])
+		}
+		return string(encoded)
+	}
+	if first, second := encodeArgument("site-\xe4"), encodeArgument("site-\xf6"); first == second {
+		t.Errorf("two different arguments are both encoded as %s", first)
+	}
+	if actual, expected := encodeArgument("site-\u00e4\ufffd"), "[\"deploy\",\"site-\u00e4\ufffd\"]"; actual != expected {
+		t.Errorf("a valid argument is encoded as %s, expected %s", actual, expected)
+	}
+}
+
+func TestAbridgedCommandLinesThatDifferInADateHaveOnePattern(t *testing.T) {
+	getPattern := func(date string) recording.ScriptKey {
+		argv := abridgeScript(event.Script{Argv: []string{"report", strings.Repeat("switch ", maxArgvSize), date}}).Argv
+		return recording.ScriptKey{Command: strings.Join(argv, "\x00")}.GetPattern()
+	}
+	var err error
+	if getPattern("2027-01-30") != getPattern("2027-01-31") {
+		err = errors.New("the patterns differ")
+	}
+	knownissue.ExpectFailure(t, "long-dated-command-line-expires-late", "the patterns differ", err)
 }

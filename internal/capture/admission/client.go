@@ -10,8 +10,10 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -104,10 +106,31 @@ func IdentifyScript(script *event.Script) {
 	}
 }
 
+// replaceInvalidBytes maps each byte of text that is not UTF-8 to its own private-use character. JSON would map all of them to U+FFFD.
+func replaceInvalidBytes(text string) string {
+	const privateUseBase = 0xf700
+	if utf8.ValidString(text) {
+		return text
+	}
+	var replaced []byte
+	for text != "" {
+		character, size := utf8.DecodeRuneInString(text)
+		if character == utf8.RuneError && size == 1 {
+			character = privateUseBase + rune(text[0])
+		}
+		replaced, text = utf8.AppendRune(replaced, character), text[size:]
+	}
+	return string(replaced)
+}
+
 // abridgeScript keeps a long command line within MaxMessageSize. The script's first access holds all of it.
 // It appends a hash of the omitted part, since retention takes equal command lines for repetitions.
 func abridgeScript(script event.Script) event.Script {
 	const quotingSize = 3
+	script.Argv = slices.Clone(script.Argv)
+	for index, argument := range script.Argv {
+		script.Argv[index] = replaceInvalidBytes(argument)
+	}
 	size := 0
 	for index, argument := range script.Argv {
 		if size+len(argument) > maxArgvSize {

@@ -139,9 +139,6 @@ const (
 // NoRecord is the FirstRecordOffset of a chunk in which no record has started.
 const NoRecord = 0xffffffff
 
-// UnrecordedProgram is the HasDefaultActions of a process after a CallUnrecordedExec, which an overflow may have dropped.
-const UnrecordedProgram = 2
-
 // ChunkHeader starts each chunk. Offsets are relative to the end of ChunkHeaderSize.
 type ChunkHeader struct {
 	State uint32

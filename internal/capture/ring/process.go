@@ -238,10 +238,6 @@ func (p *Process) readExitedTail() *event.Event {
 			Detail: "the script was admitted, but its recording never started"}, 1))
 	case p.live.exitStatus != event.UnknownStatus:
 		return p.deliverEnd(int64(p.live.exitStatus))
-	case p.observedStatus == event.UnknownStatus && p.live.isUnrecorded && p.live.droppedCount != 0 && p.delivered.EventCount == eventCount:
-		// After an exact gap, an end without a status would count as a kill.
-		return p.deliverSynthetic(event.NewGapEvent(event.Gap{Kind: event.GapOverflow, FirstAccess: p.delivered.AccessCount + 1,
-			AccessCount: event.UnknownCount, Detail: "the process started an unrecorded program while the ring was full"}, 1))
 	case p.observedStatus == event.UnknownStatus && !p.isUnrecorded && !p.live.hasDefaultActions && !hasOverflowed && p.parsed.EventCount != 0:
 		return p.deliverEnd(int64(unix.SIGKILL)) // the shim records every other way to end
 	default:

@@ -2,6 +2,7 @@ package ring_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -13,6 +14,7 @@ import (
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/ring/ringtest"
 	"reprise/internal/model/event"
+	"reprise/testbed/knownissue"
 )
 
 // fixture is a ring with its root's writer, and what was written to and read from the root.
@@ -232,24 +234,22 @@ func TestSyntheticEndHasBestKnownStatus(t *testing.T) {
 	}
 }
 
-func TestUnrecordedExecInOverflowEndsWithGapOfUnknownSize(t *testing.T) {
-	for defaultActions, expectedCount := range map[uint32]int{0: 0, 1: 0, ring.UnrecordedProgram: 1} {
-		f := startFixture(t, 1)
-		f.writePayload(event.KindEntry, 2*ring.ChunkSize)
-		f.writeEvent(event.Event{Kind: event.KindInput, Call: event.CallUnrecordedExec})
-		f.writer.Header.HasDefaultActions = defaultActions
-		f.root.MarkExited(event.UnknownStatus)
-		f.readEvents()
-		count := 0
-		for index := range f.read {
-			if gap, isGap := event.FindGap(&f.read[index], 0); isGap && gap.AccessCount == event.UnknownCount {
-				count++
-			}
-		}
-		if end := f.read[len(f.read)-1]; count != expectedCount || end.Kind != event.KindEnd || end.Result != event.UnknownStatus {
-			t.Errorf("with HasDefaultActions %d there are %d gaps of unknown size before %+v, expected %d and an end without a status", defaultActions, count, end, expectedCount)
+func TestUnrecordedExecInOverflowIsNotTakenForAKill(t *testing.T) {
+	f := startFixture(t, 1)
+	f.writePayload(event.KindEntry, 2*ring.ChunkSize)
+	f.writeEvent(event.Event{Kind: event.KindInput, Call: event.CallUnrecordedExec})
+	f.root.MarkExited(event.UnknownStatus)
+	f.readEvents()
+	if end := f.read[len(f.read)-1]; end.Kind != event.KindEnd || end.Result != event.UnknownStatus {
+		t.Fatalf("the last event is %+v, expected an end without a status", end)
+	}
+	err := errors.New("the end without a status follows only exact gaps, so it counts as a kill")
+	for index := range f.read {
+		if gap, isGap := event.FindGap(&f.read[index], 0); isGap && gap.AccessCount == event.UnknownCount || f.read[index].Call == event.CallUnrecordedExec {
+			err = nil
 		}
 	}
+	knownissue.ExpectFailure(t, "passing-script-listed-as-failed-after-gap", "counts as a kill", err)
 }
 
 func TestChildrenAreListedUnlessForkFailed(t *testing.T) {

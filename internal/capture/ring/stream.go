@@ -38,7 +38,6 @@ type retiredChunk struct {
 type chunkState struct {
 	state, committed, firstRecordOffset uint32
 	isAfterOverflow, hasDefaultActions  bool
-	isUnrecorded                        bool
 	first, counts                       Position
 	droppedCount                        uint64
 	exitStatus                          int32
@@ -134,8 +133,7 @@ func (p *Process) loadChunkState() {
 	live.first = Position{header.FirstEventIndex, header.FirstAccessCount}
 	live.counts = Position{atomic.LoadUint64(&header.EventCount), atomic.LoadUint64(&header.AccessCount)}
 	live.exitStatus = atomic.LoadInt32(&header.ExitStatus)
-	defaultActions := atomic.LoadUint32(&header.HasDefaultActions)
-	live.hasDefaultActions, live.isUnrecorded = defaultActions != 0, defaultActions == UnrecordedProgram
+	live.hasDefaultActions = atomic.LoadUint32(&header.HasDefaultActions) != 0
 	if p.PID == 0 {
 		p.PID = atomic.LoadUint32(&header.PID)
 	}

@@ -53,6 +53,8 @@ var (
 	// These are the directories of programs and libraries in /usr and /usr/local, and in the share directory of each.
 	codeDirectories       = []string{"bin", "sbin", "games", "include", "lib", "lib32", "lib64", "libx32", "libexec"}
 	sharedCodeDirectories = []string{"java", "locale", "locale-langpack", "nodejs", "perl", "perl5", "python", "python3", "terminfo", "zoneinfo"}
+	// TLS libraries, git and others list these as they start, and ResolveRelativePaths takes a listed directory for that of a relative write.
+	systemListingPrefixes = []string{"/etc/ssl/certs", "/usr/share/"}
 	// Neither reads nor writes of these count.
 	privatePrefixes = []string{"/dev/null", "/dev/zero", "/dev/pts/", "/dev/ptmx", "/dev/std", "/dev/fd/", "/dev/urandom", "/dev/random"}
 )
@@ -101,7 +103,8 @@ func newFileUse(name string, flags Use) (use Use, isCounted bool) {
 	matches := func(test func(string, string) bool, patterns []string) bool {
 		return slices.ContainsFunc(patterns, func(pattern string) bool { return test(name, pattern) })
 	}
-	isSystem := matches(strings.HasPrefix, systemPrefixes) || isInstalledCode(name) || isPythonLibrary(name)
+	isSystem := matches(strings.HasPrefix, systemPrefixes) || isInstalledCode(name) || isPythonLibrary(name) ||
+		flags.isListing() && matches(strings.HasPrefix, systemListingPrefixes)
 	isCode := flags&flagWrite == 0 && (isSystem || matches(strings.HasSuffix, codeSuffixes) || matches(strings.Contains, codeParts))
 	if name == "" || name == "/dev/tty" || isCode || matches(strings.HasPrefix, privatePrefixes) || strings.Contains(name, "__pycache__") {
 		return 0, false

@@ -173,3 +173,17 @@ func TestEphemeralPortOfAServerIsBound(t *testing.T) {
 		}
 	}
 }
+
+func TestListingOfSystemDataDoesNotConflictWithARelativeWrite(t *testing.T) {
+	for directory, expected := range map[string]bool{
+		"/etc/ssl/certs": false, "/etc/ssl/certs/": false, "/usr/share/git-core/templates": false, "/etc/ssl/private": true, "/usr/src/app/outbox": true,
+	} {
+		listDirectory := func() *eventtest.Process {
+			return newProcess().OpenFile(3, directory, unix.O_RDONLY|unix.O_DIRECTORY).AddInput(unix.SYS_GETDENTS64, 0, nil, 3)
+		}
+		writerUses := ResolveRelativePaths(collectUses(listDirectory().OpenFile(4, "out", unix.O_WRONLY|unix.O_CREAT)))
+		if actual := hasConflict(collectUses(listDirectory()), writerUses); actual != expected {
+			t.Errorf("for two listings of %s and a relative write, hasConflict is %t, expected %t", directory, actual, expected)
+		}
+	}
+}

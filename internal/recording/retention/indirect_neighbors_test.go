@@ -3,6 +3,7 @@ package retention
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/testbed/knownissue"
 )
 
@@ -115,4 +117,74 @@ func TestRunThatStartsDuringAnOutageIsKeptForALostScript(t *testing.T) {
 		err = errors.New("the neighbor has expired")
 	}
 	knownissue.ExpectFailure(t, "long-outage-expires-later-neighbor", "the neighbor has expired", err)
+}
+
+func TestLostScriptKeepsABoundedNumberOfUnrelatedRuns(t *testing.T) {
+	f := startFixture(t)
+	f.usesSpareSpace = true
+	f.saveLostScript("lost", "10.0.0.9:6379")
+	for index := range maxNeighborCount + 3 {
+		f.saveScript(fmt.Sprint("unrelated", index), "job", 0, time.Second)
+	}
+	f.expireRuns()
+	requireEqual(t, "run count", len(f.listRunNames(f.newCatalog(), recording.Filter{})), maxNeighborCount+1)
+}
+
+// saveDatedJob saves five starts with dated names. The first overlaps the tail of saveLostScript.
+func (f *fixture) saveDatedJob(run string, peers ...string) {
+	const interval = testRetention / 2
+	for index := range 5 {
+		f.saveScript(run, fmt.Sprint("backup-2027-01-0", index+1), 0, time.Second+time.Duration(index)*interval, peers...)
+		f.advanceClocks(interval)
+	}
+}
+
+func TestLostScriptDoesNotStopTheExpiryOfADatedJob(t *testing.T) {
+	for name, repetitionCount := range map[string]int{"only dated names": 0, "also a repeated name": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.saveLostScript("lost", "10.0.0.9:6379")
+			f.saveDatedJob("backup")
+			for range repetitionCount {
+				f.saveScript("backup", "check", 0, 5*testRetention/2)
+			}
+			f.runMaintenance()
+			if scripts := f.listScripts(f.newCatalog(), "backup"); slices.Contains(scripts, "backup-2027-01-02") {
+				t.Errorf("scripts is %v, expected backup-2027-01-02 to have expired", scripts)
+			}
+		})
+	}
+}
+
+func TestNeighborWithDatedNamesIsKeptForALostScript(t *testing.T) {
+	f := startFixture(t)
+	f.saveLostScript("lost", "10.0.0.9:6379")
+	f.saveDatedJob("neighbor", "10.0.0.9:6379")
+	f.expireRuns()
+	var err error
+	if !slices.Contains(f.listRunNames(f.newCatalog(), recording.Filter{}), "neighbor") {
+		err = errors.New("the neighbor has expired")
+	}
+	knownissue.ExpectFailure(t, "lost-script-expires-dated-neighbor", "the neighbor has expired", err)
+}
+
+func TestNeighborOfALostScriptIsKeptWhileItsBacklogArrives(t *testing.T) {
+	f := startFixture(t)
+	f.saveLostScript("lost", "10.0.0.9:6379")
+	f.saveScript("neighbor", "job", 0, time.Second, "10.0.0.9:6379")
+	f.expireRuns()
+	f.getListedStatus("neighbor") // a listing saves holds
+	lost, neighbor := f.getListedStatus("lost").RunStatus, f.getListedStatus("neighbor").RunStatus
+	isKept := func() bool {
+		_, isSelected := policy{testRetention}.findNeighbors([]related.Entry{{RunStatus: &lost}, {RunStatus: &neighbor}})["neighbor"]
+		return isSelected || len(neighbor.Holds) > 0
+	}
+	requireEqual(t, "isKept while the script is lost", isKept(), true)
+	// This is the status after each late segment. A real segment gives it for only 5 seconds, so the test would depend on timing.
+	lost.IsRunning, lost.HasLostHost, lost.LostEnds = true, false, nil
+	var err error
+	if !isKept() {
+		err = errors.New("nothing keeps the neighbor")
+	}
+	knownissue.ExpectFailure(t, "slow-backlog-expires-neighbor-of-lost-script", "nothing keeps the neighbor", err)
 }

@@ -71,9 +71,11 @@ func (i *index) listOverlappingFailures(intervals ...recording.Interval) (names 
 // visitRelatedFailures visits each failure of which a run is a candidate, with the keys that they share.
 func (i *index) visitRelatedFailures(known *entry, visit func(f *rankedFailure, keys []string)) {
 	run := known.getSubject()
+	// Any failure keeps all starts of such a run, even later ones (see mayExpire), which a lost tail does not justify.
+	hasDatedNames := !known.Status.HasRepeatedScript && i.hasRepetitions(&known.Status.Summary)
 	for _, name := range i.listOverlappingFailures(run.ListLifetimes()...) {
 		for _, f := range i.loadFailures(name, known.SubjectTime) {
-			if keys := f.MatchEntry(run); len(keys) > 0 && f.isCandidate(run) {
+			if keys := f.MatchEntry(run); len(keys) > 0 && f.isCandidate(run) && (!f.isLostTail || !hasDatedNames) {
 				visit(f, keys)
 			}
 		}
@@ -97,12 +99,13 @@ func (i *index) findRetainingFailures(known *entry) (failures []*failure) {
 
 // findSurplusFailures returns, while the stores have spare space, all failures that a run is related to, whatever its rank. Only the hosts'
 // clocks count, since all runs have the same age after a restore. Nothing watches such a failure: the slow scan releases its runs gradually.
+// A lost tail matches every run, so it keeps only its neighbors.
 func (m *Maintainer) findSurplusFailures(current *index, known *entry) (failures []*failure) {
 	if m.isSpaceLow.Load() {
 		return nil
 	}
 	current.visitRelatedFailures(known, func(f *rankedFailure, _ []string) {
-		if f.IgnoresClockOffsets && f.owner.IsFailed() {
+		if f.IgnoresClockOffsets && !f.isLostTail && f.owner.IsFailed() {
 			failures = append(failures, f.failure)
 		}
 	})

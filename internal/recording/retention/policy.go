@@ -86,8 +86,9 @@ func (p policy) selectExpired(starts []start, deadline time.Time, failures []*fa
 	var roots []start
 	isMarked := make([]bool, len(starts))
 	for index, next := range starts {
-		isRoot := !next.IsClean() || next.isCovered || slices.ContainsFunc(failures, next.isNeededBy)
-		isMarked[index] = isRoot || !next.savedTime.Before(deadline)
+		// A lost tail makes no root: it matches unrelated runs, and with a root no start with a dated name expires.
+		isRoot := !next.IsClean() || next.isCovered || slices.ContainsFunc(failures, func(f *failure) bool { return !f.isLostTail && next.isNeededBy(f) })
+		isMarked[index] = isRoot || !next.savedTime.Before(deadline) || slices.ContainsFunc(failures, next.isNeededBy)
 		if isRoot {
 			roots = append(roots, next)
 		}

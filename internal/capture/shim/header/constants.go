@@ -206,7 +206,6 @@ var constants = []constant{
 	{"EXCLUSION_SLOT_SIZE", ring.ExclusionSlotSize},
 	{"EXCLUSION_SLOT_OFFSET", ring.ExclusionSlotOffset},
 	{"SOURCED_EXCLUDED_SCRIPT", event.SourcedExcludedScript},
-	{"UNRECORDED_PROGRAM", ring.UnrecordedProgram},
 	{"OUTPUT_FREE", ring.OutputFree},
 	{"OUTPUT_HELD", ring.OutputHeld},
 	{"OUTPUT_CONTENDED", ring.OutputContended},
