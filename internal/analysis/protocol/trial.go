@@ -76,6 +76,7 @@ const (
 	AssignsVariable  // a user variable of MySQL, which no rollback restores
 	// UpdatesVariable means that it also reads the variable's previous value, so that a second execution has another result.
 	UpdatesVariable
+	ReadsVariable // the value that any user variable had before the statement
 )
 
 // HasAny reports whether c and others have an element in common.

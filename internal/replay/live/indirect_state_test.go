@@ -59,6 +59,13 @@ func TestIndirectChoiceOrOrderLeavesTheStateUndecided(t *testing.T) {
 		members + "redis.call('SET', KEYS[1], #names)":                                                false,
 		members + "table.sort(names); redis.call('RPUSH', KEYS[1], names[1])":                         false,
 		members + "for index = 1, #names do redis.call('SADD', KEYS[1], names[index]) end":            false,
+		members + "if next(names) ~= nil then redis.call('DEL', unpack(names)) end":                   false,
+		members + "if names[1] then redis.call('DEL', unpack(names)) end":                             false,
+		members + "if names[1] then redis.call('DEL', names[1]) end":                                  true,
+		members + "for index = 1, table.getn(names), 1 do redis.call('DEL', names[index]) end":        false,
+		members + "for index = 1, table.getn(names) / 2 do redis.call('DEL', names[index]) end":       true,
+		"--[[ atomically ]] " + loop + "redis.call('SET', KEYS[1], ARGV[1]) end":                      false,
+		alias + "local job = {time = 5}; " + loop + "invoke('SET', KEYS[1], job['time']) end":         false,
 		loop + "redis.call('RPUSH', KEYS[1], name) end":                                               true,
 		loop + "redis.call('DEL', name); break end":                                                   true,
 		loop + "redis.call('DEL', name) end":                                                          false,
@@ -214,4 +221,49 @@ func TestKeyThatExpiredBeforeTheLastNotificationIsDeleted(t *testing.T) {
 		requireNoError(t, checkStatus(t, scratch, log, replay.StatusReproduced))
 		scratch.requireOutput(t, "EXISTS lock", expected)
 	}
+}
+
+func TestScriptFailsAtAnInvalidConditionalExpire(t *testing.T) {
+	scratch := startRedis(t)
+	for arguments, expected := range map[string]string{"150.5, 'GT'": "table", "500, 'GT', 'NX'": "table", "500, 'GT', 'XX'": "1", "'500', 'GT'": "1", "500, 'LT'": "0"} {
+		source := "local result = redis.pcall('EXPIRE', KEYS[1], " + arguments + "); return type(result) == 'table' and 'table' or tostring(result)"
+		log := newCommandLog(timedCommand{1000, "SET lease a EX 100", "+OK"}, timedCommand{1001, formatScript(source, "1 lease"), encodeBulk(expected)})
+		if err := checkStatus(t, scratch, log, replay.StatusReproduced); err != nil {
+			t.Errorf("%s: %v", arguments, err)
+		}
+	}
+}
+
+func TestForbiddenKeysDoNotStopTheExpiryOfOthers(t *testing.T) {
+	var commands []timedCommand
+	for index := range 200 { // the keys are examined in a random order
+		commands = append(commands, timedCommand{index, fmt.Sprintf("SET web:%d 1 EX 9000", index), "+OK"})
+	}
+	const source = "local function count_keys() return redis.call('EXISTS', 'app:lock') end; return count_keys()"
+	commands = append(commands, timedCommand{997, "ACL SETUSER app on >secret ~app:* +@all", "+OK"}, timedCommand{998, "AUTH app secret", "+OK"},
+		timedCommand{999, "ACL SETUSER default -eval", "+OK"}, timedCommand{1000, "SET app:lock 1 EX 100", "+OK"}, timedCommand{1200, formatScript(source, "0"), ":0"})
+	requireNoError(t, checkStatus(t, startRedis(t), newCommandLog(commands...), replay.StatusReproduced))
+}
+
+// The SET takes effect just before its reply, as behind a BLPOP in a pipeline.
+func TestScriptFindsTheKeyOfADelayedSet(t *testing.T) {
+	const source = "local function count_keys() return redis.call('EXISTS', 'lease') end; return count_keys()"
+	log := eventtest.NewLog()
+	client := addClient(log, "client")
+	client.SendPayload(socketDescriptor, encodeCommand("SET lease 1 EX 100")).SetInterval(1000*time.Second, 1000*time.Second+1)
+	client.ReceivePayload(socketDescriptor, "+OK\r\n").SetInterval(1001*time.Second, 1150*time.Second)
+	addTimedArguments(client, 1151, []string{"EVAL", source, "0"}, ":1")
+	knownissue.ExpectFailure(t, "live-delayed-set-expires-before-script", "-> 0 (from the scratch service)", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
+}
+
+func TestScriptThatDeletesAllMembersAndPushesAConstant(t *testing.T) {
+	script := formatScript("for _, name in ipairs(redis.call('SMEMBERS', 'pool')) do redis.call('DEL', name) end; redis.call('RPUSH', KEYS[1], 'purged'); return 1", "1 log")
+	log := newCommandLog(timedCommand{1000, "SADD pool a b", ":2"}, timedCommand{1001, script, ":1"})
+	knownissue.ExpectFailure(t, "live-lua-delete-all-is-undecided", "status undecided", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
+}
+
+func TestScriptPublishesToAnotherChannelThanAClosedSubscriber(t *testing.T) {
+	const source = "for _, id in ipairs(redis.call('LRANGE', KEYS[1], 0, -1)) do redis.call('INCR', id) end; local count = redis.call('PUBLISH', 'other', 1); return 1"
+	log := newPublisherLog(source, ":1", "", 1005*time.Second)
+	knownissue.ExpectFailure(t, "live-unrelated-publish-is-undecided", "status undecided", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
 }

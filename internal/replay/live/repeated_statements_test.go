@@ -1,6 +1,7 @@
 package live
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -51,4 +52,34 @@ func getDivergence(t *testing.T, options Options) error {
 		return result.Divergence
 	}
 	return nil
+}
+
+// recordSnapshotAmongUpdates has a transaction whose first query overlaps 80 updates. Only its last query shows that the snapshot follows the 40th.
+func recordSnapshotAmongUpdates(t *testing.T, server *sqltest.Server, lastStatements ...string) *eventtest.Log {
+	server.Connect(t).RequireStatement("CREATE TABLE other (id int PRIMARY KEY)")
+	statements := []timedStatement{{text: "SET @row = 0", start: 1, end: 2}, {text: "BEGIN", start: 3, end: 4}}
+	for index := range 80 {
+		if index == 40 {
+			statements = append(statements, timedStatement{text: "SELECT count(*) FROM other", start: 5, end: 300})
+		}
+		statements = append(statements, timedStatement{client: 1, text: fmt.Sprintf("UPDATE ports SET vlan = %d WHERE id = 1", 100+index), start: 10 + 2*index, end: 11 + 2*index})
+	}
+	for index, text := range append(lastStatements, "COMMIT") {
+		statements = append(statements, timedStatement{text: text, start: 310 + 2*index, end: 311 + 2*index})
+	}
+	return recordStatements(t, server, statements)
+}
+
+func TestQueryThatInitializesItsVariableChecksTheSnapshot(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.MySQL)
+	log := recordSnapshotAmongUpdates(t, server, "SELECT @row := @row + 1, vlan FROM ports, (SELECT @row := 0) r ORDER BY id")
+	requireNoError(t, getDivergence(t, newOptions(t, log, server.Address, 0, 1)))
+}
+
+func TestQueryThatUpdatesAVariableChecksTheSnapshot(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.MySQL)
+	log := recordSnapshotAmongUpdates(t, server, "SELECT @row := @row + 1, vlan FROM ports ORDER BY id")
+	knownissue.ExpectFailure(t, "live-variable-query-is-not-tried", "(from the scratch service)", getDivergence(t, newOptions(t, log, server.Address, 0, 1)))
 }

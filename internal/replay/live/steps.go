@@ -302,6 +302,10 @@ func (q *sequencer) classifyStep(ofConnection []*step, index int) {
 		rest = rest[:end]
 	}
 	mayCascade := len(rest) > 0 && slices.ContainsFunc(rest[len(rest)-1].statement.writes, func(write protocol.Operation) bool { return write.Extent == protocol.ExtentComponent })
+	// A query that assigns a variable is tried in advance only if no statement of the transaction, and no trigger, can see the value too early.
+	readsVariable := func(other *effect) bool { return other.statement.constraints.HasAny(protocol.ReadsVariable) }
+	mayReadVariable := readsVariable(current.effect) || slices.ContainsFunc(current.transactionStart, readsVariable) || !info.isObserver ||
+		slices.ContainsFunc(rest, func(later *step) bool { return readsVariable(later.effect) })
 	for _, later := range rest {
 		for _, lock := range later.statement.writes {
 			if lock.Kind == protocol.KindLock && !lock.IsUncertain && q.statements.TakeSnapshot != "" {
@@ -309,7 +313,7 @@ func (q *sequencer) classifyStep(ofConnection []*step, index int) {
 			}
 		}
 		// A query can be tried without the statements before it, unless they may have changed its rows.
-		assignsVariable := later.statement.constraints.HasAny(protocol.AssignsVariable)
+		assignsVariable := later.statement.constraints.HasAny(protocol.AssignsVariable) && (mayReadVariable || len(locked) > 0)
 		if later.statement.isObserver && !assignsVariable && !later.isBlocking && !later.statement.isFailed && !info.isFailed && len(later.statement.snapshotReads) > 0 &&
 			len(current.laterQueries) < maxRestartSize && !mayOverlap(later.statement.snapshotReads, locked) {
 			current.laterQueries = append(current.laterQueries, later.effect)

@@ -14,7 +14,7 @@ import (
 // A replay runs faster or slower than its recording, so no key may expire by the scratch server's
 // clock. After a command that sets a time to live, postponeScript moves the deadline to the recorded
 // one plus 9e13 ms, which Lua still prints without an exponent.
-// Before a command uses the key, expireScript deletes it if that deadline had passed.
+// Before a command uses the key, expireScript deletes it if that deadline had passed. It reports a forbidden key after it has handled the others.
 // The arguments of both are triples of a database, a key and a time in milliseconds.
 const (
 	postponeScript = `for i = 1, #ARGV, 3 do
@@ -22,12 +22,14 @@ const (
 		local ttl = redis.call('PTTL', ARGV[i + 1])
 		if ttl >= 0 and ttl < 3e12 then redis.call('PEXPIREAT', ARGV[i + 1], string.format('%.0f', 9e13 + ARGV[i + 2] + ttl)) end
 	end`
-	expireScript = `local time = redis.call('TIME')
+	expireScript = `local time, failure = redis.call('TIME'), nil
 	for i = 1, #ARGV, 3 do
 		redis.call('SELECT', ARGV[i])
-		local ttl = redis.call('PTTL', ARGV[i + 1])
-		if ttl > 8.9e13 and time[1] * 1000 + time[2] / 1000 + ttl <= 9e13 + ARGV[i + 2] then redis.call('DEL', ARGV[i + 1]) end
-	end`
+		local result = redis.pcall('PTTL', ARGV[i + 1])
+		if type(result) == 'number' and result > 8.9e13 and time[1] * 1000 + time[2] / 1000 + result <= 9e13 + ARGV[i + 2] then result = redis.pcall('DEL', ARGV[i + 1]) end
+		if type(result) == 'table' then failure = result end
+	end
+	return failure`
 )
 
 // pastDeadline is a Unix time in milliseconds that has passed on any server.

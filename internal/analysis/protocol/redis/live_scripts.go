@@ -35,10 +35,11 @@ var lifetimePrelude = strings.Join(strings.Fields(`local redis = (function(serve
 		local unit = (name == 'TTL' or name == 'EXPIRE' or name == 'EXPIRETIME') and 1000 or (name == 'PTTL' or name == 'PEXPIRE' or name == 'PEXPIRETIME') and 1
 		local is_absolute = name == 'EXPIRETIME' or name == 'PEXPIRETIME'
 		local is_read = name == 'TTL' or name == 'PTTL' or is_absolute
-		local lifetime = unit and key and (is_read or (option == 'GT' or option == 'LT') and (tonumber(amount) or 0) > 0) and get_lifetime(key)
+		local is_valid = string.match(tostring(amount), '^[1-9]%d*$') and amount % 1 == 0
+		local lifetime = unit and key and (is_read or (option == 'GT' or option == 'LT') and is_valid) and get_lifetime(key)
 		if not lifetime then return call(...) end
 		if is_read then return math.floor((is_absolute and now + lifetime or lifetime) / unit + 0.5) end
-		return call('PEXPIREAT', key, string.format('%.0f', 9e13 + now + amount * unit), option)
+		return call('PEXPIREAT', key, string.format('%.0f', 9e13 + now + amount * unit), select(4, ...))
 	end end
 	return setmetatable({call = wrap_call(server.call), pcall = wrap_call(server.pcall)}, {__index = server})
 end)(redis, tonumber(table.remove(ARGV)));`), " ")
@@ -57,19 +58,21 @@ var (
 	unorderedNames    = []string{"SMEMBERS", "SINTER", "SUNION", "SDIFF", "KEYS", "SCAN", "SSCAN"}
 	examinedNames     = slices.Concat(choiceNames, unorderedNames, []string{"XADD"})
 	choiceCallPattern = regexp.MustCompile(`(?i)call\s*\(\s*['"](` + strings.Join(examinedNames, "|") + `)['"]`)
-	// choiceLiteralPattern leaves out the later arguments of a call, such as a field "time".
-	choiceLiteralPattern = regexp.MustCompile(`(?i)(?:[^,\s]|call\s*,)\s*['"](` + strings.Join(examinedNames, "|") + `)['"]`)
+	// choiceLiteralPattern leaves out the later arguments of a call, such as a field "time", and the index of a table.
+	choiceLiteralPattern = regexp.MustCompile(`(?i)(?:[^,\s\[]|call\s*,)\s*['"](` + strings.Join(examinedNames, "|") + `)['"]`)
 	// orderUsePattern matches a write that keeps an order, and a loop over a part of an array.
 	orderUsePattern = regexp.MustCompile(`(?i)['"](?:[lr]pushx?|linsert|append|xadd)['"]|\bfor\s+\w+\s*=\s*[^#\s,][^,]*,\s*[^#\s]`)
 	// unorderedResultPattern has the variable that gets the result of an unordered read, and elementUsePattern one whose order is used.
 	unorderedResultPattern = regexp.MustCompile(`(?i)(\w+)\s*=\s*[\w.]+\s*\(\s*['"](?:smembers|sinter|sunion|sdiff|keys)['"]|['"](?:smembers|sinter|sunion|sdiff|keys)['"][^()]*\)\s*\[`)
 	elementUsePattern      = regexp.MustCompile(`(\w+)\s*\[\s*[\d#]|(?:\.concat|\.remove|\.encode|\bnext)\s*\(\s*(\w+)`)
 	breakPattern           = regexp.MustCompile(`\bbreak\b`)
+	// sizeUsePattern matches a test for an empty array, and a loop up to its size. Neither depends on the order.
+	sizeUsePattern = regexp.MustCompile(`\bif\s+(?:not\s+)?(?:\w+\[1\]|next\(\w+\))\s*(?:[~=]=\s*nil\s+)?then\b|\bfor\s+\w+\s*=\s*1\s*,\s*table\.getn\(\w+\)\s*(?:,\s*1\s+)?do\b`)
 	// subscriberCountPattern matches a PUBLISH within a condition, an assignment or an argument.
 	subscriberCountPattern = regexp.MustCompile(`(?i)(?:[=(,+<>{]|\b(?:if|elseif|while|until|and|or|not)\s)\s*[\w.]+\s*\(\s*['"]s?publish['"]`)
 	expiryPattern          = regexp.MustCompile(`(?i)expire|setex|['"][ep]x(?:at)?['"]`)
 	// callUsePattern matches each use of call or pcall, with the command's name if that is a literal, and each use of the library as a value.
-	callUsePattern = regexp.MustCompile(`call\s*\(\s*['"](\w+)['"]\s*[,)]|call|\b(?:redis|server)\b[^.]`)
+	callUsePattern = regexp.MustCompile(`p?call\s*\(\s*['"](\w+)['"]\s*[,)]|\bp?call\b|\b(?:redis|server)\b[^.]`)
 	// readNames are commands that never write, whatever their arguments.
 	readNames = strings.Fields(`TIME RANDOMKEY DBSIZE KEYS SCAN EXISTS TYPE TTL PTTL EXPIRETIME PEXPIRETIME GET MGET STRLEN GETRANGE GETBIT BITCOUNT
 		HGET HMGET HGETALL HKEYS HVALS HLEN HEXISTS HSTRLEN HSCAN HRANDFIELD LRANGE LINDEX LLEN LPOS SMEMBERS SISMEMBER SMISMEMBER SCARD SSCAN SRANDMEMBER
@@ -148,7 +151,7 @@ func HidesChoice(recorded *protocol.Recorded, findScript func(hash string) []byt
 // mayUseOrder reports whether source may use the order of the result of the unordered read with the given name.
 // A loop over all elements does not, as long as its writes commute.
 func mayUseOrder(source []byte, name string) bool {
-	if bytes.Contains(source, []byte("table.sort")) {
+	if source = sizeUsePattern.ReplaceAll(source, nil); bytes.Contains(source, []byte("table.sort")) {
 		return false
 	} else if orderUsePattern.Match(source) || !strings.HasSuffix(name, "SCAN") && breakPattern.Match(source) { // a scan ends its own loop
 		return true

@@ -56,31 +56,55 @@ func findTrialConstraints(t tokens) (found protocol.TrialConstraints) {
 	return found
 }
 
-// findVariableConstraints takes a whole statement. A variable that it sets to a literal, as in `(SELECT @row := 0)`, has no previous value.
+// startsWithLiteral reports whether the first item of the select list t is a literal, with an optional sign and alias.
+func startsWithLiteral(t tokens) bool {
+	if t.getAt(0).isWord("-", "+") {
+		t = t[1:]
+	}
+	isEnd := func(index int) bool {
+		return t.getAt(index).kind == tokenNone || t.getAt(index).isWord(",", "as", "from")
+	}
+	value := t.getAt(0)
+	return (value.kind == tokenString || value.kind == tokenNumber || value.isWord("null")) && (isEnd(1) || isEnd(2))
+}
+
+// findVariableConstraints takes a whole statement. A variable has no previous value if a subquery sets it to a literal,
+// as in `(SELECT @row := 0)`, or within the outer select list after an item that assigns it.
 func findVariableConstraints(statement tokens) (found protocol.TrialConstraints) {
-	var assigned, read, initialized []string
-	var visitTokens func(t tokens)
-	visitTokens = func(t tokens) {
+	var assigned, read, initialized, assignedByItems []string
+	var visitTokens func(t tokens, isNested bool)
+	visitTokens = func(t tokens, isNested bool) {
 		isTarget := false // of INTO
+		isOuterList, itemIndex := !isNested && t.getAt(0).isWord("select"), 1
 		for index, current := range t {
-			visitTokens(current.children)
+			if isOuterList && current.isWord("from", "into", "where", "union") {
+				isOuterList, assignedByItems = false, nil
+			} else if isOuterList && current.isWord(",") {
+				if t.getAt(itemIndex + 1).isWord(":=") {
+					assignedByItems = append(assignedByItems, t[itemIndex].text)
+				}
+				itemIndex = index + 1
+			}
+			visitTokens(current.children, true)
 			isTarget = current.isWord("into") || isTarget && (current.kind == tokenVariable || current.isWord(","))
 			switch next := t.getAt(index + 1); {
 			case current.kind != tokenVariable || strings.HasPrefix(current.text, "@@"):
 			case isTarget, next.isWord(":="), next.isWord("=") && t[0].isWord("set") && t[index-1].isWord("set", ","):
 				assigned = append(assigned, current.text)
-				if value, end := t.getAt(index+2), t.getAt(index+3); next.isWord(":=") && (value.kind == tokenString || value.kind == tokenNumber || value.isWord("null")) &&
-					(end.kind == tokenNone || end.isWord(",", "as")) {
+				if next.isWord(":=") && isNested && t[0].isWord("select") && startsWithLiteral(t[index+2:]) {
 					initialized = append(initialized, current.text)
 				}
-			default:
+			case !slices.Contains(assignedByItems, current.text):
 				read = append(read, current.text)
 			}
 		}
 	}
-	visitTokens(statement)
+	visitTokens(statement, false)
+	if read = slices.DeleteFunc(read, func(name string) bool { return slices.Contains(initialized, name) }); len(read) > 0 {
+		found = protocol.ReadsVariable
+	}
 	for _, name := range assigned {
-		if found |= protocol.AssignsVariable; slices.Contains(read, name) && !slices.Contains(initialized, name) {
+		if found |= protocol.AssignsVariable; slices.Contains(read, name) {
 			found |= protocol.UpdatesVariable
 		}
 	}
