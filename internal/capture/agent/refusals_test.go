@@ -118,14 +118,12 @@ func TestRemovedRefusalDoesNotReturnInAnAddedGroup(t *testing.T) {
 				spool: &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: a.metrics}}
 			a.saveRefusal(runName, name, &upload{segments: [][]byte{{1}}, isFromEarlierAgent: true})
 			<-a.runs[runName].refusals[0].notifyWhenSaved()
-			if groupCount == 1 && len(a.uploader.stores.GetGroups()) > 1 { // a canceled write of the witness could follow the removal
-				cluster.WaitUntil("the witness is saved", func() bool {
-					listed, err := admin.GetRun(t.Context(), runName)
-					return err == nil && len(listed.ListObjects()) > len(listed.Streams)
-				})
-			}
-			cancel()
+			// The context is canceled last: a witness whose write was canceled could appear only after the removal.
+			a.runs[runName].refusals[0].stop()
+			a.runs[runName].events.stop()
+			a.runs[runName].admissions.stop()
 			a.uploader.goroutines.Wait()
+			cancel()
 			if err := admin.Remove(t.Context(), runName); (groupCount == 2) != errors.Is(err, quorum.ErrNotFound) {
 				t.Fatalf("the removal of %s after a refusal with %d groups returned %v", runName, groupCount, err)
 			}

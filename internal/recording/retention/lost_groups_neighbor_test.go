@@ -10,10 +10,21 @@ import (
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
+	"reprise/testbed/knownissue"
 )
 
 // The state is that after the loss of all three groups and the restore of the first.
 func TestNeighborStaysWhileTwoGroupsAreEmpty(t *testing.T) {
+	requireNoError(t, checkNeighborsWithTwoEmptyGroups(t, 0))
+}
+
+// The first group has kept its disks, so its stores have known the runs for longer than a restore may take.
+func TestSurvivingGroupKeepsNeighborWhileTwoAreEmpty(t *testing.T) {
+	knownissue.ExpectIntermittentFailure(t, "surviving-group-expires-race-neighbor", "have expired", checkNeighborsWithTwoEmptyGroups(t, maxRestoreDuration))
+}
+
+// checkNeighborsWithTwoEmptyGroups checks again after elapsed, unless that is 0.
+func checkNeighborsWithTwoEmptyGroups(t *testing.T, elapsed time.Duration) error {
 	const failureCount = 32 // so that the first group has all of some neighbor, and nothing of its failure
 	f := startGroups(t, 3, disableArchive)
 	for index := range failureCount {
@@ -37,8 +48,15 @@ func TestNeighborStaysWhileTwoGroupsAreEmpty(t *testing.T) {
 	listNeighbors := func() []string { return f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "neighbor*"}) }
 	expired := listNeighbors()
 	f.expireRuns()
+	if elapsed > 0 {
+		for _, maintainer := range f.maintainers {
+			maintainer.getTime = func() time.Time { return time.Now().Add(elapsed) }
+		}
+		f.runMaintenance()
+	}
 	remaining := listNeighbors()
 	if expired = slices.DeleteFunc(expired, func(name string) bool { return slices.Contains(remaining, name) }); len(expired) > 0 {
-		t.Errorf("the neighbors %q have expired", expired)
+		return fmt.Errorf("the neighbors %q have expired", expired)
 	}
+	return nil
 }

@@ -25,7 +25,10 @@ func removeCasts(nodes []nameNode) []nameNode {
 	kept := nodes[:0]
 	for index := 0; index < len(nodes); index++ {
 		if nodes[index].keyword == "::" {
-			index++
+			index = len(nodes) - len(skipQualifiers(nodes[index+1:]))
+			if index+1 < len(nodes) && nodes[index+1].keyword == "(" { // a length
+				index++
+			}
 		} else {
 			nodes[index].children = removeCasts(nodes[index].children)
 			kept = append(kept, nodes[index])
