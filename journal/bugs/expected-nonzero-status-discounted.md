@@ -11,3 +11,5 @@
 **Cost.** Before any other exception, an ignored child stays `consistent`.
 
 **Test.** `TestFixedIssues/expected-nonzero-status-discounted` in `test/reproducers`.
+
+**Second find.** A further independent test showed that a `TypeError` can follow from the `None` that such a check returns. That error, `AttributeError` and `UnboundLocalError` no longer count; `nonzero-status-before-type-error-discounted` shows it. A `KeyError` or `NameError` that depends on a nonzero status is still discounted.

@@ -54,7 +54,7 @@ var (
 	codeDirectories       = []string{"bin", "sbin", "games", "include", "lib", "lib32", "lib64", "libx32", "libexec"}
 	sharedCodeDirectories = []string{"java", "locale", "locale-langpack", "nodejs", "perl", "perl5", "python", "python3", "terminfo", "zoneinfo"}
 	// TLS libraries, git and others list these as they start, and ResolveRelativePaths takes a listed directory for that of a relative write.
-	systemListingPrefixes = []string{"/etc/ssl/certs", "/usr/share/"}
+	systemListingPrefixes = []string{"/etc/ssl/certs", "/usr/share/ca-certificates", "/usr/share/git-core"}
 	// Neither reads nor writes of these count.
 	privatePrefixes = []string{"/dev/null", "/dev/zero", "/dev/pts/", "/dev/ptmx", "/dev/std", "/dev/fd/", "/dev/urandom", "/dev/random"}
 )

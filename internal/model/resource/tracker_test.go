@@ -177,6 +177,7 @@ func TestEphemeralPortOfAServerIsBound(t *testing.T) {
 func TestListingOfSystemDataDoesNotConflictWithARelativeWrite(t *testing.T) {
 	for directory, expected := range map[string]bool{
 		"/etc/ssl/certs": false, "/etc/ssl/certs/": false, "/usr/share/git-core/templates": false, "/etc/ssl/private": true, "/usr/src/app/outbox": true,
+		"/usr/share/nginx/html": true,
 	} {
 		listDirectory := func() *eventtest.Process {
 			return newProcess().OpenFile(3, directory, unix.O_RDONLY|unix.O_DIRECTORY).AddInput(unix.SYS_GETDENTS64, 0, nil, 3)

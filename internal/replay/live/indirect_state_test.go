@@ -225,7 +225,8 @@ func TestKeyThatExpiredBeforeTheLastNotificationIsDeleted(t *testing.T) {
 
 func TestScriptFailsAtAnInvalidConditionalExpire(t *testing.T) {
 	scratch := startRedis(t)
-	for arguments, expected := range map[string]string{"150.5, 'GT'": "table", "500, 'GT', 'NX'": "table", "500, 'GT', 'XX'": "1", "'500', 'GT'": "1", "500, 'LT'": "0"} {
+	for arguments, expected := range map[string]string{"150.5, 'GT'": "table", "500, 'GT', 'NX'": "table", "500, 'GT', 'XX'": "1", "500, 'XX', 'GT'": "1",
+		"'500', 'GT'": "1", "500, 'LT'": "0"} {
 		source := "local result = redis.pcall('EXPIRE', KEYS[1], " + arguments + "); return type(result) == 'table' and 'table' or tostring(result)"
 		log := newCommandLog(timedCommand{1000, "SET lease a EX 100", "+OK"}, timedCommand{1001, formatScript(source, "1 lease"), encodeBulk(expected)})
 		if err := checkStatus(t, scratch, log, replay.StatusReproduced); err != nil {
@@ -260,6 +261,18 @@ func TestScriptThatDeletesAllMembersAndPushesAConstant(t *testing.T) {
 	script := formatScript("for _, name in ipairs(redis.call('SMEMBERS', 'pool')) do redis.call('DEL', name) end; redis.call('RPUSH', KEYS[1], 'purged'); return 1", "1 log")
 	log := newCommandLog(timedCommand{1000, "SADD pool a b", ":2"}, timedCommand{1001, script, ":1"})
 	knownissue.ExpectFailure(t, "live-lua-delete-all-is-undecided", "status undecided", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
+}
+
+func TestScriptThatDeletesAllMembersUpToTheirCount(t *testing.T) {
+	script := formatScript("local names = redis.call('SMEMBERS', 'pool'); local count = #names; for i = 1, count do redis.call('DEL', names[i]) end; return 1", "0")
+	log := newCommandLog(timedCommand{1000, "SADD pool a b", ":2"}, timedCommand{1001, script, ":1"})
+	knownissue.ExpectFailure(t, "live-lua-loop-to-count-is-undecided", "status undecided", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
+}
+
+func TestScriptWithAnAliasGetsTheArgumentTime(t *testing.T) {
+	script := formatScript("local invoke = redis.call; for _, name in ipairs(invoke('LRANGE', 'names', 0, -1)) do invoke('HSET', name, ARGV[1], 1) end; return 1", "0 time")
+	log := newCommandLog(timedCommand{1000, "RPUSH names a b", ":2"}, timedCommand{1001, script, ":1"})
+	knownissue.ExpectFailure(t, "live-lua-argument-time-is-undecided", "status undecided", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
 }
 
 func TestScriptPublishesToAnotherChannelThanAClosedSubscriber(t *testing.T) {

@@ -30,8 +30,9 @@ var lifetimePrelude = strings.Join(strings.Fields(`local redis = (function(serve
 		return math.max(deadline - 9e13 - now, 1)
 	end
 	local function wrap_call(call) return function(...)
-		local name, key, amount, option = ...
+		local name, key, amount, option, next_option = ...
 		name, option = string.upper(tostring(name)), string.upper(tostring(option))
+		if option == 'XX' then option = string.upper(tostring(next_option)) end
 		local unit = (name == 'TTL' or name == 'EXPIRE' or name == 'EXPIRETIME') and 1000 or (name == 'PTTL' or name == 'PEXPIRE' or name == 'PEXPIRETIME') and 1
 		local is_absolute = name == 'EXPIRETIME' or name == 'PEXPIRETIME'
 		local is_read = name == 'TTL' or name == 'PTTL' or is_absolute

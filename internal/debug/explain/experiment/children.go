@@ -73,8 +73,8 @@ func (t *Tester) findStatusSource(ctx context.Context, child int) int {
 }
 
 // getInterpreterErrorPattern matches an exception that Python raises by itself. Any other may come from a check that expects a nonzero
-// exit status, which also fails in a trial with the status 0.
-var getInterpreterErrorPattern = graph.CompileLazily(`^(?:Attribute|Index|Key|Name|Type|UnboundLocal|ZeroDivision)Error\b`)
+// exit status, which also fails in a trial with the status 0. So may an error about the None or the unset local variable that such a check leaves.
+var getInterpreterErrorPattern = graph.CompileLazily(`^(?:Index|Key|Name|ZeroDivision)Error\b`)
 
 // hasCapturedOutput reports whether the script may have expected a result from child. If the parent got an interpreter error with no
 // input after wait, the handles that child closed up to its execve, such as the pipe for the errno, do not count.
