@@ -38,4 +38,4 @@ The rate hardly fell with the first fixes, so more false statements should be ex
 ## Cost
 
 Of the 228 scored recordings of `testbed/whycheck`, five went from `consistent` to `unconfirmed`, among them two locks that were taken by another condition.
-A warning directly before an unrelated exit leaves the same recording as a fatal error: see `logged-error-confirmed-as-cause` in the [known issues](../README.md#known-issues).
+A warning directly before an unrelated exit leaves the same recording as a fatal error: see `logged-error-confirmed-as-cause` in the [known issues](../docs/known-issues.md).

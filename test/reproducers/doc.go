@@ -1,4 +1,4 @@
-// Package reproducers runs the scripts that show the open bugs, which README.md lists.
+// Package reproducers runs the scripts that show the open bugs, which docs/known-issues.md lists.
 //
 // testdata/GROUP/NAME/run.sh takes the binary from REPRISE. It exits with 1 if the bug shows, with 0 if the result
 // is right, and with 2 if its setup failed. CONTROL=1 omits the trigger. expected.txt is a part of its output when the bug shows.

@@ -99,10 +99,10 @@ func TestKnownIssues(t *testing.T) {
 }
 
 func TestManualListsEachKnownIssue(t *testing.T) {
-	page := readText(t, "../../README.md")
+	page := readText(t, "../../docs/known-issues.md")
 	for _, directory := range listDirectories(t, true) {
 		if name := filepath.Base(directory); !strings.Contains(page, "`"+name+"`") {
-			t.Errorf("README.md lacks %s", name)
+			t.Errorf("docs/known-issues.md lacks %s", name)
 		}
 	}
 }
@@ -123,14 +123,14 @@ func TestEachKnownIssueNamesAnExistingTest(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	_, section, _ := strings.Cut(readText(t, "../../README.md"), "## Known issues")
-	rows := regexp.MustCompile("(?m)^\\| `([^`]+)` .*\\| (.+) \\|$").FindAllStringSubmatch(section, -1)
+	page := readText(t, "../../docs/known-issues.md")
+	rows := regexp.MustCompile("(?m)^\\| `([^`]+)` .*\\| (.+) \\|$").FindAllStringSubmatch(page, -1)
 	if len(rows) == 0 {
-		t.Fatal("README.md has no table of known issues")
+		t.Fatal("docs/known-issues.md has no table of known issues")
 	}
 	for _, row := range rows {
 		if !isDeclared[strings.Trim(row[2], "`")] {
-			t.Errorf("the last column of %s in README.md is %q, which is not the name of a test", row[1], row[2])
+			t.Errorf("the last column of %s in docs/known-issues.md is %q, which is not the name of a test", row[1], row[2])
 		}
 	}
 }

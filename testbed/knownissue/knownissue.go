@@ -1,7 +1,7 @@
 // Package knownissue marks the test of an open bug as expected to fail.
 //
 // Such a test does its setup like any other, so that a failed setup fails it. It then passes the result of
-// its check to ExpectFailure. README.md lists the name of each open bug.
+// its check to ExpectFailure. docs/known-issues.md lists the name of each open bug.
 package knownissue
 
 import (
@@ -14,7 +14,7 @@ import (
 func ExpectFailure(t testing.TB, name, expectedMessage string, checkError error) {
 	t.Helper()
 	if checkError == nil {
-		t.Fatalf("known issue %s did not occur: make this a regular test, and remove the issue from README.md", name)
+		t.Fatalf("known issue %s did not occur: make this a regular test, and remove the issue from docs/known-issues.md", name)
 		return
 	}
 	ExpectIntermittentFailure(t, name, expectedMessage, checkError)
