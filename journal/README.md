@@ -112,6 +112,10 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [False statements of why that the evidence table left](why-false-statements.md)
 - [The work that followed 0.3.0 and was set aside](unreleased-work.md)
 
+## Where the time goes
+
+- [The typical run with release 0.4.0](time-typical-run-0.4.0.md)
+
 ## Bugs
 
 [bugs/](bugs) has one file for each bug: how it showed, its cause, its fix and its test.
