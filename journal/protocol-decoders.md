@@ -163,3 +163,11 @@ and a Redis client that had kept one database did not change it there.
 
 **`TestAndIncr`.** A second, uncertain write of n + 1 for every integer would cover it, but `SET 1` would then explain a read of 2 for every enumeration. The decoder instead drops the value when the
 manager sets the integer that it has just read, and inference must not trust a value that was already observed before its only write.
+
+## DNS UPDATE, gNMI and git
+
+**gNMI has no schema in its traffic.** Without the YANG modules, the keys of a list inside a JSON value are unknown. Guessing them would give exact writes of wrong paths,
+so a list, a deletion or a replacement is a footprint of its subtree, and only scalars have values.
+
+**git has three transports and one decoder.** The same packet lines travel over SSH, git's own protocol and HTTP. A push names the old and the new object of each reference, so it is a `compare_and_set`.
+The usual loser of a race sends no push at all, because git rejects it after the listing. The listing is therefore decoded as a read.
