@@ -49,7 +49,7 @@ cron-fleet: workload-tools ## Record thousands of short jobs under faults, and c
 
 workload-tools: build
 	@scripts/install-packages.sh
-	go build -o build/testbed/ ./testbed/cmd/checktrace ./testbed/cmd/device ./testbed/cmd/router
+	go build -o build/testbed/ ./testbed/cmd/checktrace ./testbed/cmd/delayproxy ./testbed/cmd/device ./testbed/cmd/router
 
 test: build lint ## Run the linters, then every test with the race detector
 	@scripts/install-packages.sh

@@ -3,64 +3,28 @@
 The caller's private network namespace routes between the nodes, and holds the hidden services.
 """
 import contextlib
-import http.client
-import json
 import os
 import shutil
 import signal
-import subprocess
 import uuid
 from pathlib import Path
-from typing import Any, Iterator
 
+from .machine import METRICS_PORT, READERS, STORE_PORT, WORKER_PORT, Machine, fetch_url
 from .processes import list_child_pids, wait_until
 
-STORE_PORT, METRICS_PORT, WORKER_PORT = 7400, 7401, 7410
-SUBNETS = {"store": 1, "host": 2, "worker": 4}
+SUBNETS = {"store": 1, "host": 2, "worker": 4, "services": 5, "engineer": 6}
 GATEWAY = "10.88.0.1"
-READERS = [f"reader{number}" for number in range(1, 6)]
 
 
-class Fleet:
-    def __init__(self, directory: Path, binary: Path, tool_directory: Path, host_count: int, group_count: int) -> None:
-        self.directory = directory
+class Fleet(Machine):
+    def __init__(self, directory: Path, host_count: int, group_count: int) -> None:
+        super().__init__(directory)
         self.stores = [f"store{index + 1}" for index in range(3 * group_count)]
         self.hosts = [f"host{index + 1}" for index in range(host_count)]
         self.workers = ["worker1", "worker2", "worker3"]
-        self.daemons: dict[str, subprocess.Popen[bytes]] = {}
-        for name in ("logs", "original", "results"):
-            (directory / name).mkdir()
-        # Copies, so that a build during a long run changes nothing.
-        shutil.copytree(tool_directory, directory / "bin")
-        shutil.copy(binary, directory / "bin" / "reprise")
-
-    def get_environment(self, home: str) -> dict[str, str]:
-        return {"REPRISE_HOME": str(self.directory / home), "PATH": f"{self.directory}/bin:/usr/bin:/bin:/usr/sbin",
-                "HOME": str(self.directory), "API_CERTIFICATE": str(self.directory / "api.crt"),
-                "HOST_COUNT": str(len(self.hosts))}
-
-    def run_shell(self, command: str) -> None:
-        subprocess.run(["bash", "-ec", command], check=True, cwd=self.directory, env=self.get_environment("admin"))
-
-    def run_reprise(self, *arguments: str, home: str = "admin") -> subprocess.CompletedProcess[str]:
-        return subprocess.run(["reprise", *arguments], env=self.get_environment(home), cwd=self.directory,
-                              stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace")
-
-    def read_rows(self, *arguments: str) -> Iterator[dict[str, Any]]:
-        """Yields the lines of `reprise ARGUMENTS --json`, and raises an error if the command fails."""
-        command = ["reprise", *arguments, "--json"]
-        with subprocess.Popen(command, env=self.get_environment("admin"), stdout=subprocess.PIPE) as process:
-            yield from map(json.loads, process.stdout or [])
-        if process.returncode:
-            raise subprocess.CalledProcessError(process.returncode, command)
-
-    def start_daemon(self, name: str, command: list[str], home: str = "admin") -> None:
-        with open(self.directory / "logs" / f"{name}.log", "ab") as log:
-            self.daemons[name] = subprocess.Popen(command, env=self.get_environment(home), cwd=self.directory,
-                                                  stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                                  start_new_session=True)
 
     def create_namespace(self, node: str) -> None:
+        (self.directory / node).mkdir(exist_ok=True)
         (self.directory / node / "boot_id").write_text(f"{uuid.uuid4()}\n")
         address = get_address(node)
         monotonic_offset = 1000 * int(address.split(".")[3])
@@ -105,33 +69,34 @@ class Fleet:
         for name in ("data", "cache"):
             shutil.rmtree(self.directory / store / name, ignore_errors=True)
 
-    def start_command(self, host: str, name: str, command: list[str]) -> subprocess.Popen[bytes]:
-        """Starts command on host, with its output in original/NAME.stdout and original/NAME.stderr."""
-        prefix = self.directory / "original" / name
-        with open(f"{prefix}.stdout", "ab") as stdout, open(f"{prefix}.stderr", "ab") as stderr:
-            return subprocess.Popen(self.get_namespace_prefix(host) + command, env=self.get_environment(host),
-                                    stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr, start_new_session=True)
-
     def write_configuration(self, agent_settings: list[str]) -> None:
         addresses = {store: f"{get_address(store)}:{STORE_PORT}" for store in self.stores}
-        self.run_reprise("cluster", "init", *map("=".join, addresses.items())).check_returncode()
-        text = "version = 1\n"
-        for index in range(0, len(self.stores), 3):
-            stores = [f'{{name = "{name}", address = "{addresses[name]}"}}' for name in self.stores[index:index + 3]]
-            text += f'[[groups]]\nname = "group{index // 3 + 1}"\nstores = [{", ".join(stores)}]\n'
-        text += f'[store]\nmetrics_address = ":{METRICS_PORT}"\n[agent]\nmetrics_address = ":{METRICS_PORT}"\n'
-        text += "".join(f"{setting}\n" for setting in agent_settings)
-        (self.directory / "admin" / "reprise.toml").write_text(text)
-        roles = {"store": self.stores, "agent": self.hosts, "worker": self.workers, "reader": READERS}
-        for role, names in roles.items():
-            for name in names:
-                self.run_reprise("cluster", "issue", role, name, "-o", name).check_returncode()
+        self.issue_homes(addresses, {"agent": self.hosts, "worker": self.workers, "reader": READERS}, agent_settings)
 
-    def start_nodes(self, agent_settings: list[str]) -> None:
+    def start_reader_links(self, round_trip_ms: float, link_rate: float) -> None:
+        """Gives each reader a link of its own to the stores. link_rate is in MB/s."""
+        for reader in READERS:
+            text, routes = (self.directory / "admin" / "reprise.toml").read_text(), []
+            for index, store in enumerate(self.stores):
+                store_address = f"{get_address(store)}:{STORE_PORT}"
+                proxy_address = f"127.0.0.1:{get_counter_port(reader) + 1 + index}"
+                text = text.replace(store_address, proxy_address)
+                routes.append(f"{proxy_address}={store_address}")
+            (self.directory / reader / "reprise.toml").write_text(text)
+            self.start_daemon(f"{reader}.link", ["delayproxy", f"-round-trip={round_trip_ms}ms", f"-rate={link_rate}",
+                                                 f"-counter=127.0.0.1:{get_counter_port(reader)}", *routes])
+            if not wait_until(lambda: fetch_url("127.0.0.1", get_counter_port(reader), "/"), 60):
+                raise TimeoutError(f"the link of {reader} is not ready after 60 s")
+
+    def read_received_bytes(self, reader: str) -> int:
+        return int(fetch_url("127.0.0.1", get_counter_port(reader), "/", timeout=60) or 0)
+
+    def create_router(self) -> None:
         self.run_shell("mount -t tmpfs tmpfs /dev/shm; mount -t tmpfs -o mode=755 tmpfs /run; mkdir /run/{lock,sshd};"
                        "ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
-        self.write_configuration(agent_settings)
-        for nodes in (self.stores, self.hosts + self.workers):
+
+    def start_nodes(self, hosts: list[str]) -> None:
+        for nodes in (self.stores, hosts + self.workers):
             for node in nodes:
                 self.create_namespace(node)
                 self.start_node(node)
@@ -146,15 +111,12 @@ def get_address(node: str) -> str:
     return f"10.88.{SUBNETS[role]}.{node[len(role):]}"
 
 
+def get_counter_port(reader: str) -> int:
+    return 8000 + 100 * READERS.index(reader)
+
+
 def fetch_page(node: str, path: str) -> str | None:
-    """Returns the body of a page on the node's metrics port, or None unless its status is 200."""
-    with contextlib.closing(http.client.HTTPConnection(get_address(node), METRICS_PORT, timeout=2)) as connection:
-        try:
-            connection.request("GET", path)
-            response = connection.getresponse()
-            return response.read().decode() if response.status == 200 else None
-        except (OSError, http.client.HTTPException):
-            return None
+    return fetch_url(get_address(node), METRICS_PORT, path)
 
 
 def wait_until_ready(node: str, timeout: float) -> bool:

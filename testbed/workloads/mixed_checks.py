@@ -1,95 +1,162 @@
-"""Checks the recording of the mixed run against what its scripts printed."""
+"""Checks the recording of the mixed run against what its scripts printed.
+
+An observation is a small JSON value that a reader computes from the recording. Its comparison needs only the
+scripts' outcomes and original outputs, and may take place on another machine.
+"""
 import base64
 import collections
 import fnmatch
 import re
 import subprocess
+from typing import Any, Iterable
 
-from .fleet import Fleet
-from .mixed import FAILING_SCRIPTS, RUN
-from .outputs import STREAMS, list_different_outputs
+from .machine import Machine
+from .mixed import FAILING_ROLES, Outcomes, Schedule
+from .outputs import STREAMS, Digest, compute_digest, compute_digests, compute_hash, is_part_of
 from .report import Report
 
 AUDITED_KEYS = ("counter:1", "counter:40")
 THREADED_SCRIPTS = ["relay_*", "console_*", "poller_*"]
 TRACED_SCRIPTS = ["race_*", "lock_*", "inventory_?_0", "*_1_?"]
+CHECKS = ("processes", "logs", "counters", "replay", "traces", "verify")
 
 
-def check_processes(fleet: Fleet, exit_statuses: dict[str, int], report: Report) -> None:
-    failed = {name for name, status in exit_statuses.items() if status}
-    report.add_result(failed == FAILING_SCRIPTS, f"failed scripts: {sorted(failed)}")
-    for name in sorted(failed - FAILING_SCRIPTS)[:3]:
-        print(name, (fleet.directory / "original" / f"{name}.stderr").read_text()[-1000:])
-    rows = {row["process"]: row for row in fleet.read_rows("ps", RUN)}
-    wrong = [name for name, status in exit_statuses.items() if rows.get(name, {}).get("exit_status") != status]
-    report.add_result(not wrong, f"{len(exit_statuses)} scripts; missing or with another exit status: {wrong[:5]}")
-    with_gaps = [name for name, row in rows.items() if row["gap_count"]]
-    access_count = sum(row["access_count"] for row in rows.values())
-    report.add_result(not with_gaps, f"{len(rows)} processes, {access_count} accesses; with gaps: {with_gaps[:5]}")
+def hash_values_by_script(replies: Iterable[tuple[str, int]]) -> dict[str, str]:
+    values = collections.defaultdict(list)
+    for script, value in sorted(replies):
+        values[script].append(value)
+    return {script: compute_hash(repr(script_values).encode()) for script, script_values in values.items()}
 
 
-def check_logs(fleet: Fleet, originals: dict[str, bytes], report: Report) -> None:
-    outputs = collections.defaultdict(list)
-    for row in fleet.read_rows("logs", RUN):
-        if row["stream"] in STREAMS:
-            outputs[f"{row['process'].split('/')[0]}.{row['stream']}"].append(base64.b64decode(row["payload"]))
-    different = [name for name, expected in originals.items() if b"".join(outputs[name]) != expected]
-    report.add_result(not different, f"logs: {len(different)} of {len(originals)} streams differ {different[:5]}")
+class Observer:
+    def __init__(self, machine: Machine, schedule: Schedule) -> None:
+        self.machine, self.run = machine, schedule.run
+        self.names = [script.name for script in schedule.list_scripts()]
+
+    def observe_check(self, check: str) -> dict[str, Any]:
+        try:
+            return {"check": check, "value": getattr(self, f"observe_{check}")()}
+        except subprocess.CalledProcessError as error:
+            return {"check": check, "error": str(error)}
+
+    def observe_processes(self) -> dict[str, Any]:
+        rows = {row["process"]: row for row in self.machine.read_rows("ps", self.run)}
+        return {"exit_statuses": {name: rows.get(name, {}).get("exit_status") for name in self.names},
+                "process_count": len(rows), "access_count": sum(row["access_count"] for row in rows.values()),
+                "with_gaps": [name for name, row in rows.items() if row["gap_count"]][:5]}
+
+    def observe_logs(self) -> dict[str, Digest]:
+        outputs = {f"{name}.{stream}": bytearray() for name in self.names for stream in STREAMS}
+        for row in self.machine.read_rows("logs", self.run, "--reveal"):
+            if row["stream"] in STREAMS:
+                outputs[f"{row['process'].split('/')[0]}.{row['stream']}"] += base64.b64decode(row["payload"])
+        return {name: compute_digest(bytes(output)) for name, output in outputs.items()}
+
+    def observe_counters(self) -> dict[str, Any]:
+        return {key: self.observe_counter(key) for key in AUDITED_KEYS}
+
+    def observe_counter(self, key: str) -> dict[str, Any]:
+        """The replies to INCR give the true order of a key, independently of the recording."""
+        values = {f"{row['process']}:{row['access']}": int(row["request"].split()[-1])
+                  for row in self.machine.read_rows("history", self.run, "--key", key, "-n", "0")}
+        order = list(values.values())
+        inversion_count = sum(first > second for first, second in zip(order, order[1:]))
+        edges = {(values[edge["from"]], values[edge["to"]]): edge
+                 for edge in self.machine.read_rows("edges", self.run, "--key", key) if not edge["rejected"]}
+        wrong = [edge for (first, second), edge in edges.items() if first > second or edge["origin"] != "inferred"]
+        processes = {value: access.split(":")[0] for access, value in values.items()}
+        order.sort()
+        missing = {pair for pair in zip(order, order[1:]) if processes[pair[0]] != processes[pair[1]]} - edges.keys()
+        return {"hashes": hash_values_by_script((re.split("[/:]", name)[0], value) for name, value in values.items()),
+                "inversion_count": inversion_count, "has_correct_edges": not wrong and not missing,
+                "edges": f"{len(edges)}, {len(wrong)} reversed or mislabeled {wrong[:1]},"
+                         f" {len(missing)} missing {sorted(missing)[:3]}"}
+
+    def replay_scripts(self, label: str, names: list[str], *flags: str) -> dict[str, Any]:
+        output_directory = self.machine.directory / "results" / label
+        self.machine.run_shell(f"rm -rf results/{label}")
+        result = self.machine.run_reprise("replay", self.run, *[f"-p{name}" for name in names], *flags,
+                                          "--output-directory", str(output_directory))
+        return {"label": label, "names": names, "digests": compute_digests(output_directory),
+                "error": f"; exit status {result.returncode}: {result.stderr[-1500:]}" if result.returncode else ""}
+
+    def observe_replay(self) -> dict[str, Any]:
+        return self.replay_scripts("all", self.names)
+
+    def observe_traces(self) -> list[dict[str, Any]]:
+        """The trace of the threaded scripts gives the order within those that the subset omits."""
+        replays = []
+        for label, patterns in (("threaded", THREADED_SCRIPTS), ("subset", TRACED_SCRIPTS)):
+            selected = [name for name in self.names if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
+            replay = self.replay_scripts(label, selected, "--trace", f"{label}.trace")
+            command = (f"reprise edges {self.run} --json |"
+                       f" checktrace -run {self.run} -order threaded.trace {label}.trace 2>&1")
+            result = subprocess.run(["bash", "-o", "pipefail", "-c", command], env=self.machine.get_environment(),
+                                    cwd=self.machine.directory, capture_output=True, text=True)
+            verdict = (result.stdout + result.stderr).strip()[:500]
+            replays.append({**replay, "is_trace_valid": result.returncode == 0, "verdict": verdict})
+        if all(replay["is_trace_valid"] for replay in replays):
+            self.machine.run_shell("rm -f threaded.trace subset.trace")
+        return replays
+
+    def observe_verify(self) -> list[str]:
+        return [row["status"] for row in self.machine.read_rows("verify", self.run)]
 
 
-def check_counter(fleet: Fleet, originals: dict[str, bytes], key: str, report: Report) -> None:
-    """The replies to INCR give the true order of a key, independently of the recording."""
-    expected = {(name.removesuffix(".stdout"), int(value)) for name, text in originals.items()
-                for value in re.findall(rf"audit INCR {key} -> (\d+)", text.decode())}
-    values = {f"{row['process']}:{row['access']}": int(row["request"].split()[-1])
-              for row in fleet.read_rows("history", RUN, "--key", key, "-n", "0")}
-    actual, order = {(re.split("[/:]", access)[0], value) for access, value in values.items()}, list(values.values())
-    inversion_count = sum(first > second for first, second in zip(order, order[1:]))
-    report.add_result(actual == expected and not inversion_count,
-                      f"history of {key}: {len(expected)} sent, {len(actual ^ expected)} differ,"
-                      f" {inversion_count} inversions")
-    edges = {(values[edge["from"]], values[edge["to"]]): edge
-             for edge in fleet.read_rows("edges", RUN, "--key", key) if not edge["rejected"]}
-    wrong = [edge for (first, second), edge in edges.items() if first > second or edge["origin"] != "inferred"]
-    processes = {value: access.split(":")[0] for access, value in values.items()}
-    order.sort()
-    missing = {pair for pair in zip(order, order[1:]) if processes[pair[0]] != processes[pair[1]]} - edges.keys()
-    report.add_result(not wrong and not missing, f"edges of {key}: {len(edges)}, {len(wrong)} reversed or mislabeled"
-                                                 f" {wrong[:1]}, {len(missing)} missing {sorted(missing)[:3]}")
+class Checker:
+    def __init__(self, schedule: Schedule, store_count: int, outcomes: Outcomes, originals: dict[str, bytes],
+                 report: Report) -> None:
+        self.scripts, self.store_count, self.originals = schedule.list_scripts(), store_count, originals
+        self.exit_statuses = {script.name: outcomes.get(script.name, {}).get("exit_status") for script in self.scripts}
+        self.add_result = report.add_result
 
+    def check_observation(self, observation: dict[str, Any]) -> None:
+        if "error" in observation:
+            self.add_result(False, f"{observation['check']}: {observation['error']}")
+        else:
+            getattr(self, f"check_{observation['check']}")(observation["value"])
 
-def check_replay(fleet: Fleet, label: str, names: list[str], flags: list[str], report: Report) -> None:
-    output_directory = fleet.directory / "results" / label
-    selection = [f"-p{name}" for name in names]
-    result = fleet.run_reprise("replay", RUN, *selection, *flags, "--output-directory", str(output_directory))
-    different = list_different_outputs(fleet, output_directory, names)
-    error = f"; exit status {result.returncode}: {result.stderr[-1500:]}" if result.returncode else ""
-    report.add_result(not error and not different,
-                      f"replay of {label}: {len(names)} scripts, different outputs {different[:5]}{error}")
+    def list_different_streams(self, names: Iterable[str], digests: dict[str, Digest]) -> list[str]:
+        streams = [f"{name}.{stream}" for name in names for stream in STREAMS]
+        return [name for name in streams if name not in self.originals
+                or not is_part_of(self.originals[name], digests.get(name), len(self.originals[name]))]
 
+    def check_processes(self, observed: dict[str, Any]) -> None:
+        expected = {script.name for script in self.scripts if script.role in FAILING_ROLES}
+        failed = {name for name, status in self.exit_statuses.items() if status != 0}
+        self.add_result(failed == expected, f"failed scripts: {sorted(failed)[:20]}")
+        for name in sorted(failed - expected)[:3]:
+            print(name, self.originals.get(f"{name}.stderr", b"").decode()[-1000:])
+        wrong = [name for name, status in self.exit_statuses.items() if observed["exit_statuses"][name] != status]
+        self.add_result(not wrong, f"{len(self.scripts)} scripts; missing or with another exit status: {wrong[:5]}")
+        self.add_result(not observed["with_gaps"], f"{observed['process_count']} processes,"
+                        f" {observed['access_count']} accesses; with gaps: {observed['with_gaps']}")
 
-def check_traces(fleet: Fleet, names: list[str], report: Report) -> None:
-    """The trace of the threaded scripts gives the order within those that the subset omits."""
-    for label, patterns in (("threaded", THREADED_SCRIPTS), ("subset", TRACED_SCRIPTS)):
-        selected = [name for name in names if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
-        check_replay(fleet, label, selected, ["--trace", f"{label}.trace"], report)
-        command = f"reprise edges {RUN} --json | checktrace -run {RUN} -order threaded.trace {label}.trace"
-        result = subprocess.run(["bash", "-o", "pipefail", "-c", command], env=fleet.get_environment("admin"),
-                                cwd=fleet.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        report.add_result(result.returncode == 0, f"trace of {label}: {result.stdout.strip()[:500]}")
-    if not report.violation_count:
-        fleet.run_shell("rm -f threaded.trace subset.trace")
+    def check_logs(self, digests: dict[str, Digest]) -> None:
+        different = self.list_different_streams(self.exit_statuses, digests)
+        self.add_result(not different, f"logs: {len(different)} of {len(digests)} streams differ {different[:5]}")
 
+    def check_counters(self, counters: dict[str, Any]) -> None:
+        for key, observed in counters.items():
+            replies = [(name.removesuffix(".stdout"), int(value)) for name, text in self.originals.items()
+                       for value in re.findall(rf"audit INCR {key} -> (\d+)", text.decode())]
+            expected = hash_values_by_script(replies)
+            different = sorted({name for name, _ in expected.items() ^ observed["hashes"].items()})
+            self.add_result(not different and not observed["inversion_count"],
+                            f"history of {key}: {len(replies)} sent, {len(different)} scripts differ {different[:5]},"
+                            f" {observed['inversion_count']} inversions")
+            self.add_result(observed["has_correct_edges"], f"edges of {key}: {observed['edges']}")
 
-def check_run(fleet: Fleet, exit_statuses: dict[str, int], report: Report) -> None:
-    originals = {path.name: path.read_bytes() for path in (fleet.directory / "original").iterdir()}
-    check_processes(fleet, exit_statuses, report)
-    check_logs(fleet, originals, report)
-    for key in AUDITED_KEYS:
-        check_counter(fleet, originals, key, report)
-    check_replay(fleet, "all", list(exit_statuses), [], report)
-    check_traces(fleet, list(exit_statuses), report)
-    statuses = [row["status"] for row in fleet.read_rows("verify", RUN)]
-    report.add_result(statuses == ["identical"] * len(fleet.stores), f"verify: {statuses}")
-    if report.violation_count:  # the stores end with the fleet, and every command reads an export
-        fleet.run_reprise("export", RUN, "-o", str(fleet.directory / f"{RUN}.reprise"))
+    def check_replay(self, replay: dict[str, Any]) -> None:
+        different = self.list_different_streams(replay["names"], replay["digests"])
+        self.add_result(not replay["error"] and not different,
+                        f"replay of {replay['label']}: {len(replay['names'])} scripts,"
+                        f" different outputs {different[:5]}{replay['error']}")
+
+    def check_traces(self, replays: list[dict[str, Any]]) -> None:
+        for replay in replays:
+            self.check_replay(replay)
+            self.add_result(replay["is_trace_valid"], f"trace of {replay['label']}: {replay['verdict']}")
+
+    def check_verify(self, statuses: list[str]) -> None:
+        self.add_result(statuses == ["identical"] * self.store_count, f"verify: {statuses}")

@@ -1,13 +1,19 @@
-"""Usage: job.py ROLE NAME END_TIME RATE. A Python script of the mixed run."""
+"""Usage: job.py ROLE NAME END_TIME RATE SPEEDUP ROW. A Python script of the mixed run.
+
+A planted failure uses the ROW of its table, and begins at END_TIME.
+"""
 import random
 import socket
 import sys
 import threading
 import time
 
-from job_client import Client, print_line
+from job_client import API_URL, Client, list_addresses, print_line
 
 role, name, end_time, rate = sys.argv[1], sys.argv[2], float(sys.argv[3]), float(sys.argv[4])
+speedup, row = float(sys.argv[5]), int(sys.argv[6])
+# Child processes per second of each thread of a poller, at the real pace.
+CHILD_RATE = 0.02
 
 
 def sleep_after_end(delay: float) -> None:
@@ -42,9 +48,9 @@ def serve_relay() -> None:
 
 def poll_in_threads() -> None:
     import redis  # type: ignore[import]  # noqa: F401 (concurrent first imports of a package can deadlock)
-    weights = {"request_redis": 60, "request_device": 30, "request_relay": 10, "run_child": 0.3}
-    threads = [threading.Thread(target=Client(f"{name}.t{index}").run_requests, args=(weights, rate / 6, end_time))
-               for index in range(3)]
+    weights = {"request_redis": 60, "request_device": 30, "request_relay": 10}
+    arguments = (weights, rate / 6, end_time, CHILD_RATE * speedup)
+    threads = [threading.Thread(target=Client(f"{name}.t{index}").run_requests, args=arguments) for index in range(3)]
     for thread in threads:
         thread.start()
     for thread in threads:
@@ -53,7 +59,7 @@ def poll_in_threads() -> None:
 
 def use_console(client: Client) -> None:
     """Uses a router. A device connection, a database session and an unused connection stay idle meanwhile."""
-    device_address = (f"10.88.3.{10 + random.randrange(16)}", 830)
+    device_address = random.choice(list_addresses("DEVICES"))
     with socket.create_connection(device_address):
         client.exchange_line(device_address, "counters")
         client.request_sql(2, name)
@@ -63,13 +69,13 @@ def use_console(client: Client) -> None:
 
 def add_vlan(client: Client, vlan: str, read_delay: float, write_delay: float) -> None:
     sleep_after_end(read_delay)
-    vlans, = client.execute_sql("SELECT vlans FROM trunks WHERE id = 1")
+    vlans, = client.execute_sql("SELECT vlans FROM trunks WHERE id = %s", row)
     client.database.commit()
     sleep_after_end(write_delay)
-    client.execute_sql("UPDATE trunks SET vlans = %s WHERE id = 1", f"{vlans},{vlan}")
+    client.execute_sql("UPDATE trunks SET vlans = %s WHERE id = %s", f"{vlans},{vlan}", row)
     client.database.commit()
     sleep_after_end(6)
-    vlans, = client.execute_sql("SELECT vlans FROM trunks WHERE id = 1")
+    vlans, = client.execute_sql("SELECT vlans FROM trunks WHERE id = %s", row)
     if vlan not in vlans.split(","):
         sys.exit(f"VLAN {vlan} is missing from the trunk: {vlans}")
 
@@ -83,13 +89,13 @@ def configure_ports(client: Client) -> None:
         add_vlan(client, "130", 3.3, 5)
     elif role == "lock_holder":
         sleep_after_end(5)
-        client.execute_sql("UPDATE sites SET state = 'audit' WHERE id = 1")
-        client.api.get("https://10.88.3.3/reports/full", timeout=30)
+        client.execute_sql("UPDATE sites SET state = 'audit' WHERE id = %s", row)
+        client.api.get(f"{API_URL}/reports/full", timeout=30)
         client.database.commit()
     elif role == "lock_waiter":
         sleep_after_end(6)
         client.execute_sql("SET lock_timeout = '2s'")
-        client.execute_sql("UPDATE sites SET state = 'push' WHERE id = 1")
+        client.execute_sql("UPDATE sites SET state = 'push' WHERE id = %s", row)
 
 
 if role == "relay":

@@ -1,15 +1,18 @@
 #!/bin/bash
-# Usage: job.sh NAME END_TIME. About every 10 s, copies a row from PostgreSQL to the HTTPS API. Each third time, it also asks a router.
-iteration=0
-while ((EPOCHSECONDS < $2)); do
+# Usage: job.sh NAME END_TIME RATE SPEEDUP. About every 10 s / SPEEDUP, copies a row from PostgreSQL to the HTTPS API.
+# Each third time, it also asks a router. The iterations follow a schedule, so a slow host loses no process.
+IFS=, read -ra addresses <<<"$ROUTERS"
+iteration=0 next_time_us=${EPOCHREALTIME/./}
+while ((next_time_us < $2 * 1000000)); do
 	rank=$((2 + RANDOM % 30)) iteration=$((iteration + 1))
-	version=$(psql -At -h 10.88.3.1 -U postgres -c "SELECT version FROM ports WHERE id = $rank")
+	version=$(psql -At -h "$POSTGRES_HOST" -U postgres -c "SELECT version FROM ports WHERE id = $rank")
 	curl -sS --cacert "$API_CERTIFICATE" -X PUT -d "{\"owner\": \"$1.$iteration.$version\"}" \
-		-w "$rank $version %{http_code}\n" "https://10.88.3.3/ports/$rank" | tr ' ' :
+		-w "$rank $version %{http_code}\n" "https://$API_HOST/ports/$rank" | tr ' ' :
 	if ((iteration % 3 == 1)); then
-		ssh -q -F none -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null "10.88.3.$((40 + rank % 8))" \
+		ssh -q -F none -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null "ssh://${addresses[rank % ${#addresses[@]}]}" \
 			"show running-config interface Gi0/$rank" | cksum
 	fi
-	sleep $((6 + RANDOM % 9))
+	((next_time_us += (6 + RANDOM % 9) * 1000000 / $4, delay_us = next_time_us - ${EPOCHREALTIME/./}))
+	sleep "$((delay_us > 0 ? delay_us : 0))e-6"
 done
 echo "total $1 $((2 * iteration)) 0"

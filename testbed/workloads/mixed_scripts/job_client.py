@@ -13,6 +13,7 @@ from typing import Any
 
 AUDITED_RANKS = (1, 40)
 KEY_COUNT = 100000
+API_URL = f"https://{os.environ['API_HOST']}"
 # The text of a request, if it is audited, and its reply.
 Exchange = tuple[str | None, object]
 
@@ -21,22 +22,26 @@ def print_line(text: str) -> None:
     os.write(1, (text + "\n").encode())
 
 
+def list_addresses(variable: str) -> list[tuple[str, int]]:
+    return [(host, int(port)) for host, port in (entry.split(":") for entry in os.environ[variable].split(","))]
+
+
 class Client:
     def __init__(self, label: str) -> None:
         self.label, self.request_count, self.checksum = label, 0, 0
         self.connections: dict[tuple[str, int], socket.socket] = {}
-        self.device_indexes = random.sample(range(16), 2)
-        self.relay_indexes = [random.randrange(int(os.environ["HOST_COUNT"])) for _ in range(2)]
+        self.devices = random.sample(list_addresses("DEVICES"), 2)
+        self.relays = random.choices(list_addresses("RELAYS"), k=2)
 
     @functools.cached_property
     def redis(self) -> Any:
         import redis  # type: ignore[import]
-        return redis.Redis("10.88.3.2", decode_responses=True, socket_timeout=30)
+        return redis.Redis(os.environ["REDIS_HOST"], decode_responses=True, socket_timeout=30)
 
     @functools.cached_property
     def database(self) -> Any:
         import psycopg2  # type: ignore[import]
-        return psycopg2.connect(host="10.88.3.1", user="postgres")
+        return psycopg2.connect(host=os.environ["POSTGRES_HOST"], user="postgres")
 
     @functools.cached_property
     def api(self) -> Any:
@@ -48,7 +53,7 @@ class Client:
     @functools.cached_property
     def router(self) -> Any:
         import paramiko  # type: ignore[import]
-        transport = paramiko.Transport((f"10.88.3.{40 + random.randrange(8)}", 22))
+        transport = paramiko.Transport(random.choice(list_addresses("ROUTERS")))
         transport.start_client()
         transport.auth_none("operator")
         channel = transport.open_session()
@@ -89,11 +94,10 @@ class Client:
 
     def request_device(self, rank: int, value: str) -> Exchange:
         line = random.choice((f"set port{rank} {value}", f"show port{rank}", "counters"))
-        return None, self.exchange_line((f"10.88.3.{10 + random.choice(self.device_indexes)}", 830), line)
+        return None, self.exchange_line(random.choice(self.devices), line)
 
     def request_relay(self, rank: int, value: str) -> Exchange:
-        address = (f"10.88.2.{1 + random.choice(self.relay_indexes)}", 9000)
-        return None, self.exchange_line(address, f"claim {rank} {value}")
+        return None, self.exchange_line(random.choice(self.relays), f"claim {rank} {value}")
 
     def request_router(self, rank: int, value: str) -> Exchange:
         commands = [f"show running-config interface Gi0/{rank}"]
@@ -114,29 +118,40 @@ class Client:
         return request, row[0]
 
     def request_api(self, rank: int, value: str) -> Exchange:
-        url = f"https://10.88.3.3/ports/{rank}"
+        url = f"{API_URL}/ports/{rank}"
         if random.random() < 0.3:
             return f"PUT /ports/{rank} {value}", self.api.put(url, json={"owner": value}, timeout=30).status_code
         response = self.api.get(url, timeout=30)
         return f"GET /ports/{rank}", response.text if response.ok else response.status_code
 
     def run_child(self, rank: int, value: str) -> Exchange:
-        command = ["redis-cli", "-h", "10.88.3.2", "incr", f"counter:{rank}"]
+        command = ["redis-cli", "-h", os.environ["REDIS_HOST"], "incr", f"counter:{rank}"]
         return f"INCR counter:{rank}", subprocess.run(command, capture_output=True, text=True).stdout.strip()
 
-    def run_requests(self, weights: dict[str, float], request_rate: float, end_time: float) -> None:
-        """Calls the methods that weights names, in bursts."""
+    def send_request(self, method_name: str) -> None:
+        self.request_count += 1
+        rank = int(KEY_COUNT ** random.random())  # Zipf distribution with exponent 1
+        request, reply = getattr(self, method_name)(rank, f"{self.label}.{self.request_count}")
+        self.checksum = zlib.crc32(repr(reply).encode(), self.checksum)
+        if request and rank in AUDITED_RANKS:
+            print_line(f"audit {request} -> {reply}")
+        if self.request_count % 200 == 0:
+            print_line(f"progress {self.label} {self.request_count} {self.checksum:08x} {time.time():.6f}")
+
+    def run_requests(self, weights: dict[str, float], request_rate: float, end_time: float,
+                     child_rate: float = 0) -> None:
+        """Calls the methods that weights names, in bursts. Children follow a schedule, so a slow host loses none."""
         burst_size = 8
-        while time.time() < end_time:
+        child_time = time.time() + random.random() / child_rate if child_rate else end_time
+        while True:
+            now = time.time()
+            while child_time < min(now, end_time):
+                self.send_request("run_child")
+                child_time += random.uniform(0, 2 / child_rate)
+            if now >= end_time:
+                break
             for method_name in random.choices(list(weights), list(weights.values()), k=burst_size):
-                self.request_count += 1
-                rank = int(KEY_COUNT ** random.random())  # Zipf distribution with exponent 1
-                request, reply = getattr(self, method_name)(rank, f"{self.label}.{self.request_count}")
-                self.checksum = zlib.crc32(repr(reply).encode(), self.checksum)
-                if request and rank in AUDITED_RANKS:
-                    print_line(f"audit {request} -> {reply}")
-                if self.request_count % 200 == 0:
-                    print_line(f"progress {self.label} {self.request_count} {self.checksum:08x} {time.time():.6f}")
+                self.send_request(method_name)
             time.sleep(max(0, min(random.uniform(0, 2 * burst_size / request_rate), end_time - time.time())))
         print_line(f"total {self.label} {self.request_count} {self.checksum:08x}")
 
