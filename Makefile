@@ -10,7 +10,7 @@ BUILD_PACKAGES := gcc libc6-dev
 DEMO_PACKAGES := python3
 LINT_PACKAGES := flake8 mypy shellcheck
 
-SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts test/formats test/reproducers testbed/workloads) -name '*.sh')
+SHELL_SCRIPTS = .ci/run packaging/cron/reprise-shell packaging/systemd/reprise-generator $(shell find $(wildcard examples packaging scripts test/formats test/reproducers testbed/workloads) -name '*.sh')
 PYTHON_SCRIPTS = $(shell find examples testbed/ordercheck testbed/whycheck testbed/workloads -name '*.py')
 
 VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/base/version/version.go)
@@ -83,6 +83,9 @@ install: build ## Install under PREFIX (and DESTDIR)
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise/docs/internals" docs/internals/*.md
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/lib/systemd/system" packaging/systemd/*.service
 	sed -i 's|/usr/bin/reprise|$(PREFIX)/bin/reprise|' "$(INSTALL_DIRECTORY)"/lib/systemd/system/reprise-*.service
+	install -D -m 755 -t "$(INSTALL_DIRECTORY)/bin" packaging/cron/reprise-shell
+	install -D -m 755 -t "$(INSTALL_DIRECTORY)/lib/systemd/system-generators" packaging/systemd/reprise-generator
+	sed -i 's|/usr/bin/reprise|$(PREFIX)/bin/reprise|' "$(INSTALL_DIRECTORY)/lib/systemd/system-generators/reprise-generator"
 	install -D -m 644 packaging/systemd/sysusers.conf "$(INSTALL_DIRECTORY)/lib/sysusers.d/reprise.conf"
 	install -D -m 644 packaging/systemd/tmpfiles.conf "$(INSTALL_DIRECTORY)/lib/tmpfiles.d/reprise.conf"
 

@@ -102,6 +102,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 ## Operation and testing
 
 - [The local cluster: addresses, process tracking and the first start](local-cluster.md)
+- [Recording a host's jobs without editing them](rollout.md)
 - [Running under systemd and on hardened hosts](roll-out.md)
 - [How to test a replay from outside](testbed.md)
 - [The two workloads that define every figure](workloads.md)
