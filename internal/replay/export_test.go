@@ -25,3 +25,9 @@ func (s *Session) CountChannels() (count int) {
 
 // FindHostID returns the PID of a replayed process, or 0.
 func (s *Session) FindHostID(processIndex int) int { return s.processes[processIndex].findHostID() }
+
+// GetUncommittedSize returns the size of the output that a process has computed ahead.
+func (s *Session) GetUncommittedSize(processIndex int) int {
+	queue := &s.processes[processIndex].commits
+	return int(queue.addedSize - queue.committedSize.Load())
+}

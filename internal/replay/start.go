@@ -175,10 +175,22 @@ func ListBlockedByGaps(summaries []event.Process, statuses []ProcessStatus) (blo
 func (s *Session) DiscardProcesses(indexes []int) {
 	for _, index := range indexes {
 		if index >= 0 && index < len(s.processes) && s.processes[index] != nil {
-			if p := s.processes[index]; p.isStoppedAtGate() && p.channel != nil {
-				p.discardChannel()
-				s.liveCount.Add(-1)
-			}
+			s.processes[index].discardProcess()
 		}
 	}
+}
+
+func (p *process) discardProcess() {
+	switch {
+	case p.commits.state == StateWaiting && !p.isDiscarded: // it has run ahead, and its queue has its status
+		p.isDiscarded = true
+		p.discardChannel()
+		p.events.releaseEvents()
+		p.batch = nil
+	case p.isStoppedAtGate() && p.channel != nil:
+		p.discardChannel()
+	default:
+		return
+	}
+	p.session.liveCount.Add(-1)
 }

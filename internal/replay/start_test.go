@@ -68,23 +68,26 @@ func TestForksWaitWhileEarlierChildrenCanAdvance(t *testing.T) {
 
 // Every other script waits for the first, which halts at a gap.
 func TestScriptsThatAGapBlocksAreDiscarded(t *testing.T) {
-	const scriptCount, maxLoadedCount = 200, 70
-	recorded, _ := shimtest.Record(t, "/bin/true")
+	const scriptCount, maxLoadedCount, gatedAccess = 200, 70, 2
+	recorded, _ := shimtest.Record(t, "perl", "-e", `syswrite STDOUT, "x" x 300_000; syswrite STDOUT, "y"`) // more than can be run ahead
 	log, lastAccess := repeatedLog{recorded, slices.Repeat(recorded.ListProcesses(), scriptCount)}, uint32(countAccesses(recorded))
 	log.processes[0].Gaps = []event.Gap{{Kind: event.GapOverflow, EventIndex: log.processes[0].EventCount}}
-	gates := slices.Repeat([][]plan.Gate{{{Access: lastAccess, EnteredAccess: lastAccess + 1}}}, scriptCount)
+	gates := slices.Repeat([][]plan.Gate{{{Access: gatedAccess, EnteredAccess: lastAccess + 1}}}, scriptCount)
 	gates[0] = nil
-	session, err := replay.Start(replay.Options{Log: log, Selected: replay.ExpandSelection(log.processes, []int{0}), Plan: &plan.Plan{Gates: gates}})
-	requireNoError(t, err)
-	defer session.Close()
-	for _, status := range (&replayer{Session: session}).requireStatus(t, replay.StatusGap).Processes[1:] {
-		if status.State != replay.StateWaiting || status.EnteredCount != uint64(lastAccess-1) {
-			t.Fatalf("the status is %+v, expected a wait at access %d", status, lastAccess)
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		options.Log, options.Selected, options.Plan = log, replay.ExpandSelection(log.processes, []int{0}), &plan.Plan{Gates: gates}
+		session, err := replay.Start(options)
+		requireNoError(t, err)
+		defer session.Close()
+		for _, status := range (&replayer{Session: session}).requireStatus(t, replay.StatusGap).Processes[1:] {
+			if status.State != replay.StateWaiting || status.EnteredCount != uint64(gatedAccess-1) {
+				t.Fatalf("the status is %+v, expected a wait at access %d", status, gatedAccess)
+			}
 		}
-	}
-	if loadedCount := session.CountChannels(); loadedCount > maxLoadedCount {
-		t.Errorf("%d processes are loaded, expected at most %d", loadedCount, maxLoadedCount)
-	}
+		if loadedCount := session.CountChannels(); loadedCount > maxLoadedCount {
+			t.Errorf("%d processes are loaded, expected at most %d", loadedCount, maxLoadedCount)
+		}
+	})
 }
 
 // As after a listing of /proc, each script waits for the starts of all others, and for the end of one that started much later or earlier.
@@ -125,4 +128,29 @@ func TestAwaitedStartsLoadNoPrograms(t *testing.T) {
 			t.Errorf("%d programs were loaded at once, expected at most %d", peakCount, maxLoadedCount)
 		}
 	})
+}
+
+func TestOutputAheadOfAClosedGateIsBounded(t *testing.T) {
+	const writeSize, writeCount = 64 << 10, 100
+	log, recorded := shimtest.Record(t, "perl", "-e", `syswrite STDOUT, "x" x $ARGV[0] for 1 .. $ARGV[1]`, fmt.Sprint(writeSize), fmt.Sprint(writeCount))
+	var isOpen atomic.Bool
+	session := startReplay(t, log, replay.Options{RunsAhead: true, Control: func(int, *event.Event) replay.Decision {
+		if isOpen.Load() {
+			return replay.Proceed
+		}
+		return replay.Hold
+	}})
+	for session.GetUncommittedSize(0) < 4*writeSize { // a held session returns without waiting for the script
+		session.requireStatus(t, replay.StatusStopped)
+	}
+	for range 2 * writeCount {
+		shown := session.getOutcome(session.requireStatus(t, replay.StatusStopped)).Stdout
+		if size := session.GetUncommittedSize(0); shown != "" || size > 4*writeSize {
+			t.Fatalf("%d bytes are shown and %d are queued, expected 0 and %d", len(shown), size, 4*writeSize)
+		}
+	}
+	isOpen.Store(true)
+	if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed != recorded {
+		t.Errorf("the replay wrote %d bytes, expected %d", len(replayed.Stdout), len(recorded.Stdout))
+	}
 }

@@ -139,7 +139,7 @@ func TestGeneratedScriptsReplayInTheirOrder(t *testing.T) {
 					owners[step] = name
 				}
 			}
-			for _, flags := range [][]string{nil, {"--run-ahead"}, {"-p", "p0", "-p", "p2"}} {
+			for _, flags := range [][]string{{"--run-ahead=false"}, {"--run-ahead"}, {"-p", "p0", "-p", "p2"}} {
 				var expected strings.Builder
 				for step := range stepCount {
 					if owner := owners[fmt.Sprint(step)]; len(flags) < 2 || slices.Contains(flags, owner) {

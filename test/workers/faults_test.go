@@ -117,7 +117,7 @@ func TestFaultGivesSameResultAndNamesItsCause(t *testing.T) {
 
 // killCommand requires that workers end the scripts of a replay that nobody polls.
 func (f *fleet) killCommand() {
-	command := f.NewCommand(f.addWorkerFlags("replay", loadRun)...)
+	command := f.NewCommand(f.addWorkerFlags("replay", loadRun, "--run-ahead=false")...) // scheduleFault awaits the counters between workers
 	isStarted := make(chan struct{})
 	f.scheduleFault(func() {
 		<-isStarted

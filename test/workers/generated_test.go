@@ -132,7 +132,7 @@ func (f *fleet) requireStepOrder(t *testing.T, run string, owners [fleetStepCoun
 				fmt.Fprintf(&expected, "[%s] %d\n", owner, step)
 			}
 		}
-		for _, flags := range [][]string{nil, {"--run-ahead"}, f.addWorkerFlags(), f.addWorkerFlags("--run-ahead")} {
+		for _, flags := range [][]string{{"--run-ahead=false"}, {"--run-ahead"}, f.addWorkerFlags("--run-ahead=false"), f.addWorkerFlags("--run-ahead")} {
 			arguments := slices.Concat([]string{"replay", run}, selection, flags)
 			if result := f.RunCommand(arguments...); result.ExitStatus != 0 || result.Stdout != expected.String() {
 				t.Fatalf("%q printed %q with status %d, expected ascending steps:\n%s", arguments, result.Stdout, result.ExitStatus, result.Stderr)

@@ -41,7 +41,7 @@ func TestPartialLineOfAPipelinePrecedesLaterScripts(t *testing.T) {
 		f.RequireSuccess("record", "--required", "--run", "chain", "--name", name, "flock", lockPath, "sh", "-c", pipeline, fmt.Sprint(index))
 		fmt.Fprintf(&expected, "[%s] %d\n", name, index)
 	}
-	for _, flags := range [][]string{nil, {"--run-ahead"}, f.addWorkerFlags(), f.addWorkerFlags("--run-ahead")} {
+	for _, flags := range [][]string{{"--run-ahead=false"}, {"--run-ahead"}, f.addWorkerFlags("--run-ahead=false"), f.addWorkerFlags("--run-ahead")} {
 		if result := f.RunCommand(append([]string{"replay", "chain"}, flags...)...); result.ExitStatus != 0 || result.Stdout != expected.String() {
 			t.Errorf("the flags %q gave the status %d and the output %q, expected ascending numbers", flags, result.ExitStatus, result.Stdout)
 		}

@@ -38,7 +38,7 @@ func TestRelayedOutputKeepsItsPositionInEveryMode(t *testing.T) {
 		{arguments: "daemon --until run_daemon:50", output: "before\n"},
 		{arguments: "overlap", output: "end\n", isInexact: true},
 	} {
-		for _, flags := range [][]string{nil, {"--run-ahead"}, f.addWorkerFlags(), f.addWorkerFlags("--run-ahead")} {
+		for _, flags := range [][]string{{"--run-ahead=false"}, {"--run-ahead"}, f.addWorkerFlags("--run-ahead=false"), f.addWorkerFlags("--run-ahead")} {
 			result := f.RunCommand(append(strings.Fields("replay --reveal "+test.arguments), flags...)...)
 			output := regexp.MustCompile(`\[\w+\] *|\x00`).ReplaceAllString(result.Stdout, "")
 			// A child need not have started when its parent stops.

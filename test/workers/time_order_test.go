@@ -117,7 +117,8 @@ func TestTraceOnAllWorkersKeepsOrderWithoutEdges(t *testing.T) {
 }
 
 func (f *fleet) listReplayModes(run string) [][]string {
-	return [][]string{{"replay", run}, {"replay", run, "--run-ahead"}, f.addWorkerFlags("replay", run), f.addWorkerFlags("replay", run, "--run-ahead")}
+	return [][]string{{"replay", run, "--run-ahead=false"}, {"replay", run, "--run-ahead"},
+		f.addWorkerFlags("replay", run, "--run-ahead=false"), f.addWorkerFlags("replay", run, "--run-ahead")}
 }
 
 func TestReplayKeepsOrderThroughChannelsWithoutEdges(t *testing.T) {

@@ -36,7 +36,7 @@ func TestGapOnOneWorkerEndsTheWaitOfAnother(t *testing.T) {
 	writer := `import os, sys; os.sendfile(1, os.open("/proc/version", os.O_RDONLY), 0, 4); open(sys.argv[1], "w").write("token-4711")`
 	f.RequireSuccess("record", "--required", "--run", "gap", "--name", "writer", "--", "/usr/bin/python3", "-c", writer, directory+"/file")
 	f.RequireSuccess("record", "--required", "--run", "gap", "--name", "reader", "--", "perl", "-ne", "print", directory+"/file")
-	local, remote := f.RunCommand("replay", "gap", "--json"), f.RunCommand(f.addWorkerFlags("replay", "gap", "--json")...)
+	local, remote := f.RunCommand("replay", "gap", "--json"), f.RunCommand(f.addWorkerFlags("replay", "gap", "--json", "--run-ahead=false")...)
 	if local.ExitStatus != driver.ExitGap || !strings.Contains(local.Stdout, `"reader","exit_status":null`) || remote != local {
 		t.Errorf("the workers gave %+v, and a local replay %+v; expected the same gap", remote, local)
 	}
