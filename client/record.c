@@ -59,8 +59,8 @@ static bool record_call(struct record_thread *thread) {
   if (spec->flags & FLAG_ADD_FILE_STATUS &&
       ring->exclusion_state_count | ring->exclusion_generation && call.result >= 0)
     check_opened_script(thread, &call);
-  if (call.number == SYS_read && ring->exclusion_state_count | ring->exclusion_generation &&
-      call.result > 0)
+  if (ring->excluded_pipe_count && call.result > 0 &&
+      (spec->flags & FLAG_RECEIVE || call.number == SYS_splice || call.number == SYS_tee))
     check_piped_script(thread, &call);
 
   if (is_access) {

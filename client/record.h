@@ -34,7 +34,6 @@ struct process {
   int64_t transfer_second;
   size_t transfer_quota; // the bytes of sendfile that may still be recorded in that second
   uint64_t sent_sources[SENT_SOURCE_COUNT];
-  uint64_t base_ticks, base_time; // the last reading of the clock for an event
 
   uint32_t run_lock; // a futex; see record_run_lock.c
   uint32_t acquire_count, waiter_count, is_handoff_requested;
@@ -59,7 +58,6 @@ struct process {
   bool shares_descriptors;       // with another process; see check_shared_streams
   uint32_t stream_change_count;  // the changes of shared streams that its events account for
   bool is_excluded;              // see check_opened_script
-  uint32_t opened_pipe;          // the inode of what a shell last opened, if that is a pipe
   int changed_descriptor_limit;  // exceeds each descriptor with DESCRIPTOR_CHANGED
   uint16_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
 };

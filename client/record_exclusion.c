@@ -13,18 +13,23 @@ long map_exclusion(int ring_descriptor) {
   return (long)initial_states;
 }
 
+// Returns NULL after a failure.
+static void *map_ring_part(size_t offset, size_t size, int protection) {
+  if (!IS_PERMITTED(REMAPPING))
+    return NULL;
+  int kept = ((struct record_thread *)get_thread())->process->kept_descriptor;
+  long descriptor = INVOKE(SYS_open, ring->path, O_RDWR | O_CLOEXEC);
+  long address = INVOKE(SYS_mmap, 0, size, protection, MAP_SHARED,
+                        descriptor < 0 && kept ? kept : descriptor, offset);
+  INVOKE(SYS_close, descriptor);
+  return is_error(address) ? NULL : (void *)address;
+}
+
 // Returns the slot of the latest automaton, or NULL.
 static const struct automaton_state *find_update(void) {
   uint32_t generation = LOAD(ring->exclusion_generation);
-  if (generation && !update_slots && IS_PERMITTED(REMAPPING)) {
-    int kept = ((struct record_thread *)get_thread())->process->kept_descriptor;
-    long descriptor = INVOKE(SYS_open, ring->path, O_RDONLY | O_CLOEXEC);
-    long address = INVOKE(SYS_mmap, 0, 2 * EXCLUSION_SLOT_SIZE, PROT_READ, MAP_SHARED,
-                          descriptor < 0 && kept ? kept : descriptor, EXCLUSION_SLOT_OFFSET);
-    INVOKE(SYS_close, descriptor);
-    if (!is_error(address))
-      update_slots = (void *)address;
-  }
+  if (generation && !update_slots)
+    update_slots = map_ring_part(EXCLUSION_SLOT_OFFSET, 2 * EXCLUSION_SLOT_SIZE, PROT_READ);
   return update_slots ? (void *)update_slots + generation % 2 * EXCLUSION_SLOT_SIZE : NULL;
 }
 
@@ -113,7 +118,7 @@ static OUT_OF_LINE void resolve_path(const char *path, char *resolved) {
 }
 
 static bool match_command(int query) {
-  bool needs_arguments = query == QUERY_INPUT || query == QUERY_DESCRIPTOR;
+  bool needs_arguments = query == QUERY_INPUT;
   return match_query(query, executable_path, needs_arguments ? (uint64_t)(initial_stack + 2) : 0) ||
          match_query(query, (char *)initial_stack[1], (uint64_t)(initial_stack + 2));
 }
@@ -182,22 +187,44 @@ static void exclude_process(struct record_thread *thread, int gap_reason) {
   attach_chunk(thread->process, &thread->process->private_chunk);
 }
 
-#define EXCLUDED_PIPE(inode) ring->excluded_pipes[(inode) % 4]
-#define EXCLUDED_PREFIX(inode) ring->excluded_prefixes[(inode) % 4]
 static uint32_t get_pipe_inode(int descriptor) {
   struct stat status;
   return identify_descriptor(descriptor, &status) && S_ISFIFO(status.st_mode) ? status.st_ino : 0;
 }
 
-static uint16_t hash_prefix(uint64_t prefix) { return prefix * 0x9e3779b97f4a7c15 >> 48; }
+// Returns the list that ring->excluded_pipe_count counts, or NULL.
+static uint32_t *map_excluded_pipes(void) {
+  static uint32_t *inodes;
+  if (!inodes)
+    inodes = map_ring_part(EXCLUDED_PIPE_OFFSET, MAX_EXCLUDED_PIPE_COUNT * sizeof *inodes,
+                           PROT_READ | PROT_WRITE);
+  return inodes;
+}
 
-static bool mark_output_pipe(uint16_t prefix_hash) {
-  uint32_t inode = get_pipe_inode(1);
-  if (inode) {
-    STORE(EXCLUDED_PREFIX(inode), prefix_hash);
-    STORE(EXCLUDED_PIPE(inode), inode);
-  }
-  return inode;
+// Any pipe may be marked if the list is full or cannot be mapped.
+static bool is_pipe_marked(uint32_t inode) {
+  uint32_t count = LOAD(ring->excluded_pipe_count), *inodes = map_excluded_pipes();
+  if (!inodes || count > MAX_EXCLUDED_PIPE_COUNT)
+    return true;
+  while (count && LOAD(inodes[count - 1]) != inode)
+    count--;
+  return count;
+}
+
+// The page of an entry is allocated before the count includes it, so no reader gets a SIGBUS.
+static void mark_output_pipe(void) {
+  uint32_t inode = get_pipe_inode(1), *inodes = inode ? map_excluded_pipes() : NULL;
+  if (!inode || (inodes && is_pipe_marked(inode)))
+    return;
+  for (uint32_t count = LOAD(ring->excluded_pipe_count);
+       inodes && count < MAX_EXCLUDED_PIPE_COUNT &&
+       !INVOKE(SYS_madvise, inodes, (count + 1) * sizeof *inodes, ADVICE_POPULATE_WRITE);)
+    if (__atomic_compare_exchange_n(&ring->excluded_pipe_count, &count, count + 1, false,
+                                    __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)) {
+      STORE(inodes[count], inode);
+      return;
+    }
+  STORE(ring->excluded_pipe_count, UINT32_MAX);
 }
 
 // Follows an open. A program may interpret a script that its arguments name, and an interpreter may
@@ -208,58 +235,25 @@ OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct 
   if (arguments[1] & (O_ACCMODE | O_CREAT | O_PATH))
     return;
   bool is_argument = has_argument_suffix(get_file_name(path)), may_interpret = is_interpreter();
-  if (may_interpret && match_command(QUERY_SHELL))
-    thread->process->opened_pipe = get_pipe_inode(call->result);
   if (!(is_argument || (may_interpret && !match_query(QUERY_LIBRARY, path, 0))) ||
       !is_script_excluded(call->result, path))
     return;
-  uint64_t prefix = 0;
-  if (IS_PERMITTED(QUERIES))
-    INVOKE(SYS_pread64, call->result, &prefix, sizeof prefix, 0);
   // As for "cat FILE" and "cat <FILE". Only through a link does an interpreter's script get here.
   if (!may_interpret || !is_own_script(path) || match_query(QUERY_FILE, path, 0))
-    mark_output_pipe(hash_prefix(prefix));
+    mark_output_pipe();
   exclude_process(thread, is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT);
 }
 
-// Returns the descriptor that has the script, or -1 if the arguments name a file or code.
-static int find_script_descriptor(void) {
-  if (match_command(QUERY_INPUT))
-    return 0;
-  if (!match_command(QUERY_DESCRIPTOR))
-    return -1;
-  for (char **argument = (char **)initial_stack + 2;
-       measure_checked((uint64_t)*argument, SIZE_MAX) >= 0; argument++)
-    if (has_prefix(*argument, "/dev/fd/") || has_prefix(*argument, "/proc/self/fd/")) {
-      unsigned descriptor = 0;
-      for (const char *digit = get_file_name(*argument); *digit; digit++)
-        descriptor = descriptor * 10 + *digit - '0';
-      return descriptor;
-    }
-  return -1;
-}
-
-// Follows a read, and precedes the record of its payload.
+// Follows a call that reads the descriptor in its first argument, and precedes the record of its
+// payload. The reader of a marked pipe may copy the text to its output, unless it executes it.
 OUT_OF_LINE void check_piped_script(struct record_thread *thread, const struct call *call) {
-  const uint32_t *pipes = ring->excluded_pipes;
-  if (!(pipes[0] | pipes[1] | pipes[2] | pipes[3]) || thread->process->is_excluded ||
-      thread->descriptor_flags & DESCRIPTOR_SOCKET ||
-      (!IS_PERMITTED(QUERIES) && find_script_descriptor() < 0)) // a filter may kill at fstat
+  if (thread->process->is_excluded || thread->descriptor_flags & DESCRIPTOR_SOCKET ||
+      (!IS_PERMITTED(QUERIES) && !match_command(QUERY_INPUT))) // a filter may kill at fstat
     return;
   uint32_t inode = get_pipe_inode(call->arguments[0]);
-  if (!inode || LOAD(EXCLUDED_PIPE(inode)) != inode)
+  if (!inode || !is_pipe_marked(inode))
     return;
-  int script_descriptor = find_script_descriptor();
-  uint16_t prefix_hash = LOAD(EXCLUDED_PREFIX(inode));
-  if (script_descriptor >= 0 && get_pipe_inode(script_descriptor) == inode) {
-    exclude_process(thread, 0);
-  } else if (match_command(QUERY_SHELL)) {
-    // A shell opens what it sources, unlike the pipe of $(...). Its "read" takes a few bytes.
-    if (thread->process->opened_pipe == inode && (int)call->arguments[0] &&
-        call->arguments[2] >= 128)
-      exclude_process(thread, SOURCED_EXCLUDED_SCRIPT);
-  } else if (call->result >= 8 && hash_prefix(read_integer(call->arguments[1], 8)) == prefix_hash &&
-             get_pipe_inode(0) == inode && mark_output_pipe(prefix_hash)) { // a filter of the text
-    exclude_process(thread, is_interpreter() ? SOURCED_EXCLUDED_SCRIPT : 0);
-  }
+  if (!match_command(QUERY_INPUT) || get_pipe_inode(0) != inode)
+    mark_output_pipe();
+  exclude_process(thread, READ_EXCLUDED_PIPE);
 }

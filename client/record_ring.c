@@ -128,21 +128,11 @@ static OUT_OF_LINE void prepare_chunk(struct record_thread *thread) {
   STORE(chunk->first_record_offset, process->output.cursor - get_data(chunk));
 }
 
-static int64_t read_event_time(struct process *process) {
-  uint64_t ticks = __builtin_ia32_rdtsc(), age = ticks - process->base_ticks;
-  if (age < ring->tick_scale.max_age)
-    return process->base_time + (age * ring->tick_scale.duration >> 32);
-  process->base_time = read_agent_clock();
-  process->base_ticks = __builtin_ia32_rdtsc();
-  if (process->base_ticks - ticks > ring->tick_scale.max_read_duration)
-    process->base_ticks = 0;
-  return process->base_time;
-}
-
 void begin_record(struct record_thread *thread, int kind, int call, int argument_count,
                   const uint64_t *arguments, long result, bool is_timed) {
   struct process *process = thread->process;
-  int64_t time = is_timed ? read_event_time(process) : 0;
+  // No estimate can replace this reading: NTP may change the rate of the clock by 10% at any time.
+  int64_t time = is_timed ? read_agent_clock() : 0;
   process->event_stall = 0;
   if (process->output.cursor == process->output.limit ||
       process->chunk->first_record_offset == NO_RECORD)

@@ -1,6 +1,7 @@
 package infer_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -70,6 +71,44 @@ func TestBoundCoversAPauseAfterTheLastSample(t *testing.T) {
 			later, laterBound := clocks[paused].ConvertTime(int64(20 * time.Millisecond))
 			if later+int64(laterBound) < earlier-int64(earlierBound) {
 				t.Errorf("with the closing sample %+v of %s, the later event is certainly first", closing, paused)
+			}
+		}
+	}
+}
+
+// chrony corrects an offset at up to 83,333 ppm, so a slew can begin and end between two samples.
+func TestBoundsCoverACorrectionAtTheRateOfChrony(t *testing.T) {
+	const second, millisecond, slewDivisor = int64(time.Second), int64(time.Millisecond), 12
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		start, duration := random.Int64N(8*second), 100*millisecond+random.Int64N(4*second)
+		faulty, sign := []string{"10.0.0.1", "10.0.0.2", "store1"}[random.IntN(3)], 2*random.Int64N(2)-1
+		readClock := func(owner string, now int64) int64 {
+			if owner != faulty {
+				return now
+			}
+			return now + sign*min(max(now-start, 0), duration)/slewDivisor
+		}
+		log := sampledLog{eventtest.NewLog(), map[string][]event.ClockSample{}}
+		for _, host := range []string{"10.0.0.1", "10.0.0.2"} {
+			log.AddScript(host, host)
+			for round := range int64(9) {
+				for storeIndex, store := range []string{"store1", "store2", "store3"} {
+					now := 2*(round-1)*second + int64(300*storeIndex)*millisecond + random.Int64N(300*millisecond)
+					offset := readClock(store, now) - readClock(host, now) + random.Int64N(millisecond) - millisecond/2
+					log.samples[host] = append(log.samples[host], event.ClockSample{
+						Monotonic: readClock(host, now), Reference: store, Offset: offset, ErrorBound: millisecond})
+				}
+			}
+		}
+		clocks := infer.NewHostClocks(log)
+		for now := int64(0); now < 14*second; now += 7 * millisecond {
+			first, firstBound := clocks["10.0.0.1"].ConvertTime(readClock("10.0.0.1", now))
+			other, otherBound := clocks["10.0.0.2"].ConvertTime(readClock("10.0.0.2", now))
+			if bound := int64(firstBound) + int64(otherBound); max(first-other, other-first) > bound {
+				t.Errorf("%s slews (%+d) for %d from %d: at %d the hosts differ by %d with the bound %d",
+					faulty, sign, duration, start, now, first-other, bound)
+				break
 			}
 		}
 	}

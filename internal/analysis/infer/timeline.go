@@ -72,7 +72,8 @@ func (c *HostClock) convertBefore(next int, monotonic int64) (int64, uint32) {
 	errorBound := min(leftBound, rightBound)
 	if left == right { // twice the rate, since the slew may have begun between the samples that showed it
 		errorBound += int64(min(2*left.slewRate, maxSlewRate) * float64(getDistance(monotonic, left.monotonic)))
-	} else if right.exceedsDrift(left) { // the offset changed at an unknown time between the points
+	} else if right.exceedsDrift(left) || left.slewRate+right.slewRate > 0 {
+		// The offset changed at an unknown time between the points. Their errors can hide the start or the end of a slew.
 		errorBound = max(leftBound, rightBound)
 	}
 	if c.isEndUnconfirmed && next == len(c.points) {

@@ -35,11 +35,6 @@ func BuildInterpreterExpression() string {
 	return interpreterPrefix + buildNameExpression(program.isInterpreter) + anyArguments
 }
 
-// BuildShellExpression is BuildInterpreterExpression for shells only.
-func BuildShellExpression() string {
-	return interpreterPrefix + buildNameExpression(func(p program) bool { return p.kind == kindShell }) + anyArguments
-}
-
 // BuildInputScriptExpression matches the path and the arguments of an interpreter whose script is its standard input.
 func BuildInputScriptExpression() string {
 	return interpreterPrefix + joinPrograms(program.isInterpreter, func(p program) string {
@@ -53,11 +48,6 @@ func BuildInputScriptExpression() string {
 		}
 		return p.buildOptionsExpression() + JoinAlternatives(endings...)
 	})
-}
-
-// BuildDescriptorScriptExpression matches those of an interpreter whose script is a path such as /dev/fd/63.
-func BuildDescriptorScriptExpression() string {
-	return interpreterPrefix + joinPrograms(program.isInterpreter, program.buildOptionsExpression) + `/(?:dev|proc/self)/fd/[0-9]+\x00` + anyArguments
 }
 
 // BuildScriptFileExpression matches a path with the extension of a script, followed by the arguments of the program that opens it.

@@ -15,14 +15,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxExclusionSize bytes follow the chunks in the ring file, for the states of the automaton of client/record_exclusion.c.
-const maxExclusionSize = math.MaxUint16 * int64(unsafe.Sizeof(AutomatonState{}))
-
+// 512 KiB follow the chunks in the ring file, for the states of the automaton of client/record_exclusion.c.
 // The second half of those bytes has two slots for UpdateExclusion, unless the first automaton needs it. Header.ExclusionGeneration
 // selects one. A slot starts with a state whose First is the number of the states that follow.
 const (
 	ExclusionSlotSize   = 120 << 10
 	ExclusionSlotOffset = FileSize + 256<<10
+)
+
+// The shim lists the inodes of the pipes that may carry the text of an excluded script after those bytes, as uint32.
+const (
+	ExcludedPipeOffset   = FileSize + 512<<10
+	MaxExcludedPipeCount = 1 << 16
+	excludedPipeListEnd  = ExcludedPipeOffset + 4*MaxExcludedPipeCount
 )
 
 // AutomatonState is a state of a nondeterministic automaton. Entering it also enters Alternative. A symbol from First to Last

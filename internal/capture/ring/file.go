@@ -85,7 +85,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	if maxSize := len(Header{}.Path) - 1; len(file.Name()) > maxSize {
 		return nil, fmt.Errorf("the path is longer than %d bytes", maxSize)
 	}
-	if err := file.Truncate(FileSize + maxExclusionSize); err != nil {
+	if err := file.Truncate(excludedPipeListEnd); err != nil {
 		return nil, err
 	}
 	if err := unix.Fallocate(int(file.Fd()), 0, 0, HeaderSize+ChunkSize); err != nil {
@@ -106,7 +106,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 		Magic: Magic, Version: Version, RootDevice: root.Dev, RootInode: root.Ino, ChunkLimit: uint32(min(parameters.ChunkLimit, ChunkCount)),
 		MayCopyFiles: 1, MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
 		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
-		Features: uint64(parameters.Features), ScanTimeout: int64(parameters.ScanTimeout), TickScale: getTickScale(), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
+		Features: uint64(parameters.Features), ScanTimeout: int64(parameters.ScanTimeout), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
 	}
 	copy(mapping.GetHeader().Path[:], file.Name())
 	copy(mapping.GetHeader().SiteTablePath[:], parameters.SiteTablePath)

@@ -71,9 +71,10 @@ type Header struct {
 	// Allocated has the bits of the chunks that have all of their pages. Only whoever has claimed a chunk changes its bit.
 	Allocated [ChunkCount / 64]uint64
 	// Path is the ring's own, terminated by a zero byte. The shim opens it before an exec.
-	Path      [512]byte
-	Launcher  Launcher
-	TickScale TickScale
+	Path     [512]byte
+	Launcher Launcher
+	// FormerTickScale is 0, which makes a shim of 0.4.0 or earlier read the clock for every event, as later ones always do.
+	FormerTickScale [2]uint64
 	// Features are the event.Features that the agent supports. The shim uses those that it also has,
 	// so the two may be of different releases.
 	Features uint64
@@ -116,10 +117,8 @@ type Header struct {
 	ExclusionGeneration uint32
 	// HasWriteLease is set by the shim before a process first takes one.
 	HasWriteLease uint32
-	// ExcludedPipes has the inodes of pipes that may carry the text of an excluded script, at the index of their low bits.
-	ExcludedPipes [4]uint32
-	// ExcludedPrefixes has a hash of the first 8 bytes of each of those scripts.
-	ExcludedPrefixes [4]uint16
+	// ExcludedPipeCount is the length of the list at ExcludedPipeOffset. Above MaxExcludedPipeCount it stands for all pipes.
+	ExcludedPipeCount uint32
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

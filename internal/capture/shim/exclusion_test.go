@@ -185,24 +185,25 @@ func TestExcludedScriptInPipeIsNotRecorded(t *testing.T) {
 	recorded := cluster.RequireSuccess("record", "--required", "--run", "job", "sh", "-c", `cd "$0"
 { cat rot*.sh | sh; cat rot*.sh | bash -e -s operand; cat rot*.py | $1 -; } | cat
 for options in '-euo pipefail' '-es operand' /dev/stdin +x '-O extglob'; do cat rot*.sh | bash $options; done | cat
-{ bash -c 'bash <(cat rot*.sh); true'; cat rot*.py | $1 -W ignore; cat rot*.py | $1 -O - operand; } | cat
-echo 'count=$(wc -l rot*.sh); echo $((900 + 16))-lines >/dev/null' | bash /dev/stdin
+{ bash -c 'bash <(cat rot*.sh) >output; cat output'; cat rot*.py | $1 -W ignore; cat rot*.py | $1 -O - operand; } | cat
+echo 'wc -l rot*.sh >count; read count <count; echo $((900 + 16))-lines >/dev/null' | bash /dev/stdin
 echo 'input(); open("/dev/null", "w").write("%d-lines" % (900 + 17))' >count.py; wc -l rot*.sh | $1 -O count.py
 echo 'echo $((4700 + 11)) >/dev/null' | sh; wc -l rot*.sh | while read line; do echo $((800 + 15))-lines >/dev/null; done`, directory, python)
 	requireReplay(t, cluster, "job", recorded)
 	dump := cluster.RequireSuccess("dump", "job")
-	for text, expected := range map[string]bool{"private-text": false, `"4711\n"`: true, "815-lines": true, "916-lines": true, "917-lines": true} {
+	for text, expected := range map[string]bool{"private-text": false, `"4711\n"`: true, "815-lines": false, "916-lines": true, "917-lines": false} {
 		if recorded != strings.Repeat("done\n", 11) || strings.Contains(dump, text) != expected {
 			t.Errorf("the output is %q; expected 11 lines, and that the presence of %s in the dump is %v", recorded, text, expected)
 		}
 	}
 }
 
-func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
+func TestAnyReaderOfAnExcludedPipeIsUnrecorded(t *testing.T) {
 	cluster := testcluster.Start(t, "[recording]\nexclude = [\"rotate_keys*\"]")
 	directory := t.TempDir()
 	for name, content := range map[string]string{
 		"rotate_keys.sh": "#!/bin/sh\n/bin/true private-text; echo KEY-$((6 * 7))\n", "rotate_keys.pl": `print "KEY-", 6 * 7, "\n" # private-text`,
+		"copy.py":         "import os; buffer = bytearray(999); size = os.readv(0, [buffer]); os.write(1, buffer[:size])",
 		"print_script.py": "print(open('rotate_keys.sh').read())",
 		"rotate_keys.js":  `"KEY-" + 6 * 7 // private-text`, "rotate_keys.rb": `puts "KEY-#{6 * 7}" # private-text`,
 		"count.pl": `<STDIN>; print "KEY-", 6 * 7, "\n"`, "count.py": "input(); print(f'KEY-{6 * 7}')",
@@ -211,14 +212,14 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	const otherPipelines = "for _ in {1..100}; do count=$(wc -l rot*.pl); done; "
+	const otherPipelines = "for _ in {1..100}; do wc -l rot*.pl | :; done; "
 	runCount := 0
 	for code, isRecorded := range map[string]bool{
-		"wc -l rot*.sh | perl -I/usr/lib count.pl": true, "wc -l rot*.sh | $0 -Es count.py": true, "cp count.py count; wc -l rot*.sh | $0 -O count": true,
-		"read line < <(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "exec 3< <(wc -l rot*.sh); read -u 3; echo KEY-$((6 * 7))": true,
-		"count=$(wc -l rot*.sh); echo KEY-$((6 * 7))": true, "wc -l rot*.sh | sed 's/.*/echo KEY-$((6 * 7))/' | sh": true,
+		"wc -l rot*.sh | perl -I/usr/lib count.pl": false, "wc -l rot*.sh | $0 -Es count.py": false, "cp count.py count; wc -l rot*.sh | $0 -O count": false,
+		"read line < <(wc -l rot*.sh); echo KEY-$((6 * 7))": false, "exec 3< <(wc -l rot*.sh); read -u 3; echo KEY-$((6 * 7))": false,
+		"count=$(wc -l rot*.sh); echo KEY-$((6 * 7))": false, "wc -l rot*.sh | sed 's/.*/echo KEY-$((6 * 7))/' | sh": false,
 		"ln -sf rot*.pl link.pl; source <(perl link.pl) 2>/dev/null; echo KEY-$((6 * 7))": true,
-		"read -N 32 -u 3 digest 3< <(md5sum rot*.sh); echo KEY-$((6 * 7))":                true,
+		"read -N 32 -u 3 digest 3< <(md5sum rot*.sh); echo KEY-$((6 * 7))":                false,
 
 		"ln -sf rot*.pl link.pl; source <(perl -w -Ilib link.pl) 2>/dev/null; echo KEY-$((6 * 7))": true,
 		otherPipelines + "echo 'echo KEY-$((6 * 7))' | cat | sh":                                   true,
@@ -226,7 +227,13 @@ func TestReaderOfAPipeIsExcludedOnlyForTheScript(t *testing.T) {
 		"ln -sf rot*.sh link.sh; perl -pe1 link.sh | sh":        false,
 		"ln -sf rot*.sh link.sh; perl -w -neprint link.sh | sh": false,
 
-		"md5sum *.* | sed -n '$s/.*/echo KEY-$((6 * 7))/p' | sh": true,
+		"md5sum *.* | sed -n '$s/.*/echo KEY-$((6 * 7))/p' | sh": false,
+
+		"exec < <(cat rot*.sh); wait $!; " + otherPipelines + "sh": false,
+		"sed 1d rot*.sh | sed 1i: | cat | sh":                      false,
+		"cat rot*.sh | $0 copy.py | sh":                            false,
+		"cat rot*.sh | sort >/dev/null; sh rot*.sh":                false,
+		`text=$(cat rot*.sh); sh -c "$text"`:                       false,
 
 		"perl -pe1 rot*.sh | sh":  false,
 		"perl -pe 1 rot*.sh | sh": false,

@@ -18,10 +18,8 @@ const (
 	QueryInterpreter = 'i'
 	QueryExtension   = 'e'
 	QueryLibrary     = 'l'
-	// These classify a path and arguments: as a shell, or as an interpreter whose script is its standard input or a path such as /dev/fd/63.
-	QueryShell      = 's'
-	QueryInput      = '0'
-	QueryDescriptor = 'd'
+	// QueryInput asks whether a path and arguments are those of an interpreter whose script is its standard input.
+	QueryInput = '0'
 	// QueryEnd exceeds every byte.
 	QueryEnd = 0x100
 )
@@ -58,9 +56,7 @@ func (p *Policy) BuildExclusionExpression() string {
 		join(file, command+anyArguments)+join(paths...)+`\x00`+anyArguments,
 		command+cmdline.AnyArgument+join(commands...)+`\x00`,
 		string(QueryInterpreter)+cmdline.BuildInterpreterExpression(),
-		string(QueryShell)+cmdline.BuildShellExpression(),
 		string(QueryInput)+cmdline.BuildInputScriptExpression(),
-		string(QueryDescriptor)+cmdline.BuildDescriptorScriptExpression(),
 		string(QueryLibrary)+join(cmdline.LibraryExpression, cmdline.VariableFileExpression),
 		string(QueryExtension)+cmdline.BuildScriptFileExpression(),
 	) + string(rune(QueryEnd))

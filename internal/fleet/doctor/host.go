@@ -34,13 +34,17 @@ func CheckKernel(ctx context.Context) Finding {
 
 // CheckClock checks that something disciplines the clock. Only inference from timing depends on it.
 func CheckClock() Finding {
-	const check = "clock"
 	var clock unix.Timex
-	state, err := unix.Adjtimex(&clock)
-	switch {
-	case err != nil:
-		return NewFinding(check, StatusWarning, "adjtimex: %v", err)
-	case state == unix.TIME_ERROR:
+	if _, err := unix.Adjtimex(&clock); err != nil {
+		return NewFinding("clock", StatusWarning, "adjtimex: %v", err)
+	}
+	return checkClockState(&clock)
+}
+
+// checkClockState ignores STA_UNSYNC, which chrony leaves set without rtcsync. Like systemd, it tests Maxerror.
+func checkClockState(clock *unix.Timex) Finding {
+	const check, unsynchronizedError = "clock", 16 * time.Second
+	if time.Duration(clock.Maxerror)*time.Microsecond >= unsynchronizedError {
 		return NewFinding(check, StatusWarning, "not synchronized: run an NTP client, so that times compare across hosts")
 	}
 	return NewFinding(check, StatusOK, "synchronized to within %v", time.Duration(clock.Maxerror)*time.Microsecond)

@@ -124,6 +124,9 @@ func FindGap(e *Event, accessCount uint64) (Gap, bool) {
 // SourcedExcludedScript is an argument of CallUnrecordedExec that exceeds every errno. The event then follows the Entry of an open.
 const SourcedExcludedScript = 4096
 
+// ReadExcludedPipe is SourcedExcludedScript for a read of a pipe that may carry the text of an excluded script.
+const ReadExcludedPipe = 4097
+
 func classifyInput(e *Event) (GapKind, string) {
 	switch {
 	case e.Call == CallPreempt && e.Arguments[0] == 0:
@@ -134,6 +137,9 @@ func classifyInput(e *Event) (GapKind, string) {
 		return 0, "" // a failed call has no effect to capture
 	case e.Call == CallUnrecordedExec && e.Arguments[0] == SourcedExcludedScript:
 		return GapUnsupportedCall, "the interpreter opened a script that recording.exclude lists, and runs unrecorded from here on"
+	case e.Call == CallUnrecordedExec && e.Arguments[0] == ReadExcludedPipe:
+		return GapUnsupportedCall, "the process read a pipe that may carry a script that recording.exclude lists, " +
+			"and runs unrecorded from here on"
 	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
 		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[0]))
 	case isUnknownEthtoolCommand(e):
@@ -218,7 +224,8 @@ func IsGapApproximated(e *Event) bool {
 	case unix.SYS_MMAP: // shared memory becomes private
 		return !lacksMappedContent(e) && !isReservedMapping(e)
 	case CallUnrecordedExec: // the program is a hidden component, as a setuid one is
-		return e.Arguments[0] == uint64(unix.EACCES) || e.Arguments[0] == SourcedExcludedScript
+		return e.Arguments[0] == uint64(unix.EACCES) || e.Arguments[0] == SourcedExcludedScript ||
+			e.Arguments[0] == ReadExcludedPipe
 	default:
 		return isProbed(e)
 	}

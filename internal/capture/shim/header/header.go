@@ -43,7 +43,6 @@ func Generate() []byte {
 	writeStruct[ring.OutputStream](output, "output_stream")
 	writeStruct[ring.Launcher](output, "launcher")
 	writeStruct[ring.Relay](output, "relay")
-	writeStruct[ring.TickScale](output, "tick_scale")
 	writeStruct[ring.Header](output, "ring_header")
 	writeStruct[ring.AutomatonState](output, "automaton_state")
 	writeStruct[ring.ChunkHeader](output, "chunk_header")

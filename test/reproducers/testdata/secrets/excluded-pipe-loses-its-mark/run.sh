@@ -11,7 +11,7 @@ count=100
 cat >main.sh <<'END'
 exec < <(cat rot*.sh)
 wait $!
-for _ in $(seq "$1"); do count=$(wc -l rot*.sh); done
+for _ in $(seq "$1"); do wc -l rot*.sh | :; done
 sh
 true
 END
