@@ -19,6 +19,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Replay on another processor](processor.md)
 - [What ordinary tools broke](fidelity.md)
 - [What recording costs a script](recording-cost.md)
+- [Event times under a slewed clock](event-times.md)
 - [Excluding a script however it starts](exclusion.md)
 - [The output and the commands of sudo](privileged-children.md)
 - [Starting under a low address space limit](low-limits.md)
@@ -53,6 +54,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Sealing from segment headers](sealing.md)
 - [Packs: regrouping events by process](packs.md)
 - [Masking secrets, and exporting part of a run](secrets.md)
+- [When in doubt, mask, and leave unrecorded](safe-masking.md)
 
 ## Decoding and order
 

@@ -7,12 +7,17 @@ import (
 
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/pki"
+	"reprise/internal/model/display"
 	"reprise/internal/storage/quorum"
 )
 
-// loadConfig reads the configuration of the current home.
+// loadConfig reads the configuration of the current home, and applies its patterns of secrets.
 func loadConfig() (*config.Config, error) {
-	return config.Load()
+	configuration, err := config.Load()
+	if err != nil {
+		return nil, err
+	}
+	return configuration, display.SetCustomPatterns(configuration.Secrets.Patterns)
 }
 
 // loadIdentity reads the identity of a store, config.AgentName, config.WorkerName or config.ClientName.

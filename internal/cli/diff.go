@@ -43,6 +43,9 @@ The key that explains a failure comes first; otherwise the first that differs.`,
 					return err
 				}
 				if flags.isJSON {
+					for index := range comparison.Differences {
+						comparison.Differences[index].Key = run.Formatter.MaskText(comparison.Differences[index].Key)
+					}
 					return display.WriteJSONLines(run.output, comparison)
 				}
 				return explainer.WriteComparison(run.output, comparison, [2]string(arguments), int(*limit))

@@ -21,7 +21,8 @@ func newDumpCommand() *cobra.Command {
 		Long: `Print the accesses and gaps of a run, merged by time, with the plaintext of TLS connections.
 Each series of accesses that only loads code is one line unless --all or a range is given.
 
-With --json, every access and gap is listed, process by process, and payloads are exact and unmasked.`,
+With --json, every access and gap is listed, process by process, with its whole payload.
+A line in which a secret is masked has "masked": true. With --reveal every payload is exact.`,
 		Example: "  reprise dump nightly -p push\n  reprise dump nightly push:200-260\n  reprise dump nightly --errors",
 		GroupID: groupInspect,
 		Args:    cobra.RangeArgs(1, 2),

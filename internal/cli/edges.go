@@ -59,6 +59,7 @@ need not follow it.`,
 			options.Processes = run.selected
 			visitLines := func(visit func(edgeLine) error) error {
 				return analyzer.VisitEdges(command.Context(), options, func(edge causal.Edge) error {
+					edge.Key = run.Formatter.MaskText(edge.Key)
 					return visit(newEdgeLine(&edge, run.Processes))
 				})
 			}
@@ -69,7 +70,7 @@ need not follow it.`,
 			}
 			table := display.NewTable(run.output, "FROM", "TO", "ORIGIN", "RULE", "CONFIDENCE", "CHANNEL", "KEY", "EVIDENCE")
 			err := visitLines(func(line edgeLine) error {
-				table.AddRow(line.From, line.To, line.Origin, line.Rule, line.Confidence, line.Channel, run.Formatter.FormatText(line.Key), line.formatEvidence())
+				table.AddRow(line.From, line.To, line.Origin, line.Rule, line.Confidence, line.Channel, display.Escape(line.Key), line.formatEvidence())
 				return nil
 			})
 			return errors.Join(err, table.Flush())

@@ -33,6 +33,7 @@ func newLogsCommand() *cobra.Command {
 				lines = lines[uint(len(lines))-*tailCount:]
 			}
 			if flags.isJSON {
+				run.MaskOutput(lines)
 				return display.WriteJSONLines(run.output, lines...)
 			}
 			width := run.GetLocationWidth(run.selected)

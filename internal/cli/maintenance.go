@@ -44,6 +44,7 @@ func newStoreCatalog(configuration *config.Config, storeName string, client *quo
 func newStoreMaintainer(configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, logger *slog.Logger) *retention.Maintainer {
 	deriver := &recording.Deriver{
 		ListNames: func(runs []string) []string {
+			_, _ = loadConfig()                   // the child process has the current patterns of secrets
 			inference, _ := loadInferenceConfig() // the child process reports an invalid file
 			return []string{(&causal.Options{Config: inference, Runs: runs}).GetFileName(), inspect.GetSecretsFileName()}
 		},

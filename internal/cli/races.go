@@ -56,6 +56,9 @@ func newRacesCommand() *cobra.Command {
 				return err
 			}
 			if flags.isJSON {
+				for index := range list.Races {
+					list.Races[index].Key = run.Formatter.MaskText(list.Races[index].Key)
+				}
 				return display.WriteJSONLines(run.output, list.Races...)
 			}
 			explainer.WriteRaces(run.output, list.Races)

@@ -83,3 +83,53 @@ func TestSecretsOfMappedFilesAreListedAndMasked(t *testing.T) {
 		t.Errorf("logs does not mask the password of the mapped file:\n%s", output)
 	}
 }
+
+func TestJSONIsMaskedAndFlaggedUnlessRevealed(t *testing.T) {
+	t.Parallel()
+	const secret = "Zq7vK2pXw9"
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "run", "--", "env", "DEVICE_PASSWORD="+secret, "/usr/bin/perl", "-e",
+		`syswrite(STDOUT, "ordinary\n"); syswrite(STDOUT, "got $ENV{DEVICE_PASSWORD}\n"); open(my $file, "/absent/$ENV{DEVICE_PASSWORD}")`)
+	type row struct {
+		Payload []byte
+		Path    string
+		Masked  bool
+	}
+	for command, maskedTexts := range map[string][]string{"dump": {"got ***\n", "/absent/***"}, "logs": {"got ***\n"}} {
+		var changedTexts []string
+		exactRows := testcluster.DecodeJSONLines[row](t, cluster.RequireSuccess(command, "run", "--json", "--reveal"))
+		for index, masked := range testcluster.DecodeJSONLines[row](t, cluster.RequireSuccess(command, "run", "--json")) {
+			text, exact := string(masked.Payload)+masked.Path, string(exactRows[index].Payload)+exactRows[index].Path
+			if masked.Masked != (text != exact) || exactRows[index].Masked || strings.Contains(text, secret) {
+				t.Errorf("%s has %+v, and with --reveal %+v", command, masked, exactRows[index])
+			} else if strings.Contains(exact, secret) {
+				changedTexts = append(changedTexts, text)
+			}
+		}
+		if !slices.Equal(changedTexts, maskedTexts) {
+			t.Errorf("%s masks %q, expected %q", command, changedTexts, maskedTexts)
+		}
+	}
+}
+
+func TestConfiguredPatternAppliesToCommandsAndStores(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "run", "--", "sh", "-c", `echo UNLOCK door "$0"; echo got "$0"`, "swordfish")
+	if output := cluster.RequireSuccess("logs", "run"); !strings.Contains(output, "got swordfish") {
+		t.Fatalf("logs masks the value without a pattern:\n%s", output)
+	}
+	cluster.AppendConfig("[secrets]\npatterns = ['UNLOCK \\w+ (\\S+)']")
+	if output := cluster.RequireSuccess("logs", "run"); strings.Contains(output, "swordfish") || !strings.Contains(output, "got ***") {
+		t.Errorf("logs does not mask each occurrence of the value:\n%s", output)
+	}
+	sealed := testcluster.DecodeJSONLines[struct{ Recording string }](t, cluster.RequireSuccess("seal", "run", "--json"))[0]
+	cluster.RequireSuccess("store", "--name", "store1", "--"+buildIndexFlag, sealed.Recording)
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("grep", "-r", "--include", "secrets-*", "swordfish",
+		cluster.GetNode("store1").DataDirectory))
+	cluster.AppendConfig("[secrets]\npatterns = ['(']")
+	if result := cluster.RunCommand("logs", "run"); result.Stdout != "" || !strings.Contains(result.Stderr, "missing closing )") {
+		t.Errorf("the result with an invalid pattern is %+v, expected only its error", result)
+	}
+	cluster.AppendConfig("[secrets]\npatterns = []")
+}

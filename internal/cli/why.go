@@ -50,6 +50,11 @@ as confirmed, consistent or unconfirmed. It also says what it could not see, and
 				return err
 			}
 			if flags.isJSON {
+				for _, cause := range append([]*explain.Cause{explanation.Cause}, explanation.Suspects...) {
+					if cause != nil {
+						cause.Key = run.Formatter.MaskText(cause.Key)
+					}
+				}
 				return display.WriteJSONLines(run.output, struct {
 					*explain.Explanation
 					Command string `json:"command"`

@@ -6,3 +6,5 @@
 - **Fix:** both were undone. No release has them. The hash is compared only at the start of a read, where other data matches once in 65,536 reads.
 - **Cost:** a filter that gets an excluded script after added lines [is recorded again](reader-of-excluded-pipe-misjudged.md).
 - **Test:** `TestFixedIssues/filter-of-ordinary-data-is-unrecorded`.
+
+**Closed** by [one safe direction](../safe-masking.md): this is now the documented safe direction, and the test is deleted.

@@ -21,3 +21,5 @@ That was undone, because `source <(grep -v '^#' FILE)` and a Python script that 
 **Test.** `TestReaderOfAPipeIsExcludedOnlyForTheScript`.
 
 **Links.** Marking the pipe at every open of an excluded script stopped the recording of a shell that sourced the output of `python3 link.py`. An interpreter that reaches its script through a link marks none.
+
+**Closed** by [one safe direction](../safe-masking.md): any reader is now unrecorded. Test: `TestAnyReaderOfAnExcludedPipeIsUnrecorded`.

@@ -159,7 +159,7 @@ func queryRows[Row any](f fixture, arguments ...string) []Row {
 // findSends returns the socket sends of run whose payload contains text.
 func (f fixture) findSends(run, text string) []driver.DumpRow {
 	f.Helper()
-	return slices.DeleteFunc(queryRows[driver.DumpRow](f, "dump", run), func(row driver.DumpRow) bool {
+	return slices.DeleteFunc(queryRows[driver.DumpRow](f, "dump", "--reveal", run), func(row driver.DumpRow) bool {
 		isSend := strings.HasPrefix(row.Call, "send") || strings.HasPrefix(row.Call, "write")
 		return !isSend || row.Peer == "" || !bytes.Contains(row.Payload, []byte(text))
 	})

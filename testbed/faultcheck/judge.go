@@ -96,7 +96,7 @@ func findConfirmedAccesses(snapshots []Snapshot) map[string]int {
 }
 
 func (j *judge) readRows(ctx context.Context, name string) ([]Row, error) {
-	return driver.Query[Row](ctx, j.Client, "dump", j.recording, "-p", name)
+	return driver.Query[Row](ctx, j.Client, "dump", "--reveal", j.recording, "-p", name)
 }
 
 func (j *judge) checkScripts(ctx context.Context) error {

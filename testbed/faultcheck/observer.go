@@ -108,7 +108,7 @@ func (r Reader) waitUntilGreetingsSaved(ctx context.Context, scriptCount int) er
 func (r Reader) waitUntilMessagesSaved(ctx context.Context, names []string) error {
 	return waitUntilSuccess(ctx, func(ctx context.Context) error {
 		for ; len(names) > 0; names = names[1:] {
-			rows, err := driver.Query[Row](ctx, r.Client, "dump", getConcurrentWriterRun(r.Run, names[0]))
+			rows, err := driver.Query[Row](ctx, r.Client, "dump", "--reveal", getConcurrentWriterRun(r.Run, names[0]))
 			if !slices.ContainsFunc(rows, func(row Row) bool { return isGap(row) || bytes.Contains(row.Payload, []byte(messagePrefix)) }) {
 				return errors.Join(fmt.Errorf("%s has no saved message", names[0]), err)
 			}

@@ -34,7 +34,7 @@ func (j *judge) checkRace(ctx context.Context) error {
 		return err
 	}
 	r := raceJudge{judge: j, recording: recordings[0].ID, hasGap: recordings[0].GapCount > 0}
-	rows, rowError := driver.Query[Row](ctx, j.Client, "dump", r.recording)
+	rows, rowError := driver.Query[Row](ctx, j.Client, "dump", "--reveal", r.recording)
 	edges, edgeError := driver.Query[driver.Edge](ctx, j.Client, "edges", r.recording)
 	if err := errors.Join(rowError, edgeError); err != nil {
 		return err

@@ -188,7 +188,7 @@ func findAccesses(ctx context.Context, client driver.Client, run, address string
 			accesses[row.GetAccessName()], remaining[row.Process] = requests[0], requests[1:]
 		}
 		return nil
-	}, "dump", run)
+	}, "dump", "--reveal", run)
 	if err == nil && len(accesses) != requestCount {
 		err = fmt.Errorf("run %s has %d sends, expected %d", run, len(accesses), requestCount)
 	}

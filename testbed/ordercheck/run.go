@@ -72,7 +72,7 @@ func Record(ctx context.Context, binary string, plan Plan, directory string) (er
 		return err
 	}
 	dump := dumpReader{addresses: servers.addresses, streams: map[streamName]*stream{}, lastTimes: map[string]time.Time{}, steps: map[actorName][]step{}}
-	if err := streamRows(ctx, client, dump.addRow, "dump", runName); err != nil {
+	if err := streamRows(ctx, client, dump.addRow, "dump", "--reveal", runName); err != nil {
 		return err
 	}
 	truth := Truth{Workload: plan.Workload.Name, Load: plan.Load, Seed: plan.Seed, Addresses: servers.addresses}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"reprise/internal/base/version"
+	"reprise/internal/model/display"
 	"reprise/internal/recording/cache"
 )
 
@@ -35,5 +36,6 @@ func loadCached[T any](engine *Engine, name string, compute func() (T, error)) (
 	if err != nil {
 		return compute()
 	}
-	return cache.LoadValue(filepath.Join(directory, fmt.Sprintf("debugger-%s-%s", version.GetBuildID(), name)), compute)
+	fileName := fmt.Sprintf("debugger-%s-%08x-%s", version.GetBuildID(), display.HashSecretPatterns(), name)
+	return cache.LoadValue(filepath.Join(directory, fileName), compute)
 }

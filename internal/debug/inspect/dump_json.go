@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -18,10 +19,11 @@ type AccessJSON struct {
 	Result *int64  `json:"result"`
 	Errno  *string `json:"errno"`
 	Peer   string  `json:"peer,omitempty"`
-	// Payload is exact: it is neither masked nor truncated.
-	Payload []byte `json:"payload"`
-	Path    string `json:"path,omitempty"`
-	Thread  uint32 `json:"thread,omitempty"`
+	// Payload is not truncated. It and Path are exact unless IsMasked.
+	Payload  []byte `json:"payload"`
+	Path     string `json:"path,omitempty"`
+	IsMasked bool   `json:"masked,omitempty"`
+	Thread   uint32 `json:"thread,omitempty"`
 }
 
 // GapJSON is a gap in the output of `dump --json`.
@@ -57,6 +59,7 @@ func (e *Engine) dumpProcessJSON(ctx context.Context, processIndex int, options 
 		return err
 	}
 	defer reader.Close()
+	var exchanges exchangeTable
 	for {
 		item, err := reader.ReadItem()
 		if err != nil {
@@ -65,6 +68,7 @@ func (e *Engine) dumpProcessJSON(ctx context.Context, processIndex int, options 
 		record := Record{Process: processIndex, Access: item.Access, Gap: item.Gap}
 		if item.Access != nil {
 			record.AccessNumber, record.Description = item.Access.GetNumber(), item.Access.Description
+			exchanges.addRecord(&record)
 		}
 		if options.isAfterRange(record.AccessNumber, record.Gap) {
 			return nil
@@ -107,9 +111,9 @@ func (e *Engine) newRecordJSON(ctx context.Context, record *Record) (any, error)
 	}
 	recorded := record.Access
 	if recorded == nil { // the error of a non-blocking connect, or of a check
-		return AccessJSON{Process: name, Access: record.AccessNumber, Time: record.GetTime().UTC(), Call: record.GetCall().String(), Result: new(int64(-1)),
+		return e.maskAccess(record, AccessJSON{Process: name, Access: record.AccessNumber, Time: record.GetTime().UTC(), Call: record.GetCall().String(), Result: new(int64(-1)),
 			Errno: new(record.GetErrorName()), Peer: record.GetTarget(), Payload: []byte{}, Thread: record.Event.Thread,
-			Path: string(record.Event.Buffers.Find(event.RolePath))}, nil
+			Path: string(record.Event.Buffers.Find(event.RolePath))}), nil
 	}
 	payload, err := recorded.ReadPayload(ctx)
 	line := AccessJSON{Process: name, Access: record.AccessNumber, Time: recorded.GetEntryTime().UTC(), Call: recorded.Entry.Call.String(),
@@ -122,5 +126,23 @@ func (e *Engine) newRecordJSON(ctx context.Context, record *Record) (any, error)
 	} else if recorded.Exit != nil {
 		line.Result = &recorded.Exit.Result
 	}
-	return line, err
+	return e.maskAccess(record, line), err
+}
+
+func (e *Engine) maskAccess(record *Record, exact AccessJSON) AccessJSON {
+	masked := exact
+	if len(exact.Payload) > 0 {
+		masked.Payload = e.maskPayload(record, exact.Payload)
+	}
+	masked.Path = e.Formatter.MaskText(exact.Path)
+	masked.IsMasked = masked.Path != exact.Path || !bytes.Equal(masked.Payload, exact.Payload)
+	return masked
+}
+
+// maskPayload takes the whole payload of record.
+func (e *Engine) maskPayload(record *Record, payload []byte) []byte {
+	if !e.Formatter.Reveal && record.isSecret() {
+		return []byte(display.Mask)
+	}
+	return e.Formatter.MaskPart(record.preceding, payload)
 }

@@ -117,7 +117,23 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 		declared := append(copyRows("/* report */ DECLARE logins CURSOR WITH HOLD FOR "+query, "")[:3], formatPostgresMessage('C', "DECLARE CURSOR\x00")+ready)
 		return append(declared, selectRow(`FETCH FORWARD 100 FROM "logins" /* report */;`, secret)[2:]...)
 	}
+	bindValues := func(statement string) []string {
+		const parameters = "\x00\x00\x00\x00\x00\x02\x00\x00\x00\x08ordinary\x00\x00\x00\x0f" + secret + "\x00\x00"
+		return append(copyRows("", "")[:2], formatPostgresMessage('P', "\x00"+statement+"\x00\x00\x00")+formatPostgresMessage('B', parameters)+
+			formatPostgresMessage('E', "\x00\x00\x00\x00\x00")+formatPostgresMessage('S', ""),
+			formatPostgresMessage('1', "")+formatPostgresMessage('2', "")+formatPostgresMessage('C', strings.Fields(statement)[0]+" 0\x00")+ready)
+	}
+	plainQueries := []string{"selected setting", "literal beside a call", "cursor of an alias", "alias named case",
+		"COPY of a query", "COPY of a cast", "COPY with dollars", "COPY with escape"}
 	for name, payloads := range map[string][]string{
+		"bound beside coalesce": bindValues("SELECT 1 FROM users WHERE name = $1 AND coalesce(password, '') = $2"),
+		"bound before a call":   bindValues("SELECT 1 FROM users WHERE name = $1 AND $2 = lower(trim(password))"),
+		"bound beside a member": bindValues("SELECT 1 FROM users WHERE name IN ($1) AND data->>'password' = $2"),
+		"bound in a function":   bindValues("INSERT INTO users(name, password) VALUES ($1, crypt($2, gen_salt('bf')))"),
+		"bound to a procedure":  bindValues("SELECT set_password(id, $2) FROM users WHERE name = $1"),
+		"bound setting":         bindValues("INSERT INTO settings(host, name, value) VALUES ($1, 'db_password', $2)"),
+		"selected setting":      selectRow("SELECT host, value FROM settings WHERE name = 'db_password'", secret),
+		"literal beside a call": selectRow("SELECT a, b FROM users WHERE name = 'ordinary' AND trim(password) = '"+secret+"'", "1"),
 		"cursor of an alias":    fetchRow("SELECT name, password AS value FROM users"),
 		"cursor of a member":    fetchRow("SELECT d->>'name', d->>'password' FROM users"),
 		"COPY of a member":      copyRows("COPY (SELECT to_jsonb(u)->>'name', to_jsonb(u)->>'password' FROM users u) TO STDOUT", "ordinary\t"+secret+"\n"),
@@ -203,7 +219,14 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 				}
 			}
 			script.WritePayload(1, "ordinary got "+secret+"\n").ExitProcess(0)
-			requireMaskedEcho(t, log, 0, "ordinary got ***")
+			expected := "ordinary got ***"
+			isQuery := func(payload string) bool {
+				return strings.Contains(payload, "SELECT") || strings.Contains(payload, "RETURNING")
+			}
+			if slices.ContainsFunc(payloads, isQuery) && !strings.HasPrefix(name, "bound ") && !slices.Contains(plainQueries, name) {
+				expected = " got ***" // the ordinary value does not plainly belong to another column
+			}
+			requireMaskedEcho(t, log, 0, expected)
 		})
 	}
 }

@@ -27,6 +27,17 @@ type OutputLine struct {
 	Stream string `json:"stream"`
 	// Payload is the raw line with its terminator, or the description of a gap.
 	Payload []byte `json:"payload"`
+	// IsMasked means that MaskOutput has changed Payload.
+	IsMasked bool `json:"masked,omitempty"`
+}
+
+// MaskOutput masks the payloads of lines.
+func (e *Engine) MaskOutput(lines []OutputLine) {
+	for index := range lines {
+		line := &lines[index]
+		masked := e.Formatter.MaskBytes(line.Payload)
+		line.Payload, line.IsMasked = masked, !bytes.Equal(masked, line.Payload)
+	}
 }
 
 // ListOutput returns the output of the processes, merged by time, with their gaps marked.

@@ -62,7 +62,7 @@ func TestDumpJSONAccountsForEveryAccess(t *testing.T) {
 		number, count := uint64(0), uint64(1)
 		switch line := line.(type) {
 		case inspect.AccessJSON:
-			if number = line.Access; number == 7 && string(line.Payload) != "login hunter2\x1b[2J" || number == 11 && *line.Errno != "ECONNRESET" {
+			if number = line.Access; number == 7 && string(line.Payload) != "login ***" || number == 11 && *line.Errno != "ECONNRESET" {
 				t.Errorf("access %d is %s", number, inspecttest.RequireValue(json.Marshal(line)))
 			}
 		case inspect.GapJSON:

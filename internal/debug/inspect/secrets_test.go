@@ -149,3 +149,19 @@ func TestContextOfASecretMayBeInTheEarlierPayload(t *testing.T) {
 		t.Errorf("the masked text is %q, expected %q", actual, expected)
 	}
 }
+
+func TestJSONMasksAnAnswerAndThePartsOfASecret(t *testing.T) {
+	log := eventtest.NewLog()
+	log.AddScript("a", "10.0.0.1", "push", "--token", "SECRET-option").ConnectSocket(3, "10.0.0.1:5000", "10.0.0.9:23").
+		ReceivePayload(3, "Password: ").SendPayload(3, "x7z\n").ReceivePayload(3, "\nsw1#\ngot SECRET-").ReceivePayload(3, "option>")
+	var payloads []string
+	err := inspecttest.NewAnalyzer(t, log).DumpJSON(t.Context(), inspect.DumpOptions{Processes: []int{0}}, func(line any) error {
+		if access, _ := line.(inspect.AccessJSON); access.IsMasked {
+			payloads = append(payloads, string(access.Payload))
+		}
+		return nil
+	})
+	if expected := []string{"***", "\nsw1#\ngot ***", "***>"}; err != nil || !slices.Equal(payloads, expected) {
+		t.Errorf("the masked payloads are %q with the error %v, expected %q", payloads, err, expected)
+	}
+}

@@ -49,6 +49,7 @@ type Config struct {
 	Agent     Agent   `toml:"agent"`
 	Recording Policy  `toml:"recording"`
 	Replay    Replay  `toml:"replay"`
+	Secrets   Secrets `toml:"secrets"`
 }
 
 // Group is three stores that replicate the same streams.
@@ -116,6 +117,12 @@ type Replay struct {
 	// LiveAllowlist holds the hosts, HOST:PORT addresses and CIDR prefixes that live
 	// replay may connect to besides loopback.
 	LiveAllowlist []string `toml:"live_allowlist"`
+}
+
+// Secrets holds the settings of masking.
+type Secrets struct {
+	// Patterns are regular expressions for further secrets; see display.SetCustomPatterns.
+	Patterns []string `toml:"patterns"`
 }
 
 func newDefaultConfig(home string) *Config {

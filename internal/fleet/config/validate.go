@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"regexp/syntax"
 	"slices"
 	"strconv"
 	"strings"
@@ -94,6 +95,10 @@ func (c *Config) validate(document *tomlfile.Document) error {
 		_, addressError := netip.ParseAddr(entry)
 		isValid := prefixError == nil || addressError == nil || ValidateAddress(entry) == nil || ValidateAddress(entry+":1") == nil
 		v.require(isValid, fmt.Sprintf("replay.live_allowlist.%d", index), "expected HOST, HOST:PORT or a CIDR prefix, found %q", entry)
+	}
+	for index, pattern := range c.Secrets.Patterns {
+		_, err := syntax.Parse(pattern, syntax.Perl)
+		v.requireNoError(fmt.Sprintf("secrets.patterns.%d", index), err)
 	}
 	return v.err
 }

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,10 +12,16 @@ import (
 // {"name": "DB_PASSWORD", "value": "x"}, an item of a YAML list, the attributes of a tag, or the children of an XML element.
 // A payload may be any fragment of such a document, so it is scanned for fields and delimiters and not parsed.
 
-// nameFieldSuffixes end the keys whose value names a record, and valueFieldSuffixes the keys that hold its value.
+// When in doubt, each value of a record with the name of a secret is one, unless its key plainly says something else.
 var (
-	nameFieldSuffixes  = []string{"name", "key", "id", "type", "field", "path", "label", "param", "parameter", "variable", "property", "attribute"}
-	valueFieldSuffixes = []string{"value", "content", "default"}
+	// nameFieldSuffixes end the keys whose value names a record, and labelFieldSuffixes those whose value may also
+	// describe it, as in grant_type=password. After a label only the keys with valueFieldSuffixes hold secrets.
+	nameFieldSuffixes  = strings.Fields("name key field param parameter variable property attribute setting option")
+	labelFieldSuffixes = strings.Fields("id type path label")
+	valueFieldSuffixes = strings.Fields("value values content default")
+	// plainFieldSuffixes end the keys of metadata.
+	plainFieldSuffixes = strings.Fields("action op method scope namespace environment env region kind class version " +
+		"index time timestamp date _at status state user owner host url uri description placeholder title session")
 )
 
 // getFieldPattern matches a field, with one group for its key and one for its value, or a delimiter of records, without a group.
@@ -31,47 +38,70 @@ var getFieldPattern = sync.OnceValue(func() *regexp.Regexp {
 
 // fieldRecord is a record whose end has not been reached.
 type fieldRecord struct {
-	hasSecretName bool
+	hasSecretName, hasSecretLabel bool
 	// isButton marks an HTML input whose value is a label or a constant.
-	isButton   bool
-	valueSpans [][2]int
+	isButton bool
+	// valueSpans and otherSpans have not been reported yet.
+	valueSpans, otherSpans [][2]int
 }
 
-// addField takes the key and the span of a field in content. It returns the spans that the field identifies as secrets.
+// trimKey returns key in lower case and without the end of forms such as variable[key], value[] and name2.
+func trimKey(key string) string {
+	return strings.TrimRight(strings.TrimSuffix(strings.ToLower(key), "%5d"), "[].0123456789")
+}
+
+// addField takes a result of trimKey and the span of a field in content. It returns the spans that the field identifies as secrets.
 func (r *fieldRecord) addField(content []byte, key string, span [2]int) (secretSpans [][2]int) {
+	const maxSpaceCount = 1 // "API token" is a name, and "reset the password" is a sentence
 	hasSuffix := func(suffix string) bool { return strings.HasSuffix(key, suffix) }
-	value := content[span[0]:span[1]]
+	value := viewString(content[span[0]:span[1]])
+	isSecretName := func() bool {
+		name := strings.TrimSuffix(value, "]")
+		return strings.Count(name, " ") <= maxSpaceCount && IsSecretName(strings.ReplaceAll(name, " ", "_"))
+	}
 	switch {
-	case len(value) == 0 || isStatusText(value):
-	case key == "type" && slices.Contains([]string{"submit", "button", "reset", "checkbox", "radio"}, string(value)):
+	case value == "" || isStatusText(viewBytes(value)):
+	case key == "type" && slices.Contains([]string{"submit", "button", "reset", "checkbox", "radio"}, value):
 		r.isButton = true
 	case slices.ContainsFunc(valueFieldSuffixes, hasSuffix):
 		r.valueSpans = append(r.valueSpans, span)
-	case slices.ContainsFunc(nameFieldSuffixes, hasSuffix):
-		const maxSpaceCount = 1 // "API token" is a name, and "reset the password" is a sentence
-		name := strings.TrimSuffix(string(value), "]")
-		r.hasSecretName = r.hasSecretName || strings.Count(name, " ") <= maxSpaceCount && IsSecretName(strings.ReplaceAll(name, " ", "_"))
+	case key == "k" || slices.ContainsFunc(nameFieldSuffixes, hasSuffix):
+		r.hasSecretName = r.hasSecretName || isSecretName()
+	case slices.ContainsFunc(labelFieldSuffixes, hasSuffix):
+		r.hasSecretLabel = r.hasSecretLabel || isSecretName()
+	case !slices.ContainsFunc(plainFieldSuffixes, hasSuffix):
+		r.otherSpans = append(r.otherSpans, span)
 	}
 	if r.hasSecretName && !r.isButton {
-		secretSpans, r.valueSpans = r.valueSpans, nil
+		isImplausible := func(span [2]int) bool { return !IsPlausibleSecret(viewString(content[span[0]:span[1]])) }
+		secretSpans, r.otherSpans = slices.DeleteFunc(r.otherSpans, isImplausible), nil
+	}
+	if (r.hasSecretName || r.hasSecretLabel) && !r.isButton {
+		secretSpans, r.valueSpans = append(secretSpans, r.valueSpans...), nil
 	}
 	return secretSpans
 }
 
+// isInFieldValue reports whether the hint at offset may be in the value of a field, and not only in its key.
+func isInFieldValue(content []byte, offset int) bool {
+	preceding := GetTail(content[:offset])
+	preceding = bytes.TrimRight(preceding[:bytes.LastIndexAny(preceding, "\"':=>&\n")+1], "\"'\\ \t")
+	return len(preceding) == 0 && offset > tailSize || len(preceding) > 0 && strings.IndexByte(":=>", preceding[len(preceding)-1]) >= 0
+}
+
 // appendSiblingSecrets adds the values of the records in content[start:] that have the name of a secret.
 func appendSiblingSecrets(spans [][2]int, content []byte, start int) [][2]int {
-	lowercase := strings.ToLower(viewString(content[start:]))
-	if !slices.ContainsFunc(valueFieldSuffixes, func(suffix string) bool { return strings.Contains(lowercase, suffix) }) {
-		return spans
-	}
 	nested := []fieldRecord{{}}
 	for _, match := range getFieldPattern().FindAllSubmatchIndex(content[start:], -1) {
 		groups := slices.DeleteFunc(match[2:], func(offset int) bool { return offset < 0 })
 		current, firstByte := &nested[len(nested)-1], content[start+match[0]]
 		switch {
 		case len(groups) > 0:
-			key := strings.ToLower(string(content[start+groups[0] : start+groups[1]]))
+			key := trimKey(string(content[start+groups[0] : start+groups[1]]))
 			valueStart, valueEnd := start+groups[2], start+groups[3]
+			if content[valueStart-1] == '=' && isForm(content[valueStart:min(valueEnd+1, len(content))]) {
+				continue
+			}
 			spans = append(spans, current.addField(content, key, [2]int{valueStart, valueEnd})...)
 			if slices.Contains(content[valueStart:valueEnd], '{') { // a document in a string
 				spans = appendSiblingSecrets(spans, content[:valueEnd], valueStart)

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -91,16 +92,72 @@ func TestPatternsFitTheirSet(t *testing.T) {
 }
 
 func FuzzSiblingSecrets(f *testing.F) {
-	for _, template := range siblingFieldTemplates {
+	for _, template := range append(siblingFieldTemplates, "a[name]=password&b=c d&value=e") {
 		f.Add([]byte(template))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		for _, span := range appendSiblingSecrets(nil, content, 0) {
-			if span[0] < 0 || span[0] >= span[1] || span[1] > len(content) {
-				t.Fatalf("span %v is outside %q", span, content)
-			}
-		}
+		requireValidSpans(t, content, appendFormSecrets(appendSiblingSecrets(nil, content, 0), content, 0))
 	})
+}
+
+func requireValidSpans(t *testing.T, content []byte, spans [][2]int) {
+	t.Helper()
+	for _, span := range spans {
+		if span[0] < 0 || span[0] >= span[1] || span[1] > len(content) {
+			t.Fatalf("span %v is outside %q", span, content)
+		}
+	}
+}
+
+func TestEachValueOfARecordThatNamesASecretIsMasked(t *testing.T) {
+	for _, form := range []string{
+		"name=user&value=§&name=password&value=§", "name=DB_PASSWORD&scope=prod&value=§", "value=§&scope=prod&name=dbPass&b=1",
+		"Action=PutParameter&Name=/prod/db/password&Type=SecureString&Value=§", "variable[key]=DB_PASSWORD&variable[value]=§",
+		"variable%5Bkey%5D=DB_PASSWORD&variable%5Bvalue%5D=§", "fields[0][name]=password&fields[0][value]=§",
+		"name2=password&value2=§", "k=password&v=§", "setting=api_token&new=§&ttl=60", "grant_type=password&login=operator",
+	} {
+		for _, frame := range []string{"%s", "POST / HTTP/1.1\r\n\r\n%s", "GET /a?%s HTTP/1.1\r\n", "curl -d '%s' -o file", "sent %s to sw1"} {
+			requireMaskedAndLearned(t, fmt.Sprintf(frame, form), "Zx9!qv-7")
+		}
+	}
+	for _, template := range []string{
+		`{"key": "db/password", "data": "§", "version": "2027-01", "masked": true}`, `{"name2": "password", "value2": "§"}`,
+		"- name: api_token\n  text: §\n- name: region\n  text: eu-west\n", `{"password_hint": "pet", "data": "ordinary"}`,
+	} {
+		requireMaskedAndLearned(t, template, "Zx9!qv-7")
+	}
+}
+
+func TestPassphraseExtendsToTheEndOfItsField(t *testing.T) {
+	for _, template := range []string{
+		"ssid=office&passphrase=§", "passphrase=§&ssid=office", "\r\n\r\nuser=ops&password=§&next=1", "wifi[ssid]=a&wifi[psk]=§",
+		`curl -d "ssid=office&passphrase=§" -o file`, "{ssid: office, passphrase: §, band: 5}", "set wifi passphrase=§\n",
+	} {
+		requireMaskedAndLearned(t, template, "correct horse isn't battery-9")
+	}
+}
+
+func TestPasswordsOfTL1AreMasked(t *testing.T) {
+	for _, template := range []string{
+		"ACT-USER:NODE1:admin:100::§;", "act-user::admin:1::§;\r\n", `ACT-USER:"NODE 1":admin:1::"§";`, "> ACT-USER:NODE1:admin:100::§",
+		"ED-PID:NODE1:admin:2::§,§;", "ENT-USER-SECU::ops:3::§;RTRV-HDR:::4;", `{"line": "ED-SECU-USER::ops:3::,\"§\";"}`,
+		"CANC-USER:NODE1:admin:100;RTRV-USER-SECU::ops:5::ALL;",
+	} {
+		requireMaskedAndLearned(t, template, "Zx9!qv-7")
+	}
+}
+
+func TestCustomPatternsAreMaskedAndLearned(t *testing.T) {
+	builtInHash := HashSecretPatterns()
+	t.Cleanup(func() { customPatterns.Store(nil) })
+	if err := SetCustomPatterns([]string{`UNLOCK \w+ (\S+)`, `bwk_\w+`, `()`}); err != nil || HashSecretPatterns() == builtInHash {
+		t.Fatalf("the error is %v, and the hash %x, expected another than without patterns", err, HashSecretPatterns())
+	}
+	requireMaskedAndLearned(t, "UNLOCK door § now", "swordfish")
+	requireMaskedAndLearned(t, "sent § twice", "bwk_12345")
+	if secrets := ListContinuedSecrets([]byte("UNLOCK do"), []byte("or swordfish\n"), false); !slices.Contains(secrets, "swordfish") {
+		t.Errorf("the secrets of a split message are %q", secrets)
+	}
 }
 
 func TestPathWithTheLengthOfAKeyLineIsShown(t *testing.T) {

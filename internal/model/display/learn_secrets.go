@@ -14,15 +14,16 @@ import (
 // Formatter.AddSecrets. If isCode is true, content may be source code or a traceback, where the
 // right side of password=name is a variable, and so only quoted strings count.
 func ListPayloadSecrets(content []byte, isCode bool) []string {
-	return listSpanSecrets(content, matchSecretPatterns(content), isCode)
+	secrets := listSpanSecrets(content, matchBuiltInPatterns(content), isCode)
+	return append(secrets, listSpanSecrets(content, matchCustomPatterns(content), false)...)
 }
 
 // ListContinuedSecrets is ListPayloadSecrets for the secrets that lie, with their context, across content and
 // preceding, the end of the previous payload of the same message.
 func ListContinuedSecrets(preceding, content []byte, isCode bool) []string {
 	const maxSecretSize = 4096
-	boundary := slices.Concat(preceding, content[:min(len(content), tailSize)])
-	if _, patterns := getSecretMatcher().findHint(boundary, 0); patterns == 0 || len(preceding) == 0 {
+	boundary := append(append(make([]byte, 0, 2*tailSize), preceding...), content[:min(len(content), tailSize)]...)
+	if _, patterns := getSecretMatcher().findHint(boundary, 0); patterns == 0 && len(listCustomPatterns()) == 0 || len(preceding) == 0 {
 		return nil
 	}
 	joined := slices.Concat(preceding, content[:min(len(content), maxSecretSize)])

@@ -50,7 +50,8 @@ func (f *Formatter) maskSpans(content []byte, spans [][2]int) []byte {
 	if f.Reveal {
 		return content
 	}
-	spans = slices.Concat(spans, f.known.findSpans(content), f.known.findWrappedLines(content), f.escaped.findEscapedSpans(content), matchSecretPatterns(content))
+	spans = slices.Concat(spans, f.known.findSpans(content), f.known.findWrappedLines(content), f.known.findWrappedValues(content),
+		f.escaped.findEscapedSpans(content), matchSecretPatterns(content))
 	if len(spans) == 0 {
 		return content
 	}
@@ -67,7 +68,7 @@ func (f *Formatter) maskSpans(content []byte, spans [][2]int) []byte {
 }
 
 // FormatText masks and escapes text.
-func (f *Formatter) FormatText(text string) string { return Escape(f.maskText(text)) }
+func (f *Formatter) FormatText(text string) string { return Escape(f.MaskText(text)) }
 
 // FormatSummary is FormatText for a text that a decoder may have cut short with "...", possibly inside a secret.
 func (f *Formatter) FormatSummary(text string) string {
@@ -96,8 +97,8 @@ func (f *Formatter) MaskSummaries(text string) string {
 	return string(f.maskSpans([]byte(text), spans))
 }
 
-// maskText copies only a text that has a secret.
-func (f *Formatter) maskText(text string) string {
+// MaskText is MaskBytes for a string. It copies only a text that has a secret.
+func (f *Formatter) MaskText(text string) string {
 	content := viewBytes(text)
 	if masked := f.MaskBytes(content); unsafe.SliceData(masked) != unsafe.SliceData(content) {
 		return string(masked)
@@ -113,7 +114,7 @@ func viewString(content []byte) string { return unsafe.String(unsafe.SliceData(c
 
 // FormatLines is FormatText, except that it keeps line feeds and turns tabs into spaces.
 func (f *Formatter) FormatLines(text string) string {
-	lines := strings.Split(strings.ReplaceAll(f.maskText(text), "\t", "    "), "\n")
+	lines := strings.Split(strings.ReplaceAll(f.MaskText(text), "\t", "    "), "\n")
 	for index, line := range lines {
 		lines[index] = Escape(strings.TrimSuffix(line, "\r"))
 	}

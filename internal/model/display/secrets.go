@@ -29,7 +29,7 @@ func getSecretNameHints() string {
 func getWordEndHints(words ...string) string {
 	var hints []string
 	for _, word := range words {
-		for _, delimiter := range "=:\"'\\ \t\r<>]}%" {
+		for _, delimiter := range "=:\"'\\ \t\r<>]}%&" {
 			hints = append(hints, word+string(delimiter))
 		}
 	}
@@ -48,6 +48,7 @@ type secretPattern struct {
 var getItemPatterns = sync.OnceValue(func() map[string]*regexp.Regexp {
 	return map[string]*regexp.Regexp{
 		"rules":   regexp.MustCompile(`\r\n[<>]([^\r]*)|[ '"][<>]([^\s'"&/>][^\s'"]*)`),
+		"block":   regexp.MustCompile(`\\"(.*?)\\"|"([^"]*)"|([^,:"]+)`),
 		"strings": regexp.MustCompile(`"((?:[^"\\]|\\.)*)"|'([^']*)'`),
 	}
 })
@@ -57,7 +58,7 @@ func listSecretPatterns() []secretPattern {
 	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
 	const literal = `[bru]{0,2}(?:(?:"""|")((?:[^"\\\r\n]|\\.)*)"|(?:'''|')([^'\r\n]*)')`
 	const partHeader, nextPart = `"\r?\n(?:[^\r\n]+\r?\n)*\r?\n`, `\r?\n--[^\r\n]*\r?\n[^\r\n]*name="\w*`
-	nameField := `(?:` + strings.Join(nameFieldSuffixes, "|") + `)`
+	nameField := `(?:` + strings.Join(slices.Concat(nameFieldSuffixes, labelFieldSuffixes), "|") + `)`
 	secretNameHints := getSecretNameHints()
 	return slices.Concat(listDevicePatterns(), []secretPattern{getCommandPattern()}, []secretPattern{
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
@@ -83,14 +84,15 @@ func listSecretPatterns() []secretPattern {
 		{"://", `://[^\s/:@]*:([^\s/]+)@`},
 		// Assignments in JSON, YAML, query strings, headers and environments, and options.
 		{secretNameHints, secretName + `(?:\\?["']?[ \t]*(?:=>|[:=])|\]=|%5D=)[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
+		// An unquoted passphrase has spaces, and so extends to the end of its field.
+		{"passphrase|pass_phrase|pass-phrase", `pass[_-]?phrase(?:[ \t]*[:=]|\]=)[ \t]*([^\s"'&\\=>{\x00](?:(?:[^\r\n"&,;}\\'\x00]|'\w)*[^\s"'&,;}\\\x00])?)`},
 		// Names that are secret only in some forms: PWD is a directory, and "pass" may label a count or a word of a result.
 		{`pwd"|pwd'|pwd=|pass=`, `(?-i:["']pwd["'])[ \t]*(?:=>|:)[ \t]*` + literal + `|[?&](?:pass|pwd)=` + value},
 		{`pass"|pass'`, `["']pass["'][ \t]*(?:=>|:)[ \t]*["']([a-z ]*[^a-z "'\r\n][^"'\r\n]*)["']`},
 		// A field of a multipart form, and an element that an attribute names.
 		{"form-data", `form-data;[ \t]*name="?[^\s";]*` + secretName + `\]?"?(?:;[^\r\n]*)?\r?\n(?:[^\r\n]+\r?\n)*\r?\n((?s:.*?))(?:\r?\n--|\z)`},
-		// A name and its value as two adjacent fields of a form or a query, in either order.
-		{secretNameHints + "|form-data", nameField + `=[^\s&"']*` + secretName + `&\w*value=([^\s&"']+)|\b\w*value=([^\s&"']+)&\w*` + nameField + `=[^\s&"']*` + secretName + `\b|` +
-			nameField + partHeader + `[^\r\n]*` + secretName + nextPart + `value` + partHeader + `((?s:.*?))(?:\r?\n--|\z)|` +
+		// A name and its value as two adjacent parts of a multipart form, in either order.
+		{"form-data", nameField + partHeader + `[^\r\n]*` + secretName + nextPart + `value` + partHeader + `((?s:.*?))(?:\r?\n--|\z)|` +
 			`value` + partHeader + `([^\r\n]+)` + nextPart + nameField + partHeader + `[^\r\n]*` + secretName + `\r?\n`},
 		{secretNameHints, ` (?:name|key|id)=["'][^\s"']*` + secretName + `["'](?:[^<>]*[^<>/])?>([^<\s][^<]*)</`},
 		// String literals in code and in printed objects: after a subscript or a type, with a prefix, in a list, or as a default.
@@ -135,7 +137,11 @@ func listSecretPatterns() []secretPattern {
 }
 
 // HashSecretPatterns returns a value that changes with the patterns, for the names of files that depend on them.
-func HashSecretPatterns() uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, listSecretPatterns())) }
+func HashSecretPatterns() uint32 {
+	return crc32.Update(getBuiltInPatternHash(), crc32.IEEETable, fmt.Appendf(nil, "%q", listCustomPatterns()))
+}
+
+var getBuiltInPatternHash = sync.OnceValue(func() uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, listSecretPatterns())) })
 
 // patternSet has one bit for each element of listSecretPatterns.
 type patternSet uint64
@@ -231,7 +237,11 @@ func skipLines(content []byte, offset, lineCount int) int {
 }
 
 // matchSecretPatterns returns the spans of content that their context identifies as secrets.
-func matchSecretPatterns(content []byte) (spans [][2]int) {
+func matchSecretPatterns(content []byte) [][2]int {
+	return append(matchBuiltInPatterns(content), matchCustomPatterns(content)...)
+}
+
+func matchBuiltInPatterns(content []byte) (spans [][2]int) {
 	const followingLineCount = 6
 	if line := bytes.TrimRight(content, "\r\n"); isKeyFileLine(line) {
 		return [][2]int{{0, len(line)}}
@@ -239,7 +249,9 @@ func matchSecretPatterns(content []byte) (spans [][2]int) {
 	matcher, finished := getSecretMatcher(), patternSet(0)
 	for offset, next := matcher.findHint(content, 0); next != 0; {
 		start, end, lineEnd, patterns := findWindowStart(content, offset), offset+1, 0, patternSet(0)
+		mayNameRecord := false
 		for ; next != 0 && offset < end; offset, next = matcher.findHint(content, offset+1) {
+			mayNameRecord = mayNameRecord || isInFieldValue(content, offset)
 			if patterns |= next; offset >= lineEnd {
 				lineEnd = skipLines(content, offset, 1)
 				end = skipLines(content, lineEnd, followingLineCount)
@@ -263,7 +275,9 @@ func matchSecretPatterns(content []byte) (spans [][2]int) {
 				spans = appendSecretSpans(spans, content, start+match[2], getItemPatterns()[groupName].FindAllSubmatchIndex(content[start+match[2]:start+match[3]], -1))
 			}
 		}
-		spans = appendSiblingSecrets(spans, content[:end], start)
+		if spans = appendFormSecrets(spans, content[:end], start); mayNameRecord {
+			spans = appendSiblingSecrets(spans, content[:end], start)
+		}
 		// A backslash is an escape in MySQL's strings, but not in PostgreSQL's.
 		if spans = appendInsertedSecrets(spans, content[:end], start, false); bytes.Contains(content[start:end], []byte(`\'`)) {
 			spans = appendInsertedSecrets(spans, content[:end], start, true)

@@ -3,7 +3,10 @@ package display
 import (
 	"bytes"
 	"encoding/base64"
+	"regexp"
 	"slices"
+	"sort"
+	"sync"
 )
 
 // base64LineLength is that of base64(1) and MIME. Each such line can be decoded alone.
@@ -30,7 +33,46 @@ func newReversedSet(values []string) *secretSet {
 	return (*secretSet)(nil).addValues(added)
 }
 
-// findWrappedLines returns the lines of base64 that start or end inside a value. s may be nil.
+const base64Alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
+
+// getLineBreakPattern matches a line break, also one that a string escapes, with the indentation that follows it.
+var getLineBreakPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`\A(?:[\r\n]|\\+[rn]|%0[ADad]|&#1[03];)+[ \t]*`)
+})
+
+// findWrappedValues returns the values whose base64 form the line breaks of content interrupt. s may be nil.
+func (s *secretSet) findWrappedValues(content []byte) [][2]int {
+	const minLineLength = 16
+	var joined []byte
+	var breaks [][2]int // the offset of each in joined, and the size of all up to it
+	copiedSize := 0
+	for offset := minLineLength; s != nil && offset < len(content); offset++ {
+		if character := content[offset]; character != '\r' && character != '\n' && character != '\\' && character != '%' && character != '&' ||
+			len(bytes.TrimRight(content[offset-minLineLength:offset], base64Alphabet)) > 0 {
+			continue
+		}
+		if size := len(getLineBreakPattern().Find(content[offset:])); size > 0 {
+			joined, copiedSize = append(joined, content[copiedSize:offset]...), offset+size
+			breaks, offset = append(breaks, [2]int{len(joined), copiedSize - len(joined)}), copiedSize
+		}
+	}
+	if len(breaks) == 0 {
+		return nil
+	}
+	findSource := func(offset int) int {
+		if index := sort.Search(len(breaks), func(index int) bool { return breaks[index][0] > offset }); index > 0 {
+			return offset + breaks[index-1][1]
+		}
+		return offset
+	}
+	spans := s.findSpans(append(joined, content[copiedSize:]...))
+	for index, span := range spans {
+		spans[index] = [2]int{findSource(span[0]), findSource(span[1]-1) + 1}
+	}
+	return spans
+}
+
+// findWrappedLines returns the base64 at the end of each line, if that starts or ends inside a value. s may be nil.
 func (s *secretSet) findWrappedLines(content []byte) (spans [][2]int) {
 	if s == nil {
 		return nil
@@ -38,7 +80,9 @@ func (s *secretSet) findWrappedLines(content []byte) (spans [][2]int) {
 	offset := 0
 	var buffer [base64LineLength]byte
 	for line := range bytes.Lines(content) {
-		start, encoded := offset+len(line)-len(bytes.TrimLeft(line, " \t")), bytes.Trim(line, " \t\r\n")
+		text := bytes.TrimRight(line, " \t\r\n")
+		prefixSize := len(bytes.TrimRight(bytes.TrimRight(text, "="), base64Alphabet))
+		start, encoded := offset+prefixSize, text[prefixSize:]
 		if offset += len(line); len(encoded) > base64LineLength || len(encoded)%4 != 0 {
 			continue
 		}

@@ -2,13 +2,10 @@ package display
 
 import (
 	"encoding/base64"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
-
-	"reprise/testbed/knownissue"
 )
 
 func TestSecretInWrappedBase64IsMasked(t *testing.T) {
@@ -36,14 +33,32 @@ func TestSecretInWrappedBase64IsMasked(t *testing.T) {
 	}
 }
 
-func TestSecretInWrappedBase64OfAJSONStringIsMasked(t *testing.T) {
+func TestSecretInEmbeddedWrappedBase64IsMasked(t *testing.T) {
 	const secret = "Zq7xK2mW9pLr4AbCdEfGhIjKlMnOpQrS"
 	var formatter Formatter
 	formatter.AddSecrets([]string{secret})
-	encoded := base64.StdEncoding.EncodeToString([]byte(strings.Repeat(".", 39) + secret))
-	var err error
-	if masked := formatter.FormatText(`{"file": "` + encoded[:base64LineLength] + `\n` + encoded[base64LineLength:] + `\n"}`); !strings.Contains(masked, Mask) {
-		err = fmt.Errorf("nothing is masked in %s", masked)
+	for offset := 30; offset < 54; offset++ {
+		encoded := base64.StdEncoding.EncodeToString([]byte(strings.Repeat(".", offset) + secret + "......"))
+		requireMasked := func(masked string, width int) {
+			if strings.Contains(masked, encoded[width-4:width]) || strings.Contains(masked, encoded[width:width+4]) {
+				t.Errorf("%q shows a part of the secret", masked)
+			}
+		}
+		for _, lineBreak := range []string{`\n`, `\r\n`, `\\n`, "\r\n  ", "%0A"} {
+			requireMasked(formatter.MaskText(`{"file": "`+encoded[:76]+lineBreak+encoded[76:]+lineBreak+`"}`), 76)
+		}
+		if offset < 44 {
+			requireMasked(formatter.MaskText("file:: "+encoded[:64]+"\n "+encoded[64:]), 64)
+		}
+		requireMasked(formatter.MaskText("file="+encoded[:76]+"\n")+formatter.MaskText("log: "+encoded[76:]+"\n"), 76)
 	}
-	knownissue.ExpectFailure(t, "embedded-wrapped-base64-shows-secret", "nothing is masked", err)
+}
+
+func FuzzFindWrappedValues(f *testing.F) {
+	var formatter Formatter
+	formatter.AddSecrets([]string{"Zq7xK2mW9pLr4AbC"})
+	f.Add([]byte(`AAAAAAAAAAAAWnE3eEsy\r\nbVc5cExyNEFiQw==`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		requireValidSpans(t, content, formatter.known.findWrappedValues(content))
+	})
 }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"slices"
@@ -78,9 +79,10 @@ type Divergence struct {
 	Access   uint64 `json:"access"`
 	Expected string `json:"expected"`
 	Actual   string `json:"actual"`
-	// The exact bytes, if the calls send any.
+	// The bytes, if the calls send any. They are exact unless IsMasked.
 	ExpectedPayload []byte `json:"expected_payload,omitempty"`
 	ActualPayload   []byte `json:"actual_payload,omitempty"`
+	IsMasked        bool   `json:"masked,omitempty"`
 	WasPreempted    bool   `json:"after_concurrent_threads,omitempty"`
 	// HasSharedMemory is true if the process or an ancestor had mapped shared memory, which replay makes private.
 	HasSharedMemory bool `json:"after_shared_memory,omitempty"`
@@ -197,7 +199,9 @@ func describeDivergence(processName string, divergence *replay.Divergence, forma
 	switch {
 	case divergence.Expected != nil && divergence.Actual != nil:
 		described.Expected, described.Actual = formatter.FormatMismatch(divergence.Expected, divergence.Actual)
-		described.ExpectedPayload, described.ActualPayload = divergence.Expected.Buffers.Find(event.RolePayload), divergence.Actual.Buffers.Find(event.RolePayload)
+		expected, actual := divergence.Expected.Buffers.Find(event.RolePayload), divergence.Actual.Buffers.Find(event.RolePayload)
+		described.ExpectedPayload, described.ActualPayload = formatter.MaskBytes(expected), formatter.MaskBytes(actual)
+		described.IsMasked = !bytes.Equal(described.ExpectedPayload, expected) || !bytes.Equal(described.ActualPayload, actual)
 	case divergence.Expected != nil:
 		described.Expected = formatter.FormatEvent(divergence.Expected)
 	}

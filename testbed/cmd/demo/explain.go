@@ -55,7 +55,7 @@ func (d *demo) explainFailure(ctx context.Context) error {
 // loadRequests returns the text of each request on key, by access, and an edge
 // between consecutive requests of each process.
 func (d *demo) loadRequests(ctx context.Context, key string) (map[string]string, []driver.Edge, error) {
-	rows, err := driver.Query[driver.DumpRow](ctx, d.client, "dump", d.run)
+	rows, err := driver.Query[driver.DumpRow](ctx, d.client, "dump", "--reveal", d.run)
 	if err != nil {
 		return nil, nil, err
 	}

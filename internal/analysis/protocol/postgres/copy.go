@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/csv"
 	"iter"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"reprise/internal/analysis/protocol/sql"
 	"reprise/internal/analysis/protocol/sql/syntax"
 )
 
@@ -37,7 +39,7 @@ func (x *exchange) visitCopiedValues() {
 				streams = &sent
 			}
 			if match != nil && len(*streams) > 0 {
-				x.visitCopiedRows((*streams)[0], syntax.ListColumnNames(match[1]+match[2], x.session.Dialect, nil), match[4])
+				x.visitCopiedRows((*streams)[0], cmp.Or(match[2], "SELECT "+cmp.Or(match[1], "*")), match[4])
 				*streams = (*streams)[1:]
 			}
 		}
@@ -58,23 +60,23 @@ func splitStatements(query string, dialect syntax.Dialect) []string {
 	return append(statements, current.String())
 }
 
-func (x *exchange) visitCopiedRows(content []byte, columns [][]string, options string) {
-	var header []string
+// visitCopiedRows takes the query whose result content is.
+func (x *exchange) visitCopiedRows(content []byte, query, options string) {
+	var header []sql.Column
+	execution := sql.Execution{Instance: syntax.Instance{Text: query, Dialect: x.session.Dialect}}
 	headerOption := getHeaderPattern().FindStringSubmatch(options)
 	for row := range splitCopiedRows(content, options) {
 		if header == nil && headerOption != nil && headerOption[1] == "" {
-			header = row
+			for _, name := range row {
+				header = append(header, sql.Column{Name: name})
+			}
 			continue
 		}
-		columns = syntax.ExpandWildcard(columns, len(row))
-		for index, value := range row {
-			if index < len(header) && x.session.OnColumnValue(header[index], value) || index >= len(columns) {
-				continue
-			}
-			for _, name := range columns[index] {
-				x.session.OnColumnValue(name, value)
-			}
+		values := make([]sql.Datum, len(row))
+		for index, text := range row {
+			values[index].Text = text
 		}
+		execution.VisitRow(header, values, x.session.OnColumnValue)
 	}
 }
 

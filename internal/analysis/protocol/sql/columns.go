@@ -3,85 +3,110 @@ package sql
 import (
 	"slices"
 	"strings"
+	"unicode"
 
 	"reprise/internal/analysis/protocol/sql/syntax"
 )
 
-// VisitColumnValues passes visit each value that the statement stores in a column, compares with one, or returns of one.
-func (e *Execution) VisitColumnValues(visit func(column, value string) bool) {
-	visitOperand := func(column string, operand syntax.Operand) { visit(column, e.evaluateOperand(operand).Text) }
-	for _, table := range e.Tables {
-		for _, assignment := range table.Assignments {
-			visitOperand(assignment.Column, assignment.Operand)
-		}
-		for _, condition := range table.Conditions {
-			for _, operand := range condition.Operands {
-				visitOperand(condition.Column, operand)
-			}
-		}
-		for _, operands := range table.Rows {
-			for index, operand := range operands[:min(len(operands), len(table.Columns))] {
-				visitOperand(table.Columns[index], operand)
-			}
+// A statement that names a secret anywhere may copy it to any of its values, through a function, an alias or a
+// subquery. Nothing traces that: each value counts as that secret, unless it plainly belongs to another column.
+
+// columnVisitor is protocol.Conversation.OnColumnValue.
+type columnVisitor = func(column, value string) (isSecretName bool)
+
+// findSecretName returns a word of the statement, or a parameter, that visit takes for the name of a secret, or "".
+func (e *Execution) findSecretName(visit columnVisitor) string {
+	isSeparator := func(character rune) bool {
+		return character != '_' && character != '-' && !unicode.IsLetter(character) && !unicode.IsDigit(character)
+	}
+	for word := range strings.FieldsFuncSeq(e.Text, isSeparator) {
+		if word = strings.TrimRight(word, "-"); visit(word, "") {
+			return word
 		}
 	}
-	if e.Statement != nil && len(e.Parameters) > 0 {
-		syntax.VisitParameterColumns(e.Text, e.Dialect, func(column string, index int) {
-			visitOperand(column, syntax.Operand{Kind: syntax.OperandParameter, Index: index})
-		})
+	return findSecretDatum(e.Parameters, visit)
+}
+
+// findSecretDatum returns the first of values that is the name of a secret, or a path that ends in one, or "".
+func findSecretDatum(values []Datum, visit columnVisitor) string {
+	const maxNameSize = 128
+	for _, value := range values {
+		if name := strings.TrimRight(value.Text, `"]}`); len(name) <= maxNameSize && visit(name, "") {
+			return name
+		}
+	}
+	return ""
+}
+
+// isValueColumn reports whether another column says what column holds, as in a table of names and values.
+func isValueColumn(column string) bool {
+	return strings.EqualFold(column[max(len(column)-len("value"), 0):], "value")
+}
+
+// VisitColumnValues passes visit the literals, parameters and results of the statement that may be secrets.
+func (e *Execution) VisitColumnValues(visit columnVisitor) {
+	if name := e.findSecretName(visit); name != "" && (e.Statement == nil || e.Kind != syntax.KindDefinition) {
+		for _, value := range syntax.ListValues(e.Text, e.Dialect) {
+			if value.ParameterIndex >= 0 && value.ParameterIndex < len(e.Parameters) {
+				value.Text = e.Parameters[value.ParameterIndex].Text
+			}
+			if (value.Column == "" || isValueColumn(value.Column)) && value.Text != name {
+				value.Column = name
+			}
+			visit(value.Column, value.Text)
+		}
 	}
 	for _, values := range e.Rows {
-		e.visitRow(e.Columns, values, visit)
+		e.VisitRow(e.Columns, values, visit)
 	}
 }
 
 // VisitExcessRow passes visit, which may be nil, the values of a row that ReserveRow refused.
-func (e *Execution) VisitExcessRow(columns []Column, decodeRow func() []Datum, visit func(column, value string) bool) {
+func (e *Execution) VisitExcessRow(columns []Column, decodeRow func() []Datum, visit columnVisitor) {
 	if visit == nil || e.skipsExcessRows {
 		return
 	}
 	if values := decodeRow(); values != nil {
-		e.skipsExcessRows = !e.visitRow(columns, values, visit)
+		e.skipsExcessRows = !e.VisitRow(columns, values, visit)
 	}
 }
 
-func (e *Execution) visitRow(columns []Column, values []Datum, visit func(column, value string) bool) (isNeeded bool) {
+// VisitRow passes visit the values of a row that may be secrets, and reports whether a later row can have one.
+func (e *Execution) VisitRow(columns []Column, values []Datum, visit columnVisitor) (isNeeded bool) {
 	if e.declaration != nil {
-		return e.declaration.visitRow(columns, values, visit)
+		return e.declaration.VisitRow(columns, values, visit)
 	}
-	var results []syntax.Result
-	if e.Statement != nil {
-		results = e.expandResults(len(values))
+	if len(e.secretNames) != len(values) {
+		e.secretNames = e.listSecretNames(columns, len(values), visit)
 	}
-	for index, value := range values {
-		if index < len(columns) && visit(columns[index].Name, value.Text) || index < len(results) && visit(results[index].Column, value.Text) {
-			isNeeded = true
-		} else if e.Statement != nil {
-			isSecretName := func(name string) bool { return visit(name, value.Text) }
-			isNeeded = slices.ContainsFunc(e.listExpressionNames(index, len(values)), isSecretName) ||
-				len(e.wildcardNames) > 0 && index < len(columns) && slices.ContainsFunc(e.wildcardNames[strings.ToLower(columns[index].Name)], isSecretName) || isNeeded
+	for index, name := range e.secretNames {
+		if name == "" && index < len(columns) && isValueColumn(columns[index].Name) {
+			name, isNeeded = findSecretDatum(slices.Concat(values[:index], values[index+1:]), visit), true
+		}
+		if name != "" {
+			isNeeded = visit(name, values[index].Text) || isNeeded
 		}
 	}
 	return isNeeded
 }
 
-// listExpressionNames returns the columns and the keys in the expression of the result column at columnIndex, of width columns.
-func (e *Execution) listExpressionNames(columnIndex, width int) []string {
-	if e.expressionNames == nil {
-		getParameter := func(index int) string {
-			return e.evaluateOperand(syntax.Operand{Kind: syntax.OperandParameter, Index: index}).Text
-		}
-		e.expressionNames = [][]string{}
-		// A bare column has another name only if a subquery, another operand of a UNION, or an item of FROM with a list of aliases supplies it.
-		hasExpression := len(e.Results) == 0 || slices.ContainsFunc(e.Results, func(result syntax.Result) bool { return result.Column == "" && !result.IsStar })
-		text := strings.ToLower(e.Text)
-		if _, sources, _ := strings.Cut(text, "from"); hasExpression || strings.Count(sources, "(") > 1 || strings.Count(text, "select")+strings.Count(text, "returning") > 1 {
-			columns, wildcardNames := syntax.ListColumnAndWildcardNames(e.Text, e.Dialect, getParameter)
-			e.expressionNames, e.wildcardNames = append(e.expressionNames, syntax.ExpandWildcard(columns, width)...), wildcardNames
+// listSecretNames returns for each of width columns the name of the secret that it may hold, or "".
+func (e *Execution) listSecretNames(columns []Column, width int, visit columnVisitor) []string {
+	names := make([]string, width)
+	if name := e.findSecretName(visit); name != "" {
+		for index, column := range syntax.ListPlainColumns(e.Text, e.Dialect, width) {
+			if column == "*" && index < len(columns) {
+				column = columns[index].Name
+			}
+			if column == "" || isValueColumn(column) || visit(column, "") {
+				names[index] = name
+			}
 		}
 	}
-	if len(e.expressionNames) != width {
-		return nil
+	for index, column := range columns[:min(len(columns), width)] {
+		if visit(column.Name, "") {
+			names[index] = column.Name
+		}
 	}
-	return e.expressionNames[columnIndex]
+	return names
 }

@@ -55,10 +55,8 @@ type Execution struct {
 	Failure             *Failure
 	// skipsExcessRows means that the visitor of VisitExcessRow needs none of the columns.
 	skipsExcessRows bool
-	// expressionNames caches the result of listExpressionNames.
-	expressionNames [][]string
-	// wildcardNames is set with it; see syntax.ListColumnAndWildcardNames.
-	wildcardNames map[string][]string
+	// secretNames caches the result of listSecretNames.
+	secretNames []string
 	// declaration is the DECLARE of the cursor that a FETCH reads; see Session.ResolveCursor.
 	declaration *Execution
 }

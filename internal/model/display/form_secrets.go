@@ -1,0 +1,69 @@
+package display
+
+import (
+	"bytes"
+	"strings"
+)
+
+// appendFormSecrets treats each query or URL-encoded form in content[start:] as one record. In a form that
+// is a whole line or string, a value may have spaces, as curl -d sends them, and so extends to the end of its field.
+func appendFormSecrets(spans [][2]int, content []byte, start int) [][2]int {
+	if bytes.IndexByte(content[start:], '&') < 0 {
+		return spans
+	}
+	for start < len(content) {
+		rest := viewString(content[start:])
+		separators := "\r\n\x00\"'<>"
+		isWholeForm := findKeyStart(rest[:findDelimiter(rest, "="+separators)]) == 0
+		if isWholeForm && (start == 0 || content[start-1] == '\n') {
+			separators = "\r\n\x00"
+		} else if !isWholeForm {
+			separators += " \t"
+		}
+		end := start + findDelimiter(rest, separators)
+		if form := rest[:end-start]; strings.Contains(form, "&") {
+			isWholeForm = isWholeForm && (start == 0 || content[start-1] != ' ' && content[start-1] != '\t')
+			spans = appendFormFields(spans, content[:end], start, isWholeForm)
+		}
+		start = end + 1
+	}
+	return spans
+}
+
+// findDelimiter returns the index of the first of delimiters in text, or its length.
+func findDelimiter(text, delimiters string) int {
+	if index := strings.IndexAny(text, delimiters); index >= 0 {
+		return index
+	}
+	return len(text)
+}
+
+// findKeyStart returns the index of the key at the end of text.
+func findKeyStart(text string) int { return strings.LastIndexAny(text, " \t?/:;({") + 1 }
+
+// appendFormFields takes the form content[start:].
+func appendFormFields(spans [][2]int, content []byte, start int, isWholeForm bool) [][2]int {
+	var record fieldRecord
+	for field := range strings.SplitSeq(viewString(content[start:]), "&") {
+		key, value, _ := strings.Cut(field, "=")
+		valueStart := start + len(key) + 1
+		if start += len(field) + 1; !isWholeForm {
+			value = value[:findDelimiter(value, " \t")]
+		}
+		if value == "" {
+			continue
+		}
+		span, key := [2]int{valueStart, valueStart + len(value)}, trimKey(key[findKeyStart(key):])
+		if strings.Contains(value, " ") && IsSecretName(key) && !isStatusText(viewBytes(value)) {
+			spans = append(spans, span)
+		}
+		spans = append(spans, record.addField(content, key, span)...)
+	}
+	return spans
+}
+
+// isForm reports whether the rest of a word has another field.
+func isForm(rest []byte) bool {
+	_, next, _ := bytes.Cut(rest, []byte("&"))
+	return bytes.IndexAny(next, "=[") > 0
+}

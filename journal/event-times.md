@@ -1,0 +1,1 @@
+# Event times under a slewed clock

@@ -1,0 +1,1 @@
+# When in doubt, mask, and leave unrecorded
