@@ -24,6 +24,7 @@ WARM_LABELS = ("ls", "ps", "why", "races", "replay2", "replay10", "failure10", "
 LABELS = [label + suffix for label in WARM_LABELS for suffix in ("_cold", "")]
 MAX_LOG_SIZE = 4000
 GAP_STATUS = 3
+OTHER_CAUSE = " (not the planted cause)"
 Measurement = dict[str, Any]
 
 
@@ -40,6 +41,12 @@ def get_arguments(machine: Machine, run: str, label: str, failure_index: int) ->
             "failure10": ["replay", run, *ten_scripts, "--from", "failure"],
             "history": ["history", run, "--key", "*trunks*"], "history_hot": ["history", run, "--key", "counter:1"],
             "grep": ["grep", "100,130", run], "export": ["export", run, "-o", f"{run}.reprise"]}[label]
+
+
+def describe_cause(explanation: str) -> str:
+    """Returns the label of the cause in the output of why, and whether that is the planted lost update."""
+    cause = re.search(r"^(?:Possible cause|Cause): .*\((\w+)\)\n(.*)", explanation, re.MULTILINE)
+    return "no cause" if not cause else cause[1] + ("" if "trunks" in cause[2] else OTHER_CAUSE)
 
 
 def measure_command(machine: Machine, reader: str, label: str, arguments: list[str], timeout: float) -> Measurement:
@@ -66,13 +73,12 @@ def measure_command(machine: Machine, reader: str, label: str, arguments: list[s
         duration, process.returncode = time.time() - start_time, os.waitstatus_to_exitcode(result[1])
         log.seek(0)
         text = log.read()
-    confidence = re.search(r"\b(confirmed|consistent|unconfirmed|not identified)\b", text)
     return {"label": label, "reader": reader, "arguments": arguments, "start_time": start_time, "seconds": duration,
             "exit_status": process.returncode, "core_seconds": result[2].ru_utime + result[2].ru_stime,
             "peak_mib": peak_mib, "received_bytes": machine.read_received_bytes(reader) - received_bytes,
             "core_count": len(os.sched_getaffinity(0)), "digests": compute_digests(prefix),
             "machine_cpu": {state: value - cpu_seconds[state] for state, value in read_cpu_seconds().items()},
-            "confidence": confidence[1] if confidence and arguments[0] == "why" else None,
+            "confidence": describe_cause(text) if arguments[0] == "why" else None,
             "log": text if len(text) < 2 * MAX_LOG_SIZE else f"{text[:MAX_LOG_SIZE]}\n...\n{text[-MAX_LOG_SIZE:]}"}
 
 
@@ -140,7 +146,8 @@ def check_measurements(measurements: list[Measurement], schedule: Schedule, outc
                        originals: dict[str, bytes], report: Report) -> None:
     for row in measurements:
         wrong, is_success = list_wrong_streams(row, outcomes, originals), has_succeeded(row, outcomes)
-        report.add_result(is_success and not wrong,
+        report.add_result(is_success and not wrong and row["confidence"] != "confirmed" + OTHER_CAUSE,
                           f"{row['label']} by {row['reader']} after {schedule.failure_offsets[row['failure_index']]} s:"
                           f" exit status {row['exit_status']}, different outputs {wrong}"
+                          + (f", {row['confidence']}" if row["confidence"] else "")
                           + ("" if is_success else f": {row['log'][-500:].strip()}"))

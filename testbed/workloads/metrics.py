@@ -1,6 +1,7 @@
 """Samples the agents' metrics and the nodes' memory, and summarizes them for each phase of a fault schedule."""
 import collections
 import dataclasses
+import math
 import re
 import threading
 
@@ -17,18 +18,19 @@ class Phase:
     counters: dict[str, float] = dataclasses.field(default_factory=lambda: collections.defaultdict(float))
     peak_mib: dict[str, float] = dataclasses.field(default_factory=lambda: collections.defaultdict(float))
 
-    def get_save_delay(self, quantile: float) -> float:
-        """Returns the upper bound, in seconds, of the histogram bucket that has the quantile."""
-        buckets = sorted((float(match[1]), count) for key, count in self.counters.items()
-                         if (match := re.search(r'save_delay.*le="(.*)"', key)))
-        return next((bound for bound, count in buckets if count >= quantile * buckets[-1][1]), 0)
-
     def format_summary(self) -> str:
         memory = ", ".join(f"{role} {size:.0f}" for role, size in self.peak_mib.items())
         return (f"{self.name:34} {self.counters['accesses_total']:9.0f} accesses;"
-                f" save p50 <= {self.get_save_delay(0.5)} s, p99 <= {self.get_save_delay(0.99)} s;"
+                f" save p50 <= {get_save_delay(self.counters, 0.5)} s, p99 <= {get_save_delay(self.counters, 0.99)} s;"
                 f" {self.counters['refusals_total']:.0f} refused,"
                 f" {self.counters['dropped_accesses_total']:.0f} dropped; MiB: {memory}")
+
+
+def get_save_delay(metrics: dict[str, float], fraction: float) -> float:
+    """Returns the upper bound, in seconds, of the histogram bucket that has the quantile."""
+    buckets = sorted((float(match[1]), count) for name, count in metrics.items()
+                     if (match := re.search(r'save_delay.*le="(.*)"', name)))
+    return next((bound for bound, count in buckets if count and count >= fraction * buckets[-1][1]), math.nan)
 
 
 def read_agent_metrics(host: str) -> dict[str, float]:

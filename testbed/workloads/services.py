@@ -28,6 +28,7 @@ class Layout:
     def get_variables(self, relay_hosts: list[str]) -> dict[str, str]:
         """Returns the environment from which the mixed run's scripts read these addresses."""
         return {"POSTGRES_HOST": self.postgres_host, "REDIS_HOST": self.redis_host, "API_HOST": self.api_host,
+                "API_ADDRESS": socket.gethostbyname(self.api_host),
                 "DEVICES": ",".join(f"{host}:{port}" for host, port in self.devices),
                 "ROUTERS": ",".join(f"{host}:{port}" for host, port in self.routers),
                 "RELAYS": ",".join(f"{host}:9000" for host in relay_hosts)}

@@ -6,7 +6,8 @@ iteration=0 next_time_us=${EPOCHREALTIME/./}
 while ((next_time_us < $2 * 1000000)); do
 	rank=$((2 + RANDOM % 30)) iteration=$((iteration + 1))
 	version=$(psql -At -h "$POSTGRES_HOST" -U postgres -c "SELECT version FROM ports WHERE id = $rank")
-	curl -sS --cacert "$API_CERTIFICATE" -X PUT -d "{\"owner\": \"$1.$iteration.$version\"}" \
+	# Without --resolve, curl would look up a name in a thread, and the trace check assumes that it has none.
+	curl -sS --cacert "$API_CERTIFICATE" --resolve "$API_HOST:443:$API_ADDRESS" -X PUT -d "{\"owner\": \"$1.$iteration.$version\"}" \
 		-w "$rank $version %{http_code}\n" "https://$API_HOST/ports/$rank" | tr ' ' :
 	if ((iteration % 3 == 1)); then
 		ssh -q -F none -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null "ssh://${addresses[rank % ${#addresses[@]}]}" \

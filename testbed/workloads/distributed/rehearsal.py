@@ -1,0 +1,66 @@
+"""Runs every step of the mixed run on several machines, with a network namespace for each machine.
+
+Arguments that it does not know go to the step run.
+"""
+import argparse
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from ..fleet import Fleet, get_address
+from ..namespaces import DIRECTORY_VARIABLE, run_in_namespaces
+
+NODES = ["store1", "store2", "store3", "host1", "host2", "host3", "services1", "services2", "worker1", "engineer1"]
+# Seconds for which the step run may take to reach all machines.
+START_DELAY = 5
+STEP_COMMAND = [sys.executable, "-m", __package__]
+
+
+def run_step(fleet: Fleet, nodes: list[str], step: str, *arguments: str) -> None:
+    """Runs the step on the nodes at once. NODE in an argument stands for the node's name."""
+    processes = [subprocess.Popen(
+        [*fleet.get_namespace_prefix(node), "env", "-C", os.getcwd(), *STEP_COMMAND, step, f"{node}.test",
+         f"--fleet={fleet.directory}/fleet", f"--state={fleet.directory}/{node}",
+         *(argument.replace("NODE", node) for argument in arguments)]) for node in nodes]
+    if failed := [node for node, process in zip(nodes, processes) if process.wait()]:
+        sys.exit(f"the step {step} failed on {failed}")
+
+
+def rehearse_steps(directory: Path, options: argparse.Namespace, run_arguments: list[str]) -> int:
+    fleet = Fleet(directory, 0, 0)
+    fleet.create_router()
+    (directory / "hosts").write_text("127.0.0.1 localhost\n" + "".join(f"{get_address(node)} {node}.test\n"
+                                                                       for node in NODES))
+    (directory / "list").write_text("".join(f"{node.rstrip('0123456789')} {node}.test\n" for node in NODES))
+    fleet.run_shell("mount --bind hosts /etc/hosts")
+    for node in NODES:
+        fleet.create_namespace(node)
+    subprocess.run([*STEP_COMMAND, "prepare", str(directory / "list"), f"--fleet={directory}/fleet", "--no-packages",
+                    f"--reprise={options.reprise}", f"--tools={options.tools}",
+                    '--agent-setting=admission_timeout = "1m"'], check=True)
+    run_step(fleet, NODES, "install")
+    run_step(fleet, NODES, "status", "--timeout=120")
+    run_step(fleet, NODES, "run", f"--start-time={time.time() + START_DELAY}", *run_arguments)
+    run_step(fleet, ["store2"], "restart", f"--reprise={options.reprise}")
+    run_step(fleet, NODES, "status", "--timeout=7200", "--wait-for-end")
+    run_step(fleet, ["engineer1"], "measure", f"--reprise={options.reprise}", "--failure=1", "--measure=replay2_cold")
+    run_step(fleet, ["engineer1"], "check")
+    run_step(fleet, NODES, "collect", f"{directory}/results/NODE")
+    run_step(fleet, NODES, "stop")
+    return subprocess.call([*STEP_COMMAND, "report", str(directory / "results")])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog=f"{__package__}.rehearsal", description=__doc__, allow_abbrev=False)
+    parser.add_argument("--reprise", default="bin/reprise", help="the binary under test")
+    parser.add_argument("--tools", default="build/testbed", help="written by make workload-tools")
+    parser.add_argument("--directory", type=Path, help="keep the machines' files in this directory")
+    options, run_arguments = parser.parse_known_args()
+    if DIRECTORY_VARIABLE not in os.environ:
+        return run_in_namespaces(f"{__package__}.rehearsal", options.directory)
+    return rehearse_steps(Path(os.environ[DIRECTORY_VARIABLE]), options, run_arguments)
+
+
+sys.exit(main())
