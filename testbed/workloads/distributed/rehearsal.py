@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 from ..fleet import Fleet, get_address
+from ..mixed_checks import CHECKS
 from ..namespaces import DIRECTORY_VARIABLE, run_in_namespaces
 
 NODES = ["store1", "store2", "store3", "host1", "host2", "host3", "services1", "services2", "worker1", "engineer1"]
@@ -46,7 +47,7 @@ def rehearse_steps(directory: Path, options: argparse.Namespace, run_arguments: 
     run_step(fleet, ["store2"], "restart", f"--reprise={options.reprise}")
     run_step(fleet, NODES, "status", "--timeout=7200", "--wait-for-end")
     run_step(fleet, ["engineer1"], "measure", f"--reprise={options.reprise}", "--failure=1", "--measure=replay2_cold")
-    run_step(fleet, ["engineer1"], "check")
+    run_step(fleet, ["engineer1"], "check", "--checks", *options.checks)
     run_step(fleet, NODES, "collect", f"{directory}/results/NODE")
     run_step(fleet, NODES, "stop")
     return subprocess.call([*STEP_COMMAND, "report", str(directory / "results")])
@@ -57,6 +58,7 @@ def main() -> int:
     parser.add_argument("--reprise", default="bin/reprise", help="the binary under test")
     parser.add_argument("--tools", default="build/testbed", help="written by make workload-tools")
     parser.add_argument("--directory", type=Path, help="keep the machines' files in this directory")
+    parser.add_argument("--checks", nargs="+", default=CHECKS, choices=CHECKS, help="of the step check")
     options, run_arguments = parser.parse_known_args()
     if DIRECTORY_VARIABLE not in os.environ:
         return run_in_namespaces(f"{__package__}.rehearsal", options.directory)

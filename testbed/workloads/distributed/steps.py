@@ -80,9 +80,9 @@ def list_problems(node: Node) -> list[str]:
 
 
 def print_status(node: Node, options: Namespace) -> None:
-    wait_until(lambda: not list_problems(node), options.timeout)
     if options.wait_for_end and not wait_until(lambda: not node.find_pid("schedule"), options.timeout):
         raise ValueError(f"the run has not ended on {node.name} after --timeout {options.timeout} s")
+    wait_until(lambda: not list_problems(node), options.timeout)
     problems, results = list_problems(node), node.directory / "results"
     notes = [node.name, *(problems or ["ready"]), f"{shutil.disk_usage(node.directory).free / 1e9:.1f} GB free",
              "running" if node.find_pid("schedule") else "idle"]
