@@ -39,3 +39,22 @@ The checker took an access's number for its position. With threads, a receive ca
 
 One run of two then reported a cycle. The first guess was a gate at a reply, of which the other run had four. But those would also have shown as violations in the trace of the threaded scripts, which had none.
 What fits is a request that overtook one of another thread: the checker used the gate of such an edge only for traced processes. That recording was not kept, so a unit test stands for it.
+
+## A link, compressed time, and several machines
+
+The first replay of a real hour took 1,131 s on separate machines, and 58 s on one. Loopback had hidden the round trips, and compressing time by the request rate alone had left a third of the processes.
+
+| Problem | Options | Choice |
+|---|---|---|
+| A round trip for readers | `netem`, which the kernel lacks; a proxy in user space | The proxy. It also counts each reader's bytes, and Go tests can use it without root. It has no slow start and no loss |
+| Processes in compressed time | Scale the sleeps; follow a schedule | A schedule. With scaled sleeps, the time of the work itself is not compressed, so a busy machine would still lose processes |
+| Control of several machines | A coordinator with `ssh`; steps that share only a start time | Steps. They need no channel between the machines. The price is that concurrent readers begin at a fixed time, and not when the lone reader has finished |
+| Comparing outputs that stay on the hosts | Hashes of both sides; the originals, compressed, with hashes of the replays | The latter. A running script replays to a prefix, and a cut to a part, so the hosts cannot know which bytes to hash |
+
+With `--round-trip 40`, release 0.4.0 replayed two scripts of a run of 174,000 accesses and 357 processes in 27.3 s, of which it computed for 3 core-seconds (one execution, on three cores).
+
+What the rehearsal found:
+
+- With a host name in its URL, `curl` resolves it in a thread. The trace check assumes that a shell script's children have none, and reported 7 violations. The script now passes `--resolve`.
+- The replay of a script that is still running exits with 3, as at a real gap. The check accepts that only if a selected script was running, and its output reaches the race.
+- In all three small runs, on three busy cores, the time for the experiments of `why` ran out, and it named an unrelated lost update or lock wait. So the table says whether the cause is the planted one.

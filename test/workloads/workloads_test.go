@@ -41,7 +41,7 @@ func runModule(t *testing.T, arguments []string, expectedTexts ...string) {
 func TestWorkloadsReplayAfterCrashes(t *testing.T) {
 	toolDirectory := buildTools(t)
 	for _, workload := range []struct{ name, flags, lastCheck string }{
-		{"mixed", "--rate 10 --speedup 2 --tail 12 --measure replay10_cold", "verify: "},
+		{"mixed", "--rate 20 --tail 0 --measure replay2_cold", "verify: "},
 		{"cron", "--rate 4", "passing starts replay identically"},
 	} {
 		t.Run(workload.name, func(t *testing.T) {

@@ -17,18 +17,18 @@ OUTCOMES = {"race_loser": {"end_time": 90, "sizes": [{"stdout": 4, "stderr": 0}]
 
 class ComparisonsTest(unittest.TestCase):
     def test_replayed_streams(self):
-        for flags, name, output, is_correct in [
-                ([], "poller.stdout", b"same\nsame\nthird\n", True), ([], "poller.stdout", b"same\n", False),
-                ([], "poller.stdout", b"same\nthird\nfourth\n", False), ([], "poller.stderr", None, False),
-                ([], "poller.stdout", ORIGINALS["poller.stdout"] + b"fifth\n", False),
-                ([], "race_loser.stdout", b"one\n", False), ([], "race_loser.stdout", b"one\ntwO\n", False),
-                (["--from"], "poller.stdout", b"same\nthird\n", True), (["--from"], "poller.stdout", b"", True),
-                (["--from"], "poller.stdout", b"same\nfourth\n", False), (["--from"], "race_loser.stderr", b"", False)]:
+        for flag, name, output, is_correct in [
+                ("", "poller.stdout", b"same\nsame\nthird\n", True), ("", "poller.stdout", b"same\n", False),
+                ("", "poller.stdout", b"same\nthird\nfourth\n", False), ("", "poller.stderr", None, False),
+                ("", "poller.stdout", ORIGINALS["poller.stdout"] + b"fifth\n", False),
+                ("", "race_loser.stdout", b"one\n", False), ("", "race_loser.stdout", b"one\ntwO\n", False),
+                ("--from", "poller.stdout", b"same\nthird\n", True), ("--from", "poller.stdout", b"", True),
+                ("--from", "poller.stdout", b"same\nfourth\n", False), ("--from", "race_loser.stderr", b"", False)]:
             digests = {stream: compute_digest(data) for stream, data in {**ORIGINALS, name: output}.items()
                        if data is not None}
-            row = {"arguments": ["-prace_loser", "-ppoller", *flags], "failure_index": 0, "start_time": 100,
+            row = {"arguments": ["-prace_loser", "-ppoller", flag], "failure_index": 0, "start_time": 100,
                    "digests": digests}
-            with self.subTest(flags=flags, name=name, output=output):
+            with self.subTest(flag=flag, name=name, output=output):
                 self.assertEqual(measure.list_wrong_streams(row, OUTCOMES, ORIGINALS), [] if is_correct else [name])
 
     def test_only_a_running_script_may_end_at_a_gap(self):
@@ -37,7 +37,7 @@ class ComparisonsTest(unittest.TestCase):
             self.assertEqual(measure.has_succeeded(row, OUTCOMES), expected)
 
     def test_cause_must_be_the_planted_one(self):
-        self.assertEqual(measure.describe_cause("Cause: lost update (confirmed)\n  of trunks:id=1\n"), "confirmed")
+        self.assertEqual(measure.describe_cause("Probable cause: lost update (confirmed)\n  of trunks\n"), "confirmed")
         self.assertEqual(measure.describe_cause("Possible cause: lost update (unconfirmed)\n  of route:1\n\ntrunks"),
                          "unconfirmed" + measure.OTHER_CAUSE)
         self.assertEqual(measure.describe_cause("Cause: not identified\n"), "no cause")

@@ -45,7 +45,7 @@ def get_arguments(machine: Machine, run: str, label: str, failure_index: int) ->
 
 def describe_cause(explanation: str) -> str:
     """Returns the label of the cause in the output of why, and whether that is the planted lost update."""
-    cause = re.search(r"^(?:Possible cause|Cause): .*\((\w+)\)\n(.*)", explanation, re.MULTILINE)
+    cause = re.search(r"^(?:\w+ cause|Cause): .*\((\w+)\)\n(.*)", explanation, re.MULTILINE)
     return "no cause" if not cause else cause[1] + ("" if "trunks" in cause[2] else OTHER_CAUSE)
 
 
