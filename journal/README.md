@@ -85,6 +85,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Replay on a busy machine](replay-load.md)
 - [The replay engine without reserved cores](replay-engine.md)
 - [Workers](workers.md)
+- [Checking a fix](fix-check.md)
 - [Live replay](live-replay.md)
 - [Live replay of a SQL database](sql-live-replay.md)
 - [Writes with an unknown outcome in a live replay](live-unknown-outcomes.md)
