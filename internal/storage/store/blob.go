@@ -31,7 +31,7 @@ func (r *repository) addReferences(link *objectFile, data []byte) error {
 	needsNoCheck := make([]bool, len(hashes))
 	for index, hash := range hashes {
 		r.mutex.Lock()
-		isKnown := r.blobReferences[hash] > 0
+		isKnown := r.blobReferences[hash] > 0 || r.blobPresence.isStored[hash]
 		r.mutex.Unlock()
 		needsNoCheck[index] = isKnown || r.findArchived(object.GetBlobKey(hash).GetFingerprint()) != nil
 	}

@@ -188,6 +188,8 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		return e.acceptContacts(request)
 	case storerpc.MethodFindUnlinked:
 		return e.findUnlinked(request, response)
+	case storerpc.MethodFindAbsentBlobs:
+		return cmp.Or(e.recoveryErr, e.findAbsentBlobs(request, response))
 	case storerpc.MethodGetStreamAges:
 		return e.getStreamAges(request, response)
 	case storerpc.MethodFindRevocation:

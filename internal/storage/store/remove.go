@@ -124,6 +124,9 @@ func (r *repository) tryRemove(file *objectFile, isRemovable func(*objectFile) b
 		r.storedBytes -= file.durable.Size
 		r.noteRemovalLocked(file.key.Run)
 	}
+	if hash, isBlob := getBlobHash(file.key); isBlob {
+		r.blobPresence.removeBlob(hash)
+	}
 	r.setDamagedLocked(file, false)
 	r.changes.removeChange(file)
 	r.releaseReferencesLocked(file, true)

@@ -89,6 +89,7 @@ type repository struct {
 	unappliedLinks    fileSet                   // durable, and not yet in blobReferences
 	missingBlobs      map[object.Hash]time.Time // referenced and not stored, with the end of the uploadLease
 	unreferencedBlobs map[object.Hash]struct{}  // some may be referenced again
+	blobPresence      blobPresence
 }
 
 func newRepository(shared *environment) *repository {
@@ -100,6 +101,7 @@ func newRepository(shared *environment) *repository {
 		removals: object.Removals{}, unappliedTombstones: fileSet{}, smallTombstones: map[*objectFile]time.Time{},
 		blobReferences: map[object.Hash]int{}, unappliedLinks: fileSet{},
 		missingBlobs: map[object.Hash]time.Time{}, unreferencedBlobs: map[object.Hash]struct{}{},
+		blobPresence: newBlobPresence(),
 	}
 	r.archive.index, r.archive.state.Bundles = lsm.New(r.getIndexOptions()), map[uint64]*bundleState{}
 	r.revocations.Store(&map[string]bool{})
