@@ -27,21 +27,28 @@ import (
 	"reprise/internal/recording/retention"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/tempspace"
 )
 
 // These flags make `reprise store` the child process that builds one index, or that follows one run.
 const buildIndexFlag, followFlag = "build-index", "follow"
 
+func getStoreCacheDirectory(configuration *config.Config, storeName string) string {
+	return filepath.Join(configuration.GetNodeDirectory(storeName), "repack")
+}
+
 func newStoreCatalog(configuration *config.Config, storeName string, client *quorum.Client) *recording.Catalog {
 	return recording.NewCatalog(recording.Options{
 		Client: client, Retention: configuration.Store.Retention.Duration,
 		// The cache holds a pack and an index only until they are published.
-		CacheDirectory: filepath.Join(configuration.GetNodeDirectory(storeName), "repack"), CachesNoBlobs: true,
+		CacheDirectory: getStoreCacheDirectory(configuration, storeName), CachesNoBlobs: true,
 	})
 }
 
 // newStoreMaintainer returns what seals, repacks, indexes and expires runs beside one store.
-func newStoreMaintainer(configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, logger *slog.Logger) *retention.Maintainer {
+func newStoreMaintainer(
+	configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, budget *tempspace.Budget, logger *slog.Logger,
+) *retention.Maintainer {
 	deriver := &recording.Deriver{
 		ListNames: func(runs []string) []string {
 			_, _ = loadConfig()                   // the child process has the current patterns of secrets
@@ -49,27 +56,34 @@ func newStoreMaintainer(configuration *config.Config, storeName string, client *
 			return []string{(&causal.Options{Config: inference, Runs: runs}).GetFileName(), inspect.GetSecretsFileName()}
 		},
 		BuildFiles: func(ctx context.Context, id event.Hash) error {
-			return runChildProcess(ctx, storeName, buildIndexFlag, id.String(), io.Discard)
+			return budget.RunTask(ctx, "the index of recording "+recording.FormatID(id), func(ctx context.Context, task *tempspace.Task) error {
+				return runChildProcess(ctx, task, storeName, buildIndexFlag, id.String(), io.Discard)
+			})
 		},
 	}
 	catalog := newStoreCatalog(configuration, storeName, client)
 	cache.New(catalog.GetOptions().CacheDirectory, 0).RemoveEntries() // what a crash or an earlier release has left
 	return retention.NewMaintainer(catalog, retention.Options{
-		StoreName: storeName, Logger: logger, Deriver: deriver, Disk: indexDisk,
-		RunFollower: func(ctx context.Context, runName string) error {
-			return runChildProcess(ctx, storeName, followFlag, runName, os.Stderr)
+		StoreName: storeName, Logger: logger, Deriver: deriver, Disk: indexDisk, TemporaryBudget: budget,
+		RunFollower: func(ctx context.Context, runName string, task *tempspace.Task) error {
+			return runChildProcess(ctx, task, storeName, followFlag, runName, os.Stderr)
 		},
 	})
 }
 
 // runChildProcess runs the store's command with a flag, at low priority. Building an index or the list of secrets decodes what
 // scripts sent and needs gigabytes, so it must not be able to delay or crash the store. logs receives the child's standard output.
-func runChildProcess(ctx context.Context, storeName, flag, value string, logs io.Writer) error {
+func runChildProcess(ctx context.Context, task *tempspace.Task, storeName, flag, value string, logs io.Writer) error {
 	var output bytes.Buffer
 	child := exec.CommandContext(ctx, "/proc/self/exe", "store", "--name", storeName, "--"+flag+"="+value)
 	child.Args[0], child.SysProcAttr = os.Args[0], &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL}
 	child.Stdout, child.Stderr = logs, &output
-	if err := child.Run(); err != nil {
+	err := child.Start()
+	if err == nil {
+		task.SetProcess(child.Process.Pid)
+		err = child.Wait()
+	}
+	if err != nil {
 		firstLine, _, _ := bytes.Cut(output.Bytes(), []byte("\n"))
 		return fmt.Errorf("%w: %q", err, firstLine)
 	}

@@ -16,6 +16,7 @@ import (
 	"reprise/internal/storage/membership"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
+	"reprise/internal/storage/tempspace"
 )
 
 // storeReserveFileCount files take 5 MiB.
@@ -102,11 +103,14 @@ func runStore(command *cobra.Command, name string) error {
 		} else if !disk.IsFull(err) { // the index then stays in memory
 			return err
 		}
-		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, running.Logger)
+		var opened *store.Store
+		budget := tempspace.NewBudget(getStoreCacheDirectory(configuration, name), func(usedBytes uint64) uint64 {
+			return opened.GetAvailableBytes(usedBytes)
+		})
+		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, budget, running.Logger)
 		options.CheckRemoval, options.SearchRuns = maintainer.CheckRemoval, maintainer.SearchRuns
-		options.ListLostRuns = maintainer.ListLostRuns
-		opened, err := store.Open(options)
-		if err != nil {
+		options.ListLostRuns, options.GetTemporaryBytes = maintainer.ListLostRuns, budget.GetUsedBytes
+		if opened, err = store.Open(options); err != nil {
 			return err
 		}
 		listener, err := node.ListenTCP(cmp.Or(member.ListenAddress, member.Address))
@@ -121,6 +125,7 @@ func runStore(command *cobra.Command, name string) error {
 			maintenance.Go(func() { maintainer.RunPasses(ctx) })
 			membership.UpdateCachedList(ctx, opened, client, listPathPrefix, running.Logger)
 		})
+		maintenance.Go(func() { budget.Run(ctx) })
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
 		opened.Serve(ctx, listener)
 		return nil

@@ -29,7 +29,7 @@ import (
 // The labels of a recording's links follow its ID.
 const (
 	manifestLabel = "/manifest"
-	packLabel     = "/pack"
+	packLabel     = quorum.PackLabelSuffix
 )
 
 var recordingPrefixes = []string{summaryPrefix, deltaPrefix, repackPrefix, packPrefix, derivedPrefix}

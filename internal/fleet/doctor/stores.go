@@ -102,6 +102,8 @@ func checkStore(probe storeProbe) Finding {
 		return NewFinding(check, StatusWarning, "%s has not caught up from both of its peers", probe.Name)
 	case status.DamagedCount > 0:
 		return NewFinding(check, StatusWarning, "%s has %d damaged objects that await repair", probe.Name, status.DamagedCount)
+	case status.DerivedSpace.IsExhausted:
+		return NewFinding(check, StatusWarning, "%s is over 80%% full, so its group saves no packs or indexes, and large runs open slowly", probe.Name)
 	}
 	return NewFinding(check, StatusOK, "%s at %s holds %s", probe.Name, probe.Address, display.FormatByteCount(int64(probe.status.StoredBytes)))
 }

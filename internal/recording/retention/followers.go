@@ -7,6 +7,7 @@ import (
 
 	"reprise/internal/recording"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/tempspace"
 )
 
 const (
@@ -55,12 +56,15 @@ func (m *Maintainer) followRun(run *quorum.Run, isGrowing bool) bool {
 	if state.isRunning || state.windowCount > 0 && now.Sub(state.windowTime) < recording.FollowerIdleTimeout {
 		return true
 	}
-	if !isGrowing || now.Before(state.retryTime) || table.count == maxFollowerCount {
+	if !isGrowing || now.Before(state.retryTime) || table.count == maxFollowerCount || !m.canStartTask(getFollowerTaskName(run.Name)) {
 		return false
 	}
 	state.isRunning, table.count = true, table.count+1
 	table.running.Go(func() {
-		if err := m.runFollower(table.ctx, run.Name); err != nil && table.ctx.Err() == nil {
+		err := m.runTask(table.ctx, getFollowerTaskName(run.Name), func(ctx context.Context, task *tempspace.Task) error {
+			return m.runFollower(ctx, run.Name, task)
+		})
+		if err != nil && table.ctx.Err() == nil {
 			m.logger.Warn("the follower of a run failed, so opening the run will be slower", "run", run.Name, "error", err)
 		}
 		const maxRetryDelay = 10 * time.Minute

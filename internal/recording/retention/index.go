@@ -131,6 +131,8 @@ type entry struct {
 	RestoreDeadline time.Time `json:",omitzero"`
 	// MinExpiryTime is until when the restore of another group may show that the run is kept (revived_starts.go), or zero.
 	MinExpiryTime time.Time `json:",omitzero"`
+	// EvictableBytes is the result of recording.EstimateEvictableBytes.
+	EvictableBytes map[string]uint64 `json:",omitzero"`
 	// DueTime is when it next needs a look, or zero.
 	DueTime time.Time `json:",omitzero"`
 
@@ -235,7 +237,7 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 		*next = entry{Objects: next.Objects, IDs: next.IDs, RestoreDeadline: next.RestoreDeadline, IsAlias: next.IsAlias}
 	}
 	next.Status.Name, next.Status.IsMarked, next.Status.IsPinned, next.Status.Combinations = run.Name, described.IsMarked, described.IsPinned, combinations
-	next.Status.Holds = described.Holds
+	next.Status.Holds, next.EvictableBytes = described.Holds, recording.EstimateEvictableBytes(run)
 	if err == nil {
 		err = cmp.Or(m.updateTimes(ctx, next, run, startTime), m.updateSkewedFailures(ctx, next, run), m.updateRevivalTime(ctx, next, run))
 	}

@@ -22,6 +22,7 @@ import (
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/tempspace"
 )
 
 const (
@@ -52,12 +53,14 @@ type Maintainer struct {
 	client    *quorum.Client
 	publisher *recording.Publisher
 	// runFollower is Options.RunFollower.
-	runFollower func(ctx context.Context, runName string) error
-	followers   followerTable
-	lostRuns    lostRunSet
-	storeName   string
-	logger      *slog.Logger
-	getTime     func() time.Time
+	runFollower     func(ctx context.Context, runName string, task *tempspace.Task) error
+	temporaryBudget *tempspace.Budget
+	derivedTasks    taskSet
+	followers       followerTable
+	lostRuns        lostRunSet
+	storeName       string
+	logger          *slog.Logger
+	getTime         func() time.Time
 	// probeTimeout bounds the wait for the status of a store, after which the others maintain its runs.
 	probeTimeout    time.Duration
 	feedGraceTime   time.Duration
@@ -90,7 +93,9 @@ type Options struct {
 	// Deriver, if not nil, computes a file that is published after each pack.
 	Deriver *recording.Deriver
 	// RunFollower, if not nil, runs a recording.Follower of a large run that is growing, and returns when that has ended.
-	RunFollower func(ctx context.Context, runName string) error
+	RunFollower func(ctx context.Context, runName string, task *tempspace.Task) error
+	// TemporaryBudget, if not nil, limits the files of the followers and of the catalog's cache.
+	TemporaryBudget *tempspace.Budget
 	// Disk, if not nil, holds the index of the runs, which otherwise stays in memory.
 	Disk disk.Disk
 	// MinIndexedCount replaces defaultMinIndexedCount, for tests.
@@ -110,6 +115,7 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 		getTime: options.GetTime, probeTimeout: time.Second, feedGraceTime: feedGraceTime, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
 		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}}, holdSemaphore: semaphore.NewWeighted(1),
 		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount), minLowSpaceCount: 2,
+		temporaryBudget: options.TemporaryBudget,
 	}
 	m.index.Store(openIndex(options.Disk, m.policy))
 	return m
@@ -142,7 +148,7 @@ func (m *Maintainer) RunPasses(ctx context.Context) {
 			isPublishing.Store(true)
 			tasks.Go(func() {
 				defer isPublishing.Store(false)
-				reportFailure(m.publisher.PublishRecordings(ctx, publications, time.Now()))
+				reportFailure(m.publishRecordings(ctx, publications))
 			})
 		}
 	}
@@ -245,7 +251,10 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 	if isFollowed {
 		return nil, false, firstErr
 	}
-	return m.publisher.ListPublications(run, &status), isClean && !isPending && !run.HasExpiryIntent(), firstErr
+	publications := slices.DeleteFunc(m.publisher.ListPublications(run, &status), func(next recording.Publication) bool {
+		return !m.canStartTask(getPublicationTaskName(&next)) // the slow scan returns to it
+	})
+	return publications, isClean && !isPending && !run.HasExpiryIntent(), firstErr
 }
 
 // expireRun sets isPending if this store has proposed an expiry in vain. It scans a run that keeps changing, as one that cron starts does, only once in each step.

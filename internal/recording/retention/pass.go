@@ -59,11 +59,12 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 	if err == nil {
 		isScanned, err = p.continueScan(ctx)
 	}
+	evictionErr := p.evictDerivedData(ctx)
 	p.current.queueWatchers()
 	p.current.finishPass(p.startTime, cmp.Or(err, ctx.Err()) == nil && isScanned && !p.isUnverified, p.isIncomplete)
 	m.forgetScans()
 	m.followers.forgetRuns(p.current)
-	return p.publications, cmp.Or(p.firstErr, err, ctx.Err(), p.current.saveIfDue(m.minIndexedCount, false))
+	return p.publications, cmp.Or(p.firstErr, err, ctx.Err(), evictionErr, p.current.saveIfDue(m.minIndexedCount, false))
 }
 
 // getScanPeriod returns the time in which the slow scan covers all runs.

@@ -187,6 +187,7 @@ func (m *Maintainer) CheckRemoval(ctx context.Context, name string, removals []o
 		return errors.New("it has no verified listing of the run")
 	}
 	for _, plan := range []func() ([]quorum.Object, error){
+		func() ([]quorum.Object, error) { return recording.ListEvictable(run), nil },
 		func() ([]quorum.Object, error) { return m.planExpiry(ctx, current, run) },
 		func() ([]quorum.Object, error) { return m.planGarbage(ctx, current, run) },
 		func() ([]quorum.Object, error) {

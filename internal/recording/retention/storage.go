@@ -8,6 +8,7 @@ package retention
 //	t CLASS END NAME          its related.Entry, in a related.TreeIndex
 //	f CLASS END NAME          the same, if it has failed or is running; also, with 0 INDEX, each of its SkewedFailures
 //	p KIND TERM 0 NAME        it has that peer, host, label, recording ID or owner of a hold, or is the name of a combination
+//	v GROUP 0 END NAME        it has published data in that group, with its size
 //	w TOPIC NAME              it needs a look once that run or combination changes
 //	n TOPIC                   which has happened in this pass
 
@@ -30,6 +31,8 @@ const (
 	failurePrefix = "f"
 	watchPrefix   = "w"
 	noticePrefix  = "n"
+
+	evictablePrefix = "v"
 
 	peerPrefix  = "pp"
 	hostPrefix  = "ph"
@@ -72,6 +75,7 @@ func (e *entry) listKeys() map[string]string {
 		skewed := related.Entry{RunStatus: &recording.RunStatus{Name: name, Summary: recording.Summary{StartTime: interval.Start, EndTime: interval.End}}}
 		keys[fmt.Sprint(skewed.ListTreeKeys(failurePrefix)[0], "\x00", index)] = skewed.Encode()
 	}
+	e.addEvictableKeys(keys)
 	for _, hold := range run.Holds {
 		keys[holdPrefix+hold.GetOwnerName()+"\x00"+name] = termValue
 	}

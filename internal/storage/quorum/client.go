@@ -157,9 +157,10 @@ func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error
 	if err == nil {
 		member.isFull.Store(!status.IsWritable && !status.IsJoining)
 		member.statusTime.Store(new(time.Now()))
+		member.derivedSpace.Store(new(status.DerivedSpace))
 		member.epoch.Store(status.Epoch)
 		member.hasQuarantine.Store(status.HasQuarantine)
-	} else if ctx.Err() == nil {
+	} else if member.derivedSpace.Store(nil); ctx.Err() == nil {
 		member.statusTime.Store(nil)
 		member.isFull.Store(false)
 	}

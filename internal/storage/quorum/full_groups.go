@@ -160,7 +160,8 @@ func (c *Client) putInGroupWithRoom(ctx context.Context, key object.Key, write w
 			return c.putObject(ctx, selected, key, write)
 		}
 		c.probeRoom(ctx, selected, c.timeout/10)
-		if !selected.isFull() {
+		isAvoided := isDerivedData(key) && !selected.hasRoomForDerived() && slices.ContainsFunc(groups, (*group).hasRoomForDerived)
+		if !selected.isFull() && !isAvoided {
 			if err := c.putObject(ctx, selected, key, write); !errors.Is(err, storerpc.CodeFull) {
 				return err
 			}

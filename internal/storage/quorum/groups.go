@@ -71,6 +71,8 @@ type member struct {
 	epoch      atomic.Uint64 // in its latest status
 	// hasQuarantine is from its latest status too.
 	hasQuarantine atomic.Bool
+	// derivedSpace is nil unless the store answered the latest GetStatus.
+	derivedSpace atomic.Pointer[storerpc.DerivedSpace]
 }
 
 // memberConnection follows a store to a new address, and adds the client's group count to each request.

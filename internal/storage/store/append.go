@@ -13,9 +13,6 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-// spaceCheckInterval is how long a check that found enough free space stays valid.
-const spaceCheckInterval = 10 * time.Millisecond
-
 // appendOperation is a validated append.
 type appendOperation struct {
 	key       object.Key
@@ -286,48 +283,4 @@ func (r *repository) resetFile(file *objectFile) error {
 		return err
 	}
 	return nil
-}
-
-// getSpaceKind returns the kind whose rule for free space applies to key. That of a mark is KindPin.
-func getSpaceKind(key object.Key) object.Kind {
-	if storerpc.IsPinOrMark(key) {
-		return object.KindPin
-	}
-	return key.Kind
-}
-
-func mayUseReserve(kind object.Kind) bool { return kind >= object.KindPin }
-
-// checkFreeSpace keeps a reserve for the journal and for the objects that free space or deny access.
-func (r *repository) checkFreeSpace(kind object.Kind) error {
-	if mayUseReserve(kind) {
-		return nil
-	}
-	if quota := r.options.MaxStoredBytes; quota > 0 {
-		storedBytes := r.getStoredBytes() + r.quarantine.storedBytes.Load()
-		if storedBytes >= quota {
-			return storerpc.CodeFull.Errorf("%d bytes are stored, and the quota is %d", storedBytes, quota)
-		}
-	}
-	return r.checkFreeBytes()
-}
-
-// hasSpareSpace returns storerpc.Status.HasSpareSpace for storedBytes, which excludes the quarantine.
-func (r *repository) hasSpareSpace(storedBytes uint64) bool {
-	quota := r.options.MaxStoredBytes
-	return storedBytes+r.options.MinFreeBytes < r.freeBytes.Load() && (quota == 0 || 2*storedBytes+r.quarantine.storedBytes.Load() < quota)
-}
-
-func (r *repository) checkFreeBytes() error {
-	if checkTime := r.spaceCheckTime.Load(); checkTime != nil && time.Since(*checkTime) < spaceCheckInterval {
-		return nil
-	}
-	freeBytes, err := r.disk.GetFreeBytes()
-	r.freeBytes.Store(freeBytes)
-	if err == nil && freeBytes < r.options.MinFreeBytes {
-		err = storerpc.CodeFull.Errorf("%d bytes are free, and %d are reserved", freeBytes, r.options.MinFreeBytes)
-	} else if err == nil {
-		r.spaceCheckTime.Store(new(time.Now()))
-	}
-	return err
 }

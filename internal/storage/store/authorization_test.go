@@ -63,6 +63,7 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 			{&storerpc.Request{Method: storerpc.MethodReadMetadata, Key: record}, readers},
 			{&storerpc.Request{Method: storerpc.MethodList}, readers},
 			{&storerpc.Request{Method: storerpc.MethodFindRemoved}, readers},
+			{&storerpc.Request{Method: storerpc.MethodFindAbsentBlobs}, readers},
 			{&storerpc.Request{Method: storerpc.MethodListQuarantined}, readers},
 			{&storerpc.Request{Method: storerpc.MethodRestoreQuarantined}, []pki.Role{pki.RoleAdmin}},
 			{&storerpc.Request{Method: storerpc.MethodDiscardQuarantined}, []pki.Role{pki.RoleAdmin}},

@@ -99,6 +99,8 @@ type Options struct {
 	ReserveFileCount int
 	// MaxStoredBytes is the size of all objects from which new data is refused. The default is no limit.
 	MaxStoredBytes uint64
+	// GetTemporaryBytes, if not nil, returns the size of the files on the disk that are deleted when saves need their space.
+	GetTemporaryBytes func() uint64
 	// ScrubInterval is the pause between scrubs of all objects. The default is 24 hours.
 	ScrubInterval time.Duration
 	// ScrubBytesPerSecond limits a scrub. The default is 32 MiB.

@@ -160,6 +160,7 @@ func FuzzHandleRequest(f *testing.F) {
 	for method := range storerpc.MethodAppendBatch + 1 {
 		f.Add(bytes.Join((&storerpc.Request{Method: method, Key: fuzzStream, Prefixes: []string{""}}).Encode(), nil))
 	}
+	f.Add(bytes.Join((&storerpc.Request{Method: storerpc.MethodFindAbsentBlobs, Payload: [][]byte{make([]byte, 32)}}).Encode(), nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		request, err := storerpc.DecodeRequest(encoded)
 		if err != nil || request.Key.Kind == object.KindTombstone {

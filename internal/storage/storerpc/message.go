@@ -132,7 +132,8 @@ type Status struct {
 	DamagedCount int    `json:"damaged_count"`
 	StoredBytes  uint64 `json:"stored_bytes"`
 	// HasSpareSpace says that the disk and the quota have room for StoredBytes once more.
-	HasSpareSpace bool `json:"spare_space,omitempty"`
+	HasSpareSpace bool         `json:"spare_space,omitempty"`
+	DerivedSpace  DerivedSpace `json:"derived_space,omitzero"`
 	// MonotonicTime is the store's CLOCK_MONOTONIC in nanoseconds. Values are
 	// comparable only within one incarnation.
 	MonotonicTime int64 `json:"monotonic_time"`
@@ -164,6 +165,14 @@ type Status struct {
 	Lineage  *Lineage `json:"lineage,omitempty"`
 	Contacts Contacts `json:"contacts,omitempty"`
 	GroupReport
+}
+
+// DerivedSpace says whether a store has room for data that can be computed again. It is zero from earlier releases.
+type DerivedSpace struct {
+	// IsExhausted asks that no more is saved.
+	IsExhausted bool `json:"exhausted,omitempty"`
+	// ExcessBytes is how much should be evicted.
+	ExcessBytes uint64 `json:"excess_bytes,omitempty"`
 }
 
 // IncludeLineage is the Limit with which MethodGetStatus sets Status.Lineage.
