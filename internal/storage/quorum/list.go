@@ -98,6 +98,9 @@ func (c *Client) ListRuns(ctx context.Context, recordPrefixes ...string) (runs [
 	return runs, isVerified && err == nil, err
 }
 
+// repairConcurrency is high because the last segment of each growing stream may need a confirmation.
+const repairConcurrency = 256
+
 // unsavedError names an object that cannot be saved as it was listed.
 type unsavedError struct{ key object.Key }
 
@@ -107,7 +110,7 @@ func (unsavedError) Error() string { return "two full stores lack a part of it" 
 // one fetch it from their peers. Sealing calls it before it saves a manifest.
 func (c *Client) Repair(ctx context.Context, run *Run) error {
 	repairs, ctx := errgroup.WithContext(ctx)
-	repairs.SetLimit(uploadConcurrency)
+	repairs.SetLimit(repairConcurrency)
 	for _, listed := range run.objects {
 		if listed.isSaved {
 			continue

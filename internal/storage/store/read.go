@@ -19,6 +19,8 @@ func (e *engine) readObject(request *storerpc.Request, response *storerpc.Respon
 		return e.recoveryErr
 	case file == nil:
 		return newAbsenceError(request.Key, response)
+	case request.Key.Kind == object.KindDerived && len(joinParts(request.Payload)) > 0:
+		return e.readRanges(request.Key.Run, joinParts(request.Payload), response)
 	case offset >= end.Size && end.IsFinal:
 		return nil
 	case offset >= end.Size:

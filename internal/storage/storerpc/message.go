@@ -29,7 +29,7 @@ const (
 	// A new tombstone with an Intent is refused once that intent is old or its run has a later pin.
 	MethodAppend Method = iota + 1
 	// MethodRead returns whole entries of Key from offset Position.Size: at
-	// least one, if there is one, and otherwise at most Limit bytes.
+	// least one, if there is one, and otherwise at most Limit bytes. See also ranges.go.
 	MethodRead
 	// MethodReadMetadata is MethodRead with the data of each entry replaced by its size and hash.
 	MethodReadMetadata
