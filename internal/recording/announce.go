@@ -64,7 +64,7 @@ func (r *Recording) fetchAnnouncedValue(ctx context.Context, recordPrefix string
 	if hash.UnmarshalText([]byte(text)) != nil {
 		return errNotPublished
 	}
-	encoded, err := r.catalog.fetchBlob(ctx, event.Hash(hash))
+	encoded, err := r.downloads.fetchContent(ctx, newStoredBlob(event.Hash(hash)))
 	if err != nil {
 		return err
 	}

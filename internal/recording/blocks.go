@@ -16,6 +16,7 @@ func (r *Recording) OpenBlocks(ctx context.Context, processIndex int, firstIndex
 	if err != nil {
 		return nil, err
 	}
+	cursor.isReplay = true
 	cursor.seekEvent(firstIndex)
 	return &blockReader{ctx: ctx, cursor: cursor}, nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/model/resource"
@@ -53,10 +54,22 @@ func buildManifest(set *scanSet) *Manifest {
 		}
 	}
 	assignNames(trees)
-	for index, tree := range trees {
+	byScript := make([][]ProcessEntry, len(trees))
+	parallel.RunForEach(len(trees), func(index int) {
+		tree := trees[index]
 		tree.scriptIndex, tree.script.Agent = index, strings.Join(slices.Sorted(maps.Keys(tree.agents)), " ")
-		manifest.Scripts = append(manifest.Scripts, tree.script)
-		manifest.Processes = tree.appendProcesses(manifest.Processes)
+		byScript[index] = tree.listProcesses()
+	})
+	firstIndex := 0
+	for index, processes := range byScript {
+		manifest.Scripts = append(manifest.Scripts, trees[index].script)
+		for processIndex := range processes[1:] {
+			processes[1+processIndex].Parent += firstIndex
+		}
+		firstIndex += len(processes)
+	}
+	if manifest.Processes = slices.Concat(byScript...); len(manifest.Processes) >= minTableProcessCount {
+		manifest.Version = tableManifestVersion
 	}
 	return manifest
 }
@@ -117,8 +130,12 @@ func collectTrees(set *scanSet) []*processTree {
 			tree := getTree(id)
 			tree.lostChildCount = max(tree.lostChildCount, count)
 		}
+		var tree *processTree
 		for key, process := range scan.Processes {
-			getTree(key.Script).getNode(max(key.Number, event.RootProcess)).addScan(process, streamIndex)
+			if tree == nil || tree.script.ID != key.Script {
+				tree = getTree(key.Script)
+			}
+			tree.scans = append(tree.scans, treeScan{process, max(key.Number, event.RootProcess), streamIndex})
 		}
 	}
 	return slices.SortedFunc(maps.Values(trees), func(a, b *processTree) int {

@@ -15,6 +15,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/recording/archive"
 	"reprise/internal/recording/cache"
+	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
 
@@ -24,9 +25,6 @@ const (
 	shortIDLength   = 12
 	// defaultLargeRunSize is the StoredBytes from which repacking takes long enough to publish the pack.
 	defaultLargeRunSize = 32 << 20
-	// maxDownloadCount bounds concurrent transfers of blobs. Hundreds of readers would otherwise queue
-	// behind each other in the network, be hedged to all three stores, and time out.
-	maxDownloadCount = 16
 )
 
 // ErrNotFound is wrapped by the error for a name that is neither a run nor a recording.
@@ -73,12 +71,11 @@ type timeouts struct {
 
 // Catalog finds, seals and manages recordings. It is safe for concurrent use.
 type Catalog struct {
-	options       Options
-	client        *quorum.Client
-	cache         *cache.Cache
-	imports       importDirectory
-	blobFetches   singleflight.Group
-	downloadSlots chan struct{} // a semaphore
+	options     Options
+	client      *quorum.Client
+	cache       *cache.Cache
+	imports     importDirectory
+	blobFetches singleflight.Group
 	// repackedSize of repackTotalSize bytes of segments have been read to build packs.
 	repackedSize, repackTotalSize atomic.Uint64
 
@@ -87,6 +84,7 @@ type Catalog struct {
 	checkpointInterval uint64
 	largeRunSize       uint64
 	repackCoreCount    int
+	pageBlockCount     int
 }
 
 // NewCatalog returns a catalog. It does no I/O.
@@ -101,7 +99,7 @@ func NewCatalog(options Options) *Catalog {
 			follower: 3 * time.Second, publication: time.Minute,
 		},
 		silentStreamAge:    silentStreamAge,
-		downloadSlots:      make(chan struct{}, maxDownloadCount),
+		pageBlockCount:     pack.PageBlockCount,
 		checkpointInterval: checkpointInterval, largeRunSize: cmp.Or(options.LargeRunSize, defaultLargeRunSize), repackCoreCount: runtime.GOMAXPROCS(0),
 	}
 }

@@ -92,10 +92,7 @@ func (r References) AddRange(summary *segment.Range) { r.scan.addReferences(summ
 func (r References) AddDerivedBlob(hash event.Hash) { r.isDerived[hash] = true }
 
 // HasBlob reports whether the manifest lists a blob. It omits one that is lost.
-func (t *Content) HasBlob(hash event.Hash) bool {
-	_, isListed := slices.BinarySearchFunc(t.Manifest.Blobs, Hash(hash), compareHashes)
-	return isListed
-}
+func (t *Content) HasBlob(hash event.Hash) bool { return t.Manifest.hasBlob(hash) }
 
 // DeriveContent completes manifest with references, and returns it as a temporary recording, whose streams and blobs come from the result of newSource.
 func (t *Content) DeriveContent(manifest *Manifest, references References, newSource func(*archive.Contents) archive.Source) (*Content, error) {
@@ -234,7 +231,7 @@ func (c *Catalog) verifyStore(ctx context.Context, manifest *sealedManifest, sto
 
 // verifyManifest returns nil if client can read the manifest, or the deltas that have replaced it.
 func verifyManifest(ctx context.Context, client *quorum.Client, manifest *sealedManifest) error {
-	_, err := downloadBlob(ctx, client, manifest.id)
+	_, err := downloadBlob(ctx, client, manifest.Runs[0], manifest.id)
 	if !errors.Is(err, quorum.ErrNotFound) {
 		return err
 	}

@@ -41,6 +41,8 @@ type portableScript struct {
 type manifestDelta struct {
 	Base  Hash          `json:"base"`
 	Lists [5][]listEdit `json:"lists"`
+	// Version is that of the other manifest. 0 means manifestVersion.
+	Version int `json:"version,omitempty"`
 }
 
 // listEdit appends Value, or else Count elements of the base from Start on.
@@ -88,9 +90,9 @@ func (m *Manifest) convertToLists() manifestLists {
 }
 
 // convertToManifest is the inverse of convertToLists for a manifest of one run.
-func (l *manifestLists) convertToManifest(run string) (_ *sealedManifest, err error) {
+func (l *manifestLists) convertToManifest(run string, version int) (_ *sealedManifest, err error) {
 	manifest := &Manifest{
-		Version: manifestVersion, Runs: []string{run}, Streams: decodeList[Stream](l[0], &err), Blobs: decodeList[Hash](l[1], &err), Peers: decodeList[string](l[2], &err),
+		Version: version, Runs: []string{run}, Streams: decodeList[Stream](l[0], &err), Blobs: decodeList[Hash](l[1], &err), Peers: decodeList[string](l[2], &err),
 		Resources: decodeList[resource.Use](l[4], &err),
 	}
 	streamIndexes := map[StreamKey]int{}
@@ -120,6 +122,9 @@ func (l *manifestLists) convertToManifest(run string) (_ *sealedManifest, err er
 
 func computeDelta(target, base *sealedManifest) manifestDelta {
 	delta, baseLists := manifestDelta{Base: Hash(base.id)}, base.convertToLists()
+	if target.Version != manifestVersion {
+		delta.Version = target.Version
+	}
 	for listIndex, list := range target.convertToLists() {
 		indexes := map[string]int{}
 		for index, value := range baseLists[listIndex] {
@@ -194,7 +199,7 @@ func (c *Catalog) rebuildManifest(ctx context.Context, run *quorum.Run, deltas m
 			return nil, err
 		}
 	}
-	rebuilt, err := lists.convertToManifest(run.Name)
+	rebuilt, err := lists.convertToManifest(run.Name, cmp.Or(chain[0].Version, manifestVersion))
 	if err == nil && Hash(rebuilt.id) != id {
 		return nil, fmt.Errorf("the deltas of manifest %s give manifest %s", FormatID(id), FormatID(rebuilt.id))
 	}

@@ -28,7 +28,7 @@ func FuzzApplyDelta(f *testing.F) {
 		var rebuilt *sealedManifest
 		lists, err := base.convertToLists(), json.Unmarshal(encoded, &delta)
 		if err = cmp.Or(err, lists.applyDelta(&delta)); err == nil {
-			rebuilt, err = lists.convertToManifest("test")
+			rebuilt, err = lists.convertToManifest("test", manifestVersion)
 		}
 		if bytes.Equal(encoded, seed) && (err != nil || rebuilt.id != target.id) {
 			t.Fatalf("the delta gave %+v, %v; expected %s", rebuilt, err, target.encoded)

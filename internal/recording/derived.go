@@ -23,8 +23,8 @@ import (
 const (
 	derivedPrefix    = "derived1/"
 	derivedChunkSize = 2 << 20
-	// readAheadCount is the number of chunks that are fetched ahead of a sequential reader.
-	readAheadCount = 16
+	// fileAheadSize bytes are fetched ahead of a sequential reader.
+	fileAheadSize = 32 << 20
 )
 
 // Deriver tells a Publisher how to compute the derived files of a recording.
@@ -97,12 +97,14 @@ func (r *Recording) publishChunks(ctx context.Context, name string, file *os.Fil
 // into the cache, and verified, when they are first read. It can be read until ctx ends. The error for a
 // chunk that is missing or damaged matches os.ErrNotExist.
 func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.SectionReader, error) {
-	file := &publishedFile{ctx: ctx, catalog: r.catalog, runName: r.Runs[0]}
+	file := &publishedFile{ctx: ctx, downloads: r.downloads}
 	if err := r.fetchAnnouncedValue(ctx, getDerivedRecordPrefix(r.ID, name), &file.chunkList); err != nil {
 		return nil, err
 	}
 	if file.Size < 0 || file.ChunkSize <= 0 || file.ChunkSize > derivedChunkSize || file.countChunks() != len(file.Chunks) || len(file.Ranges)+len(file.Blobs) != len(file.Chunks) ||
-		slices.ContainsFunc(file.Ranges, func(frame windowRange) bool { return frame.Size < 0 || frame.Size > 2*derivedChunkSize }) {
+		slices.ContainsFunc(file.Ranges, func(frame windowRange) bool {
+			return frame.Window == "" || frame.Offset < 0 || frame.Size < 0 || frame.Size > 2*derivedChunkSize
+		}) {
 		return nil, fmt.Errorf("published file %s has %d chunks for %d bytes", name, len(file.Chunks), file.Size)
 	}
 	file.states = make([]chunkState, len(file.Chunks))
@@ -112,8 +114,7 @@ func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.Sec
 type publishedFile struct {
 	chunkList
 	ctx       context.Context
-	catalog   *Catalog
-	runName   string
+	downloads *downloader
 	states    []chunkState
 	isAdvised atomic.Bool
 }
@@ -124,11 +125,14 @@ type chunkState struct {
 
 // ReadAt implements io.ReaderAt for a range within the file.
 func (f *publishedFile) ReadAt(buffer []byte, offset int64) (size int, err error) {
+	if first, end := f.findChunks(offset, int64(len(buffer))); end-first > 1 {
+		f.requestChunks(first, end)
+	}
 	for size < len(buffer) {
 		index, chunkOffset := int((offset+int64(size))/f.ChunkSize), (offset+int64(size))%f.ChunkSize
 		part := buffer[size:min(len(buffer), size+int(f.ChunkSize-chunkOffset))]
 		if !f.states[index].isRead.Swap(true) && !f.isAdvised.Load() && index > 1 && f.states[index-1].isRead.Load() && f.states[index-2].isRead.Load() {
-			f.requestChunks(index+1, index+1+readAheadCount)
+			f.requestChunks(index+1, index+1+int(fileAheadSize/f.ChunkSize))
 		}
 		if err := f.readChunk(index, part, chunkOffset); err != nil {
 			return size, err
@@ -141,43 +145,40 @@ func (f *publishedFile) ReadAt(buffer []byte, offset int64) (size int, err error
 // Prefetch starts to fetch a range that will be read soon. From then on nothing else is fetched ahead.
 func (f *publishedFile) Prefetch(offset, size int64) {
 	f.isAdvised.Store(true)
-	f.requestChunks(int(max(offset, 0)/f.ChunkSize), int((offset+size+f.ChunkSize-1)/f.ChunkSize))
+	f.requestChunks(f.findChunks(offset, size))
+}
+
+func (f *publishedFile) findChunks(offset, size int64) (first, end int) {
+	return int(max(offset, 0) / f.ChunkSize), int((offset + size + f.ChunkSize - 1) / f.ChunkSize)
 }
 
 func (f *publishedFile) requestChunks(first, end int) {
+	var contents []storedContent
 	for index := first; index < min(end, len(f.Chunks)); index++ {
 		if !f.states[index].isRequested.Swap(true) {
-			go func() { _, _ = f.fetchChunk(index) }() // the read that needs the chunk reports a failure
+			contents = append(contents, f.locateChunk(index))
 		}
 	}
+	f.downloads.prefetchContents(priorityLater, contents)
 }
 
 var getChunkDecompressor = sync.OnceValue(func() *zstd.Decoder {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(maxDownloadCount), zstd.WithDecoderMaxMemory(2*derivedChunkSize))
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*derivedChunkSize))
 	if err != nil {
 		panic(err) // the options are constant
 	}
 	return decoder
 })
 
-func (f *publishedFile) downloadFrame(ctx context.Context, index int) ([]byte, error) {
+func (f *publishedFile) locateChunk(index int) storedContent {
 	if index < len(f.Ranges) {
-		return f.catalog.readWindow(ctx, f.runName, f.Ranges[index])
+		return storedContent{hash: f.Chunks[index], window: f.Ranges[index], isCompressed: true}
 	}
-	return downloadBlob(ctx, f.catalog.client, f.Blobs[index-len(f.Ranges)])
+	return storedContent{hash: f.Chunks[index], blob: f.Blobs[index-len(f.Ranges)], isCompressed: true}
 }
 
 func (f *publishedFile) fetchChunk(index int) ([]byte, error) {
-	chunk, err := f.catalog.fetchContent(f.ctx, f.Chunks[index], func(ctx context.Context) ([]byte, error) {
-		content, err := f.downloadFrame(ctx, index)
-		if err != nil {
-			return nil, err
-		}
-		if content, err = getChunkDecompressor().DecodeAll(content, nil); err != nil {
-			return nil, fmt.Errorf("%w: %w", cache.ErrHashMismatch, err)
-		}
-		return content, nil
-	})
+	chunk, err := f.downloads.fetchContent(f.ctx, f.locateChunk(index))
 	if errors.Is(err, quorum.ErrNotFound) || errors.Is(err, cache.ErrHashMismatch) || errors.Is(err, io.EOF) {
 		err = fmt.Errorf("chunk %d of a published file is lost (%w): %s", index, os.ErrNotExist, err.Error())
 	}
@@ -188,7 +189,7 @@ func (f *publishedFile) fetchChunk(index int) ([]byte, error) {
 // readChunk hashes a chunk once, and afterwards reads only the requested part from the cache.
 func (f *publishedFile) readChunk(index int, part []byte, offset int64) error {
 	if f.states[index].isVerified.Load() {
-		if file, err := os.Open(f.catalog.cache.GetBlobPath(f.Chunks[index])); err == nil {
+		if file, err := os.Open(f.downloads.cache.GetBlobPath(f.Chunks[index])); err == nil {
 			defer file.Close()
 			if _, err := file.ReadAt(part, offset); err == nil {
 				return nil

@@ -334,7 +334,7 @@ func (f *Follower) publishRecording(ctx context.Context, id Hash) error {
 	tasks.Go(func() error {
 		err := f.savePackWindows(ctx)
 		if err == nil {
-			err = opened.announceValue(ctx, getPackRecordPrefix(opened.ID), locateBlocks(&opened.pack.Load().Index, f.packWindows, f.packStarts))
+			err = opened.announcePack(ctx, locateBlocks(&opened.pack.Load().Index, f.packWindows, f.packStarts))
 		}
 		logResult("pack published", err == nil)
 		return err

@@ -303,7 +303,7 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 	switch {
 	case hasSaveFailed.Load() || !run.IsVerified:
 	case hasOpenProcess:
-		if sealer.scanners[0].saveCheckpoint(ctx, c.checkpointInterval) != nil {
+		if sealer.scanners[0].saveCheckpoint(ctx, sealer.scanners[0].getCommandInterval(c.checkpointInterval)) != nil {
 			hasSaveFailed.Store(true)
 		}
 	default:

@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	manifestVersion = 1
+	// A manifest of tableManifestVersion has ProcessTable instead of Processes.
+	manifestVersion, tableManifestVersion = 1, 2
 	// maxPlainManifestSize is the size beyond which a manifest omits the command line of a process that has its parent's.
-	// Earlier releases cannot seal a larger one, so all other recordings have the same ID in every release.
+	// Earlier releases cannot seal a larger one, so all other recordings of version 1 have the same ID in every release.
 	maxPlainManifestSize = 128 << 20
 )
 
@@ -56,6 +57,8 @@ type Manifest struct {
 	Resources []resource.Use `json:"resources,omitempty"`
 	Scripts   []event.Script `json:"scripts"`
 	Processes []ProcessEntry `json:"processes"`
+	// ProcessTable is the stored form of Processes in version 2. It is never set in a parsed manifest.
+	ProcessTable []byte `json:"process_table,omitempty"`
 	// OmittedScriptCount is the number of scripts that an export of selected scripts left out.
 	OmittedScriptCount int `json:"omitted_script_count,omitempty"`
 }
@@ -113,7 +116,7 @@ type sealedManifest struct {
 	*Manifest
 	id      event.Hash
 	encoded []byte
-	// isCompact says that encoded uses HasParentArgv.
+	// isCompact says that the JSON of its processes would be far larger than encoded, which uses HasParentArgv or a table.
 	isCompact bool
 }
 
@@ -127,14 +130,24 @@ func sealManifest(manifest *Manifest) (*sealedManifest, error) {
 	return parseManifest(encoded)
 }
 
-func encodeManifest(manifest *Manifest) ([]byte, error) {
+// hasLargeArgv reports whether the JSON of the command lines alone exceeds maxPlainManifestSize.
+func (m *Manifest) hasLargeArgv() bool {
 	argvSize := 0
-	for index := 0; index < len(manifest.Processes) && argvSize <= maxPlainManifestSize; index++ {
-		for _, argument := range manifest.Processes[index].Argv {
+	for index := 0; index < len(m.Processes) && argvSize <= maxPlainManifestSize; index++ {
+		for _, argument := range m.Processes[index].Argv {
 			argvSize += len(argument) + len(`"",`)
 		}
 	}
-	if argvSize <= maxPlainManifestSize {
+	return argvSize > maxPlainManifestSize
+}
+
+func encodeManifest(manifest *Manifest) ([]byte, error) {
+	if manifest.Version == tableManifestVersion {
+		stored := *manifest
+		stored.Processes, stored.ProcessTable = nil, encodeProcessTable(manifest.Processes)
+		return json.Marshal(&stored)
+	}
+	if !manifest.hasLargeArgv() {
 		if encoded, err := json.Marshal(manifest); len(encoded) <= maxPlainManifestSize {
 			return encoded, err
 		}
@@ -159,16 +172,20 @@ func parseManifest(encoded []byte) (*sealedManifest, error) {
 	}
 	var manifest Manifest
 	err := json.Unmarshal(encoded, &manifest)
-	if manifest.Version != manifestVersion && (err == nil || manifest.Version != 0) {
-		return nil, fmt.Errorf("manifest has version %d; this program reads version %d", manifest.Version, manifestVersion)
+	if manifest.Version != manifestVersion && manifest.Version != tableManifestVersion && (err == nil || manifest.Version != 0) {
+		return nil, fmt.Errorf("manifest has version %d; this program reads versions %d and %d", manifest.Version, manifestVersion, tableManifestVersion)
 	}
+	if err == nil && manifest.Version == tableManifestVersion {
+		manifest.Processes, err = decodeProcessTable(manifest.ProcessTable)
+	}
+	manifest.ProcessTable = nil
 	if err == nil {
 		err = manifest.validate()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("invalid manifest: %w", err)
 	}
-	var isCompact bool
+	isCompact := manifest.Version == tableManifestVersion && manifest.hasLargeArgv()
 	for index := range manifest.Processes {
 		process := &manifest.Processes[index]
 		if process.HasParentArgv && process.Parent != event.NoParent {
@@ -274,6 +291,19 @@ func (m *Manifest) listProcesses() []event.Process {
 		}
 	}
 	return processes
+}
+
+func (m *Manifest) hasBlob(hash event.Hash) bool {
+	_, isListed := slices.BinarySearchFunc(m.Blobs, Hash(hash), compareHashes)
+	return isListed
+}
+
+// countOpenProcesses returns the number of gaps that a live stream may turn into event.GapStillRunning, or that are such.
+func (m *Manifest) countOpenProcesses() (gapCount int) {
+	for _, kind := range []event.GapKind{event.GapStillRunning, event.GapLostTail, event.GapUnverified, event.GapDataLoss} {
+		gapCount += m.countGaps(kind)
+	}
+	return gapCount
 }
 
 // countGaps returns the number of gaps of the kind in all processes.

@@ -2,11 +2,9 @@ package recording
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"reprise/internal/model/event"
-	"reprise/internal/recording/archive"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
@@ -36,29 +34,12 @@ func (r *Recording) requestPublishedPack(ctx context.Context) {
 	}
 }
 
-// fetchPublishedPack fetches only the index.
-func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack.Pack, error) {
-	var published pack.Pack
-	if err := r.fetchAnnouncedValue(ctx, getPackRecordPrefix(r.ID), &published.Index); err != nil {
-		return nil, err
-	}
-	return &published, errors.Join(published.UnpackSamples(), validatePack(&published.Index, len(r.processes)))
-}
-
-// validatePack checks the bounds on which readers rely.
-func validatePack(p *pack.Index, processCount int) error {
-	isInvalid := func(block pack.StoredBlock) bool {
-		return block.Chunk < 0 || block.Chunk >= max(len(p.Chunks), len(p.Windows)) || len(p.Windows) > 0 && len(p.Chunks) > 0 || block.Offset < 0 || block.Size < 0 || block.Size > archive.MaxBlobSize
-	}
-	if len(p.Blocks) != processCount || slices.ContainsFunc(p.Blocks, func(blocks []pack.StoredBlock) bool { return slices.ContainsFunc(blocks, isInvalid) }) {
-		return errors.New("the published pack does not match the manifest")
-	}
-	return nil
-}
-
 // publishPack saves the recording's pack in the stores, and last the record that announces it.
 func (r *Recording) publishPack(ctx context.Context) (err error) {
 	local := r.pack.Load()
+	if len(local.Pages) > 0 { // another store has published it meanwhile
+		return nil
+	}
 	index, chunks := r.divideIntoChunks(local)
 	index.Chunks, err = r.saveChunks(ctx, len(chunks), func(chunkIndex int) ([]byte, error) {
 		var chunk []byte
@@ -73,7 +54,7 @@ func (r *Recording) publishPack(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.announceValue(ctx, getPackRecordPrefix(r.ID), &index)
+	return r.announcePack(ctx, &index)
 }
 
 // divideIntoChunks returns the index of the published pack, and the local blocks of each chunk.

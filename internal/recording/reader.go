@@ -35,7 +35,15 @@ func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access u
 	if err != nil {
 		return nil, err
 	}
-	for _, block := range r.pack.Load().Blocks[processIndex] {
+	var blocks []pack.StoredBlock
+	err = r.readFromAnyPack(ctx, func(source *pack.Pack) (err error) {
+		blocks, err = r.listBlocks(ctx, source, processIndex)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list the blocks of process %s: %w", r.processes[processIndex].Name, err)
+	}
+	for _, block := range blocks {
 		if block.FirstAccess > access {
 			break
 		}
@@ -58,8 +66,7 @@ type eventCursor struct {
 	processIndex int
 	index        uint64
 	gaps         []GapEntry
-	// readCount is the number of blocks that have been read, and those before prefetchedIndex have been asked for.
-	readCount, prefetchedIndex int
+	cursorHistory
 	// memory is nil unless the events are transient.
 	memory *blockMemory
 }
@@ -117,32 +124,41 @@ type blockDecoder func(stored *pack.StoredBlock, skippedCount uint64) error
 
 // readStoredBlock reads the block with the next event into memory, and moves past it.
 func (c *eventCursor) readStoredBlock(ctx context.Context, memory *blockMemory, decode blockDecoder) error {
-	current := c.recording.pack.Load()
-	err := c.readFromPack(ctx, current, memory, decode)
-	if err != nil && ctx.Err() == nil {
-		// A pack is derived data, so the segments can replace one that is damaged or gone.
-		if current, err = c.recording.replacePack(ctx, current); err == nil {
-			err = c.readFromPack(ctx, current, memory, decode)
-		}
-	}
+	err := c.recording.readFromAnyPack(ctx, func(source *pack.Pack) error { return c.readFromPack(ctx, source, memory, decode) })
 	if err != nil {
 		return fmt.Errorf("read event %d of process %s: %w", c.index, c.recording.processes[c.processIndex].Name, err)
 	}
 	return nil
 }
 
+// readFromAnyPack calls read again after an error. A pack is derived data, so the segments can replace one that is damaged or gone.
+func (r *Recording) readFromAnyPack(ctx context.Context, read func(*pack.Pack) error) error {
+	current := r.pack.Load()
+	err := read(current)
+	if err != nil && ctx.Err() == nil && r.downloads.ctx.Err() == nil {
+		if current, err = r.replacePack(ctx, current); err == nil {
+			err = read(current)
+		}
+	}
+	return err
+}
+
 func (c *eventCursor) readFromPack(ctx context.Context, source *pack.Pack, memory *blockMemory, decode blockDecoder) error {
-	blocks := source.Blocks[c.processIndex]
+	blocks, err := c.recording.listBlocks(ctx, source, c.processIndex)
+	if err != nil {
+		return err
+	}
 	index := sort.Search(len(blocks), func(index int) bool { return blocks[index].NextIndex > c.index })
 	if index == len(blocks) || blocks[index].FirstIndex > c.index {
 		return fmt.Errorf("the pack has no block for event %d", c.index)
 	}
 	stored := &blocks[index]
-	c.prefetchBlocks(ctx, source, index)
+	c.readAhead(source, blocks, index)
 	memory.encoded = slices.Grow(memory.encoded[:0], stored.Size)[:stored.Size]
 	if err := c.recording.readEncodedBlock(ctx, source, stored, memory.encoded); err != nil {
 		return err
 	}
+	c.recording.noteBlobs(memory.encoded, c.isReplay)
 	if err := decode(stored, c.index-stored.FirstIndex); err != nil {
 		return err
 	}
@@ -214,7 +230,9 @@ func (r *Recording) readEncodedBlock(ctx context.Context, source *pack.Pack, blo
 		return pack.FillVerified(encoded, source.File, block.Offset, block.Hash)
 	}
 	if len(source.Windows) > 0 {
-		return r.readWindowBlock(ctx, source, block, encoded)
+		content, err := r.downloads.fetchContent(ctx, r.locateBlock(source, block, false))
+		copy(encoded, content)
+		return err
 	}
 	chunkHash := source.Chunks[block.Chunk]
 	if file, err := os.Open(r.catalog.cache.GetBlobPath(chunkHash)); err == nil {
@@ -223,7 +241,7 @@ func (r *Recording) readEncodedBlock(ctx context.Context, source *pack.Pack, blo
 			return nil
 		}
 	}
-	chunk, err := r.catalog.fetchBlob(ctx, chunkHash)
+	chunk, err := r.downloads.fetchContent(ctx, newStoredBlob(chunkHash))
 	if err != nil {
 		return err
 	}

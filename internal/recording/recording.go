@@ -24,7 +24,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -50,6 +49,8 @@ type Recording struct {
 	// directory is the recording's locked directory in the cache.
 	directory *os.File
 	pack      atomic.Pointer[pack.Pack]
+	downloads *downloader
+	history   readHistory
 	// listing has the latest snapshot of the first run. isAbandoned means that its follower does not answer.
 	listing struct {
 		sync.Mutex
@@ -119,12 +120,16 @@ func (c *Catalog) openTarget(ctx context.Context, named *target) (*Recording, er
 }
 
 func (c *Catalog) newRecording(found *resolved) *Recording {
-	return &Recording{ID: found.manifest.id, Runs: found.manifest.Runs, resolved: found, catalog: c, processes: found.manifest.listProcesses()}
+	return &Recording{
+		ID: found.manifest.id, Runs: found.manifest.Runs, resolved: found, catalog: c,
+		processes: found.manifest.listProcesses(), downloads: c.newDownloader(found.manifest.Runs[0]),
+	}
 }
 
 // openResolved takes ownership of found.
 func (c *Catalog) openResolved(ctx context.Context, found *resolved) (_ *Recording, err error) {
 	opened := c.newRecording(found)
+	opened.AddCleanup(opened.downloads.close)
 	opened.AddCleanup(found.close)
 	if opened.directory, err = c.cache.LockRecording(opened.ID); err == nil {
 		err = opened.loadPack(ctx)
@@ -226,10 +231,19 @@ func (r *Recording) ListClockSamples(bootID string) []event.ClockSample {
 
 // ReadBlob implements event.Log. Only the blobs that the manifest lists can be read.
 func (r *Recording) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
-	if _, isListed := slices.BinarySearchFunc(r.manifest.Blobs, Hash(hash), compareHashes); !isListed {
+	if !r.manifest.hasBlob(hash) {
 		return nil, fmt.Errorf("blob %s is not part of recording %s", hash, FormatID(r.ID))
 	}
-	return r.source.ReadBlob(ctx, hash)
+	if !r.hasBlobsInStores() {
+		return r.source.ReadBlob(ctx, hash)
+	}
+	r.prefetchBlobs(r.history.predictBlobs(hash))
+	return r.downloads.fetchContent(ctx, newStoredBlob(hash))
+}
+
+func (r *Recording) hasBlobsInStores() bool {
+	_, isInStores := r.source.(quorumSource)
+	return isInStores
 }
 
 // GetSummary returns the counts and times of the recording.

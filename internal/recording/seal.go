@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/base/parallel"
@@ -111,23 +113,31 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 			firstLengths[StreamKey{run.Name, stream.Name}] = stream.Length
 		}
 	}
+	runs, err := s.loadCheckpoints(ctx, runs)
+	if err != nil {
+		return nil, err
+	}
 	hasGrown := func(stream *Stream) bool { return stream.SegmentCount > firstLengths[stream.StreamKey] }
 	for elapsed, backlogTime := time.Duration(0), time.Duration(0); ; {
 		if err := s.scanRuns(ctx, runs); err != nil {
 			return nil, err
 		}
-		ifAllLive := s.buildManifest(isAlwaysLive)
-		openCount := ifAllLive.countGaps(event.GapStillRunning)
-		if openCount == 0 {
-			return ifAllLive, nil
+		if !s.hasOpenScript() {
+			if ifAllLive := s.buildManifest(isAlwaysLive); ifAllLive.countGaps(event.GapStillRunning) == 0 {
+				return ifAllLive, nil
+			}
 		}
-		manifest, timeouts := s.buildManifest(hasGrown), &s.catalog.timeouts
+		timeouts := &s.catalog.timeouts
 		if elapsed < timeouts.flush && s.hasBacklog(hasGrown) { // the end of a script may be in it
 			backlogTime = elapsed
 		}
-		isSettled := elapsed-backlogTime >= timeouts.settle && manifest.countGaps(event.GapStillRunning) == openCount
-		if isSettled || elapsed-backlogTime >= timeouts.silence || !areVerified(runs) {
-			return manifest, nil
+		isOver := elapsed-backlogTime >= timeouts.silence || !areVerified(runs)
+		if isOver || elapsed-backlogTime >= timeouts.settle {
+			manifest := s.buildManifest(hasGrown)
+			if isOver || manifest.countOpenProcesses() == manifest.countGaps(event.GapStillRunning) ||
+				manifest.countGaps(event.GapStillRunning) == s.buildManifest(isAlwaysLive).countGaps(event.GapStillRunning) {
+				return manifest, nil
+			}
 		}
 		err := retry.SleepFor(ctx, pollInterval)
 		if elapsed = time.Since(startTime); err == nil {
@@ -137,6 +147,26 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 			return nil, err
 		}
 	}
+}
+
+// hasOpenScript reports whether a script's first process is certain to have no end. It costs far less than a manifest.
+func (s *sealer) hasOpenScript() bool {
+	mayHaveEnd := map[event.ScriptID]bool{}
+	var scans []*streamScan
+	for _, scanner := range s.scanners {
+		scans = slices.AppendSeq(scans, maps.Values(scanner.scans))
+	}
+	for _, scan := range scans {
+		for key, process := range scan.Processes {
+			if key.Number <= event.RootProcess {
+				mayHaveEnd[key.Script] = mayHaveEnd[key.Script] || process.End != nil || len(process.GapEvents) > 0
+			}
+		}
+		for id := range scan.Refusals {
+			mayHaveEnd[id] = true
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(mayHaveEnd)), false)
 }
 
 // hasBacklog reports whether the agent of a live stream holds back events until it has uploaded their code.
@@ -156,14 +186,17 @@ func (s *sealer) scanRuns(ctx context.Context, runs []*quorum.Run) error {
 	exclusions, repairErrs := make([]string, len(runs)), make([]error, len(runs))
 	err := forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
 		run, scanner := runs[index], s.scanners[index]
+		var repair sync.WaitGroup
+		defer repair.Wait()
 		if run.IsVerified && s.repairErr == nil {
-			repairErrs[index] = s.catalog.client.Repair(ctx, run)
+			repair.Go(func() { repairErrs[index] = s.catalog.client.Repair(ctx, run) })
 		}
 		var included *quorum.Run
 		included, exclusions[index] = s.excludeStreams(run)
 		if err := scanner.scanRun(ctx, included); err != nil {
 			return err
 		}
+		repair.Wait()
 		scanner.loss, err = s.catalog.findLoss(ctx, scanner, run)
 		return err
 	})
@@ -236,6 +269,6 @@ func (c *Catalog) announceManifest(ctx context.Context, sealed *sealedManifest) 
 // saveCheckpoints ignores failures, which only make a later scan longer.
 func (s *sealer) saveCheckpoints(ctx context.Context) {
 	for _, scanner := range s.scanners {
-		_ = scanner.saveCheckpoint(ctx, s.catalog.checkpointInterval)
+		_ = scanner.saveCheckpoint(ctx, scanner.getCommandInterval(s.catalog.checkpointInterval))
 	}
 }

@@ -240,8 +240,9 @@ func TestCheckpointsAndHeaderPlacementDoNotChangeTheProcesses(t *testing.T) {
 	run, err := f.client.GetRun(f.ctx, "test")
 	requireNoError(t, err)
 	requireEqual(t, "checkpoint count", len(listCheckpoints(run)), 1)
-	checkpoint := (&runScanner{client: f.client}).loadCheckpoint(f.ctx, run)
-	requireEqual(t, "segments in the checkpoint", checkpoint["first"].Stream.SegmentCount, uint64(len(stream.Segments)))
+	scanner := &runScanner{client: f.client}
+	requireNoError(t, scanner.loadCheckpoint(f.ctx, run))
+	requireEqual(t, "segments in the checkpoint", scanner.scans["first"].Stream.SegmentCount, uint64(len(stream.Segments)))
 	opened := f.openRecording(f.newCatalog(), "test")
 	requireEqual(t, "ID", opened.ID, (&memorySource{streams: []*recordingtest.StreamBuilder{stream}}).sealSource(t).id)
 	requireEqual(t, "processes", opened.ListProcesses(), log.ListProcesses())

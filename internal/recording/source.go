@@ -49,23 +49,19 @@ func (s quorumSource) ReadStream(ctx context.Context, streamIndex int, visit arc
 }
 
 func (s quorumSource) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
-	return s.catalog.fetchBlob(ctx, hash)
+	return s.catalog.fetchRunBlob(ctx, s.manifest.Runs[0], hash)
 }
 
 // fetchBlob returns a blob of the stores.
 func (c *Catalog) fetchBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
-	return c.fetchContent(ctx, hash, func(ctx context.Context) ([]byte, error) { return downloadBlob(ctx, c.client, hash) })
+	return c.fetchRunBlob(ctx, "", hash)
 }
 
-// fetchContent returns the content with the hash from the cache, or else from download. Concurrent requests for it share a transfer.
-func (c *Catalog) fetchContent(ctx context.Context, hash event.Hash, download func(context.Context) ([]byte, error)) ([]byte, error) {
+// fetchRunBlob returns a blob from the cache, or else from the stores, of which it asks those of run first. Concurrent requests for it share a transfer.
+func (c *Catalog) fetchRunBlob(ctx context.Context, run string, hash event.Hash) ([]byte, error) {
 	results := c.blobFetches.DoChan(string(hash[:]), func() (any, error) {
 		// The transfer outlives a canceled caller, since others may be waiting for it.
-		return c.cache.ReadBlob(hash, func() ([]byte, error) {
-			c.downloadSlots <- struct{}{}
-			defer func() { <-c.downloadSlots }()
-			return download(context.WithoutCancel(ctx))
-		})
+		return c.cache.ReadBlob(hash, func() ([]byte, error) { return downloadBlob(context.WithoutCancel(ctx), c.client, run, hash) })
 	})
 	select {
 	case result := <-results:
@@ -76,9 +72,9 @@ func (c *Catalog) fetchContent(ctx context.Context, hash event.Hash, download fu
 	}
 }
 
-func downloadBlob(ctx context.Context, client *quorum.Client, hash event.Hash) ([]byte, error) {
+func downloadBlob(ctx context.Context, client *quorum.Client, run string, hash event.Hash) ([]byte, error) {
 	var content boundedBuffer
-	err := client.ReadBlob(ctx, quorum.Hash(hash), &content)
+	err := client.ReadRunBlob(ctx, run, quorum.Hash(hash), &content)
 	return content.buffer.Bytes(), err
 }
 
@@ -126,7 +122,7 @@ func (s *storeSource) ReadStream(ctx context.Context, streamIndex int, visit arc
 
 func (s *storeSource) ReadBlob(ctx context.Context, hash event.Hash) (content []byte, err error) {
 	err = s.retryRead(ctx, func() error {
-		content, err = downloadBlob(ctx, s.client, hash)
+		content, err = downloadBlob(ctx, s.client, s.manifest.Runs[0], hash)
 		return err
 	})
 	return content, err

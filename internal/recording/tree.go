@@ -27,12 +27,20 @@ type processNode struct {
 	isLost bool
 }
 
+// treeScan is what one stream says about one process of a script.
+type treeScan struct {
+	*processScan
+	number      uint32
+	streamIndex int
+}
+
 // processTree derives the processes of one script.
 type processTree struct {
 	scriptIndex    int
 	script         event.Script
 	name           string
 	agents         map[string]bool // the owners of its streams
+	scans          []treeScan      // in order of stream
 	nodes          map[uint32]*processNode
 	lostChildCount uint32
 	// wholeGap, unless it is nil, says why the script has no events at all.
@@ -83,19 +91,21 @@ func (t *processTree) linkNodes() {
 	}
 }
 
-// appendProcesses appends the script's processes, each directly before its descendants.
-func (t *processTree) appendProcesses(processes []ProcessEntry) []ProcessEntry {
+// listProcesses returns the script's processes, each directly before its descendants. Their parents are indexes into the result.
+func (t *processTree) listProcesses() []ProcessEntry {
 	root := ProcessEntry{Name: t.name, Script: t.scriptIndex, Number: event.RootProcess, Parent: event.NoParent,
 		PID: t.script.PID, Argv: t.script.Argv, WaitStatus: event.UnknownStatus}
 	if t.wholeGap != nil {
 		root.Gaps = []GapEntry{newWholeProcessGap(t.wholeGap.Kind, t.wholeGap.Detail)}
-		return append(processes, root)
+		return []ProcessEntry{root}
+	}
+	for _, scan := range t.scans {
+		t.getNode(scan.number).addScan(scan.processScan, scan.streamIndex)
 	}
 	t.linkNodes()
-	rootIndex := len(processes)
-	processes = t.appendSubtree(processes, t.nodes[event.RootProcess], root)
-	if root.Gaps = t.listLostChildGaps(processes[rootIndex:]); len(root.Gaps) > 0 {
-		root.Name, root.Parent, root.Number, root.PID, root.Argv = t.name+"/lost", rootIndex, 0, 0, nil
+	processes := t.appendSubtree(make([]ProcessEntry, 0, len(t.nodes)), t.nodes[event.RootProcess], root)
+	if root.Gaps = t.listLostChildGaps(processes); len(root.Gaps) > 0 {
+		root.Name, root.Parent, root.Number, root.PID, root.Argv = t.name+"/lost", 0, 0, 0, nil
 		processes = append(processes, root)
 	}
 	return processes

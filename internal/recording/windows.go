@@ -75,37 +75,10 @@ type windowRange struct {
 	Size   int
 }
 
-func (c *Catalog) readWindow(ctx context.Context, run string, selected windowRange) ([]byte, error) {
+func readWindow(ctx context.Context, client *quorum.Client, run string, selected windowRange) ([]byte, error) {
 	content := make([]byte, selected.Size)
-	_, err := c.client.ReadDerived(ctx, run, selected.Window, content, selected.Offset)
+	_, err := client.ReadDerived(ctx, run, selected.Window, content, selected.Offset)
 	return content, err
-}
-
-func (r *Recording) fetchWindowBlock(ctx context.Context, source *pack.Pack, block *pack.StoredBlock) ([]byte, error) {
-	return r.catalog.fetchContent(ctx, block.Hash, func(ctx context.Context) ([]byte, error) {
-		return r.catalog.readWindow(ctx, r.Runs[0], windowRange{source.Windows[block.Chunk], block.Offset, block.Size})
-	})
-}
-
-// prefetchBlocks fetches the blocks after the one with index, further ahead the more the cursor has read. Each is in another
-// window and costs a round trip, for which all scripts of a replay would wait.
-func (c *eventCursor) prefetchBlocks(ctx context.Context, source *pack.Pack, index int) {
-	const maxPrefetchCount = 16
-	blocks, end := source.Blocks[c.processIndex], index+min(2*c.readCount, maxPrefetchCount)
-	c.readCount++
-	for c.prefetchedIndex = max(c.prefetchedIndex, index+1); len(source.Windows) > 0 && c.prefetchedIndex < min(end+1, len(blocks)); c.prefetchedIndex++ {
-		block := &blocks[c.prefetchedIndex]
-		if _, err := os.Stat(c.recording.catalog.cache.GetBlobPath(block.Hash)); err != nil {
-			go func() { _, _ = c.recording.fetchWindowBlock(ctx, source, block) }() // the read that needs the block reports a failure
-		}
-	}
-}
-
-// readWindowBlock fills encoded with a block of a pack that is published in windows.
-func (r *Recording) readWindowBlock(ctx context.Context, source *pack.Pack, block *pack.StoredBlock, encoded []byte) error {
-	content, err := r.fetchWindowBlock(ctx, source, block)
-	copy(encoded, content)
-	return err
 }
 
 // locateBlocks returns a copy of a local index whose blocks refer to windows. starts has the offset in the file of each window.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
@@ -43,6 +44,8 @@ const (
 	blobHeaderSize = 8
 	// streamConcurrency bounds the streams that are read at once.
 	streamConcurrency = 32
+	// blobConcurrency bounds the blobs that are read at once, each of which is held in memory.
+	blobConcurrency = 16
 )
 
 // Limits of the parts that are held in memory.
@@ -103,14 +106,18 @@ func Write(ctx context.Context, output io.Writer, contents *Contents, from Sourc
 	for _, stream := range contents.Streams {
 		size += int64(stream.End.Size)
 	}
-	for _, hash := range contents.Blobs {
-		content, err := from.ReadBlob(ctx, hash)
-		if err != nil {
-			return 0, err
+	for hashes := range slices.Chunk(contents.Blobs, blobConcurrency) {
+		blobs := make([][]byte, len(hashes))
+		err := parallel.RunWithLimit(ctx, len(hashes), len(hashes), func(ctx context.Context, index int) (err error) {
+			blobs[index], err = from.ReadBlob(ctx, hashes[index])
+			return err
+		})
+		for index := 0; index < len(blobs) && err == nil; index++ {
+			size += blobHeaderSize + int64(len(blobs[index]))
+			_ = binary.Write(writer, binary.LittleEndian, uint64(len(blobs[index])))
+			_, err = writer.Write(blobs[index])
 		}
-		size += blobHeaderSize + int64(len(content))
-		_ = binary.Write(writer, binary.LittleEndian, uint64(len(content)))
-		if _, err := writer.Write(content); err != nil {
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -334,7 +341,6 @@ func NewStreamFile(name string, content io.ReaderAt, contents *Contents) *File {
 
 // Verify reads every stream and blob of contents, which checks its hash.
 func Verify(ctx context.Context, contents *Contents, from Source) error {
-	const blobConcurrency = 4 // each blob is held in memory
 	err := parallel.RunWithLimit(ctx, len(contents.Streams), streamConcurrency, func(ctx context.Context, index int) error {
 		return from.ReadStream(ctx, index, func(quorum.Segment, quorum.Position) error { return nil })
 	})

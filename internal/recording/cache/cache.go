@@ -63,13 +63,26 @@ func (c *Cache) GetBlobPath(hash event.Hash) string {
 	return filepath.Join(c.directory, "blobs", hash.String())
 }
 
-// ReadBlob returns the blob from the cache, or else from fetch.
-func (c *Cache) ReadBlob(hash event.Hash, fetch func() ([]byte, error)) ([]byte, error) {
+// HasBlob reports whether the cache has a file for the blob, which may be damaged.
+func (c *Cache) HasBlob(hash event.Hash) bool {
+	return !c.HoldsNoBlobs && unix.Access(c.GetBlobPath(hash), unix.F_OK) == nil
+}
+
+// FindBlob returns the blob if the cache has it.
+func (c *Cache) FindBlob(hash event.Hash) (content []byte, isCached bool) {
 	if path := c.GetBlobPath(hash); !c.HoldsNoBlobs {
 		if content, err := os.ReadFile(path); err == nil && sha256.Sum256(content) == hash {
 			markUsed(path)
-			return content, nil
+			return content, true
 		}
+	}
+	return nil, false
+}
+
+// ReadBlob returns the blob from the cache, or else from fetch.
+func (c *Cache) ReadBlob(hash event.Hash, fetch func() ([]byte, error)) ([]byte, error) {
+	if content, isCached := c.FindBlob(hash); isCached {
+		return content, nil
 	}
 	content, err := fetch()
 	if err != nil {

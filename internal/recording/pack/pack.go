@@ -49,6 +49,8 @@ type Index struct {
 	Chunks []event.Hash
 	// Windows replaces Chunks in a pack that was published while the run went on. It names derived objects of the run.
 	Windows []string
+	// Pages replaces Blocks in a large published pack.
+	Pages []Page
 	// PackedSamples replaces ClockSamples in the published form of such a pack.
 	PackedSamples map[string]PackedSamples
 }
@@ -61,6 +63,9 @@ type Index struct {
 type Pack struct {
 	Index
 	File *os.File // nil if the pack is published
+
+	pages        []loadedPage // by index in Pages
+	maxBlockSize int
 }
 
 // TrailerSize is the number of bytes that follow the index in a file.
