@@ -11,8 +11,9 @@ import (
 // The store checks no checksum, so the reader must know each range's hash. Release 0.4.0 ignores the ranges.
 const (
 	RangeMarker = "r"
-	// MaxRangeCount and MaxRangeSize limit the number and the total size of the ranges of one request.
-	MaxRangeCount, MaxRangeSize = 1024, 8 << 20
+	// MaxRangeCount limits the ranges of one request, and MaxRangeSize their total size.
+	MaxRangeCount = 1024
+	MaxRangeSize  = 8 << 20
 )
 
 // Range is a part of the content of a derived object.
