@@ -77,6 +77,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [What the causal index and the Redis decoder assume](index-assumptions.md)
 - [Speeding up and publishing the causal index](index-speed.md)
 - [Packing and indexing while a run goes on](following.md)
+- [One index, in periods, with saved state and a key index](one-index.md)
 
 ## Replay
 

@@ -121,9 +121,6 @@ func followRun(ctx context.Context, catalog *recording.Catalog, runName string) 
 	}
 	options := causal.Options{CacheDirectory: catalog.GetOptions().CacheDirectory, Config: inference, Runs: []string{runName}}
 	logger := slog.New(slog.NewJSONHandler(os.Stdout, nil)).With("role", "follower")
-	options.OnWholeRun = func(reason error) {
-		logger.Info("the index is left until the run has ended", "run", runName, "reason", reason)
-	}
 	files := []recording.FollowedFile{
 		{Name: options.GetFileName(), NewBuilder: func(file *os.File) (recording.FileBuilder, error) { return causal.NewPeriodBuilder(options, file) }},
 		{Name: inspect.GetSecretsFileName(), NewBuilder: func(file *os.File) (recording.FileBuilder, error) { return inspect.NewSecretsBuilder(file), nil }},

@@ -43,6 +43,8 @@ type Options struct {
 	CacheSize      int64
 	// CachesNoBlobs keeps manifests, code and chunks out of the cache. A store sets it, since no removal reaches its cache.
 	CachesNoBlobs bool
+	// RequestsOnlyPack spares the follower of a run the derived files, for a reader that is unlikely to open one.
+	RequestsOnlyPack bool
 	// ImportDirectory holds imported recordings. It may be empty.
 	ImportDirectory string
 	// Retention is how long package retention keeps a successful run. 0 means forever.

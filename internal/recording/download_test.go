@@ -67,7 +67,7 @@ func TestWholeEntriesReplaceRangesThatAreDamagedOrIgnored(t *testing.T) {
 		run.extendWindows(follower)
 	}
 	id := run.sealRun()
-	requireNoError(t, follower.publishRecording(run.ctx, id))
+	requireNoError(t, follower.publishRecording(run.ctx, id, follower.files))
 	for _, isOldStore := range []bool{false, true} {
 		var editCount atomic.Int64
 		catalog := run.newEditedCatalog(func(request storerpc.Request) (storerpc.Request, func(*storerpc.Response)) {

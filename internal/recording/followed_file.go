@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"os"
 	"slices"
 	"time"
@@ -31,7 +32,32 @@ type FileBuilder interface {
 	Finish(ctx context.Context, log event.Log) (size int64, err error)
 	// GetStableSize returns the number of leading bytes that the files of later recordings will share. If it decreases, they share none.
 	GetStableSize() int64
+	// SaveState follows Extend or Finish. It returns nil if the builder has no state from which another can continue.
+	SaveState() ([]byte, error)
+	// RestoreState gives a new builder such a state. The error is growing.ErrChanged if log contradicts it. The builder must not read
+	// the stable bytes, which its file lacks.
+	RestoreState(ctx context.Context, log event.Log, state []byte) error
 	Close()
+}
+
+// A steppedBuilder is a FileBuilder that can write much in one call.
+type steppedBuilder interface {
+	// SetStableHandler sets a function that Extend and Finish call whenever GetStableSize has grown.
+	SetStableHandler(handle func(context.Context) error)
+}
+
+// fileState is a followedFile at one time.
+type fileState struct {
+	saved chunkList
+	// unsaved are the stable bytes after those chunks, and builder is the result of SaveState.
+	unsaved, builder []byte
+}
+
+// spilledState is a fileState whose field builder is in a file.
+type spilledState struct {
+	fileState
+	file *os.File
+	size int
 }
 
 // followedChunkSize is small because the parts of the file that a reader needs alternate with others.
@@ -51,6 +77,9 @@ type followedFile struct {
 	stableSize int64
 	// rebuildTime is the time before which extendFile creates no builder.
 	rebuildTime time.Time
+	// states are those to which late events can take the builder back, the oldest first. stateCount counts all that have been added.
+	states     []spilledState
+	stateCount int
 }
 
 func (f *followedFile) discardBuilder() {
@@ -63,24 +92,109 @@ func (f *followedFile) discardBuilder() {
 	f.builder, f.file, f.saved, f.stableSize = nil, nil, chunkList{}, 0
 }
 
-// runBuilder calls build, and once more with a new builder if the recording has changed what the old one had read.
-func (f *followedFile) runBuilder(mayRebuild bool, build func() error) (err error) {
+// saveState returns nil if the builder has no state.
+func (f *followedFile) saveState() (*fileState, error) {
+	if f.builder == nil {
+		return nil, nil
+	}
+	content, err := f.builder.SaveState()
+	if content == nil {
+		return nil, err
+	}
+	savedSize := int64(len(f.saved.Chunks)) * followedChunkSize
+	state := fileState{
+		saved:   chunkList{Chunks: slices.Clone(f.saved.Chunks), Ranges: slices.Clone(f.saved.Ranges)},
+		unsaved: make([]byte, f.stableSize-savedSize), builder: content,
+	}
+	if _, err := f.file.ReadAt(state.unsaved, savedSize); err != nil {
+		return nil, err
+	}
+	return &state, f.addState(state)
+}
+
+// addState keeps the latest states, and older ones at growing distances.
+func (f *followedFile) addState(state fileState) error {
+	const maxStateCount = 4
+	file, err := f.follower.catalog.cache.CreateScratchFile()
+	if err != nil {
+		return err
+	}
+	size, err := file.Write(state.builder)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	f.stateCount++
+	if len(f.states) == maxStateCount {
+		f.dropState(max(maxStateCount-2-bits.TrailingZeros(uint(f.stateCount)), 0))
+	}
+	state.builder = nil
+	f.states = append(f.states, spilledState{state, file, size})
+	return nil
+}
+
+func (f *followedFile) dropState(index int) {
+	_ = f.states[index].file.Close() // it has no name
+	f.states = slices.Delete(f.states, index, index+1)
+}
+
+// createBuilder restores the last state, if there is one.
+func (f *followedFile) createBuilder(ctx context.Context, opened *Recording) (err error) {
+	f.discardBuilder()
+	if f.file, err = f.follower.catalog.cache.CreateScratchFile(); err != nil {
+		return err
+	}
+	builder, err := f.NewBuilder(f.file)
+	if err != nil {
+		return err
+	}
+	f.builder = builder
+	if stepped, isStepped := builder.(steppedBuilder); isStepped {
+		stepped.SetStableHandler(f.limitLocalFile)
+	}
+	if len(f.states) == 0 {
+		return nil
+	}
+	state := f.states[len(f.states)-1]
+	content := make([]byte, state.size)
+	if _, err := state.file.ReadAt(content, 0); err != nil {
+		return err
+	}
+	savedSize := int64(len(state.saved.Chunks)) * followedChunkSize
+	f.saved = chunkList{Chunks: slices.Clone(state.saved.Chunks), Ranges: slices.Clone(state.saved.Ranges)}
+	f.stableSize = savedSize + int64(len(state.unsaved))
+	if _, err := f.file.WriteAt(state.unsaved, savedSize); err != nil {
+		return err
+	}
+	return builder.RestoreState(ctx, opened, content)
+}
+
+// runBuilder calls build. If the recording has changed what the builder had read, it goes back to the last state that is still valid.
+func (f *followedFile) runBuilder(ctx context.Context, opened *Recording, mayRebuild bool, build func() error) error {
 	if f.builder != nil {
-		if err = f.checkResult(build()); !errors.Is(err, growing.ErrChanged) {
+		err := f.checkResult(build())
+		if !errors.Is(err, growing.ErrChanged) {
 			return err
 		}
-		f.follower.logger.Info("derived file is built again", "run", f.follower.runName, "file", f.Name, "reason", err)
+		f.follower.logger.Info("derived file is built again", "run", f.follower.runName, "file", f.Name, "state_count",
+			len(f.states), "reason", err)
 	}
 	if !mayRebuild {
 		return nil
 	}
-	defer func(startTime time.Time) { f.rebuildTime = startTime.Add(rebuildPauseFactor * time.Since(startTime)) }(time.Now())
-	f.discardBuilder()
-	if f.file, err = f.follower.catalog.cache.CreateScratchFile(); err == nil {
-		f.builder, err = f.NewBuilder(f.file)
+	for ; len(f.states) > 0; f.dropState(len(f.states) - 1) {
+		err := f.createBuilder(ctx, opened)
+		if err == nil {
+			err = f.checkResult(build())
+		} else {
+			f.discardBuilder()
+		}
+		if err == nil || errors.Is(err, growing.ErrDeclined) || ctx.Err() != nil {
+			return err
+		}
 	}
-	if err != nil {
-		f.builder = nil
+	defer func(startTime time.Time) { f.rebuildTime = startTime.Add(rebuildPauseFactor * time.Since(startTime)) }(time.Now())
+	if err := f.createBuilder(ctx, opened); err != nil {
+		f.discardBuilder()
 		return err
 	}
 	return f.checkResult(build())
@@ -102,15 +216,30 @@ func (f *followedFile) checkResult(err error) error {
 
 // extendFile saves the chunks that have become stable as one window.
 func (f *followedFile) extendFile(ctx context.Context, opened *Recording) error {
-	err := f.runBuilder(time.Now().After(f.rebuildTime), func() error { return f.builder.Extend(ctx, opened) })
+	err := f.runBuilder(ctx, opened, time.Now().After(f.rebuildTime), func() error { return f.builder.Extend(ctx, opened) })
 	if errors.Is(err, growing.ErrDeclined) {
 		return nil
 	}
+	if err == nil {
+		err = f.saveStableChunks(ctx)
+	}
+	return f.wrapError(err)
+}
+
+// limitLocalFile keeps a builder that is far behind from filling the disk.
+func (f *followedFile) limitLocalFile(ctx context.Context) error {
+	if _ = f.checkResult(nil); f.stableSize-int64(len(f.saved.Chunks))*followedChunkSize < f.follower.maxLocalSize {
+		return nil
+	}
+	return f.saveStableChunks(ctx)
+}
+
+func (f *followedFile) saveStableChunks(ctx context.Context) (err error) {
 	const maxChunkCount = maxWindowSize / followedChunkSize
 	for err == nil && int64(len(f.saved.Chunks)+1)*followedChunkSize <= f.stableSize {
 		err = f.saveChunks(ctx, min(int(f.stableSize/followedChunkSize)-len(f.saved.Chunks), maxChunkCount))
 	}
-	return f.wrapError(err)
+	return err
 }
 
 func (f *followedFile) wrapError(err error) error {
@@ -129,7 +258,7 @@ func (f *followedFile) saveChunks(ctx context.Context, chunkCount int) error {
 	if err != nil {
 		return err
 	}
-	name, err := f.follower.saveWindow(ctx, quorum.NewBytesContent(slices.Concat(frames...)))
+	name, err := f.follower.saveWindow(ctx, "", quorum.NewBytesContent(slices.Concat(frames...)))
 	if err != nil {
 		return err
 	}
@@ -138,18 +267,50 @@ func (f *followedFile) saveChunks(ctx context.Context, chunkCount int) error {
 		f.saved.Ranges, offset = append(f.saved.Ranges, windowRange{name, offset, len(frame)}), offset+int64(len(frame))
 	}
 	f.saved.Chunks = append(f.saved.Chunks, hashes...)
+	releasePrefix(f.file, int64(len(f.saved.Chunks))*followedChunkSize)
 	return nil
 }
 
 // publishFile saves the chunks that no window has as blobs of the recording.
 func (f *followedFile) publishFile(ctx context.Context, opened *Recording) error {
 	var size int64
-	err := f.runBuilder(true, func() (err error) {
+	err := f.runBuilder(ctx, opened, true, func() (err error) {
 		size, err = f.builder.Finish(ctx, opened)
 		return err
 	})
-	if err == nil {
-		err = opened.publishChunks(ctx, f.Name, f.file, chunkList{Size: size, ChunkSize: followedChunkSize, Chunks: slices.Clone(f.saved.Chunks), Ranges: f.saved.Ranges})
+	if errors.Is(err, growing.ErrDeclined) {
+		err = f.publishEarlierFile(ctx, opened, err)
+	} else if err == nil {
+		err = f.publishContent(ctx, opened, size)
 	}
 	return f.wrapError(err)
+}
+
+func (f *followedFile) publishContent(ctx context.Context, opened *Recording, size int64) error {
+	if err := f.saveStableChunks(ctx); err != nil { // as blobs they would be saved again in the next window
+		return err
+	}
+	list := chunkList{Size: size, ChunkSize: followedChunkSize, Chunks: slices.Clone(f.saved.Chunks), Ranges: f.saved.Ranges}
+	return opened.publishChunks(ctx, f.Name, f.file, list)
+}
+
+// publishEarlierFile takes a recording that the builder has passed, and gives it to a second one that continues from an earlier state.
+// It returns declined if every state has passed it too.
+func (f *followedFile) publishEarlierFile(ctx context.Context, opened *Recording, declined error) error {
+	earlier := &followedFile{FollowedFile: f.FollowedFile, follower: f.follower}
+	defer earlier.discardBuilder()
+	for earlier.states = f.states; len(earlier.states) > 0; earlier.states = earlier.states[:len(earlier.states)-1] {
+		var size int64
+		err := earlier.createBuilder(ctx, opened)
+		if err == nil {
+			size, err = earlier.builder.Finish(ctx, opened)
+			err = earlier.checkResult(err)
+		}
+		if err == nil {
+			return earlier.publishContent(ctx, opened, size)
+		} else if !errors.Is(err, growing.ErrDeclined) && !errors.Is(err, growing.ErrChanged) {
+			return err
+		}
+	}
+	return declined
 }

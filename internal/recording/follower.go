@@ -1,9 +1,7 @@
 package recording
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,7 +31,7 @@ const (
 
 // Follower extends the pack and the derived files of one run while that is being saved, so that only
 // its last seconds remain to be done when a recording of it is opened. All its state is derived: readers build
-// what it does not publish, and another follower starts from the beginning.
+// what it does not publish, and another follower continues from the last state that it has saved.
 type Follower struct {
 	catalog *Catalog
 	runName string
@@ -48,21 +46,28 @@ type Follower struct {
 	growthTimes map[string]time.Time
 	lengths     map[string]uint64
 
-	maxWindowSize int64
-	packFile      *os.File
-	pack          *pack.Growing
-	// packWindows hold the first savedPackSize bytes of packFile. packStarts has the offset of each.
-	packWindows   []string
-	packStarts    []int64
-	savedPackSize int64
+	maxWindowSize, maxLocalSize int64
+
+	// packFile lacks the blocks before localStart, which are read through windowCache.
+	packFile    *os.File
+	localStart  atomic.Int64
+	windowCache *windowCache
+	pack        *pack.Growing
+	// packWindows is changed under mutex.
+	packWindows packWindows
+	// isInherited has the windows of earlier followers that this one uses. It next saves its state
+	// after stateTime, once the pack has statePackSize.
+	isInherited   map[string]bool
+	stateTime     time.Time
+	statePackSize int64
 	files         []*followedFile
 
 	// probeDisk returns once the disk of the follower's files has completed or failed a write.
 	probeDisk func()
 
 	mutex sync.Mutex
-	// requests has the recordings that are to be published, by ID. The value is nil once that has been tried.
-	requests map[Hash]*Summary
+	// requests has the recordings that are to be published. The value is nil once that has been tried.
+	requests map[followerRequest]*Summary
 }
 
 // NewFollower returns the follower of a run. The catalog's client needs a store's identity. The caller closes the result.
@@ -72,8 +77,10 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 		return nil, err
 	}
 	follower := &Follower{
-		catalog: catalog, runName: runName, name: rand.Text(), logger: logger, sealer: catalog.newSealer(1), growthTimes: map[string]time.Time{}, lengths: map[string]uint64{},
-		maxWindowSize: maxWindowSize, packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[Hash]*Summary{},
+		catalog: catalog, runName: runName, name: newFollowerName(&quorum.Run{}, ""), logger: logger, sealer: catalog.newSealer(1),
+		growthTimes: map[string]time.Time{}, lengths: map[string]uint64{},
+		maxWindowSize: maxWindowSize, maxLocalSize: maxLocalSize, windowCache: catalog.newWindowCache(runName),
+		packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[followerRequest]*Summary{},
 	}
 	follower.probeDisk = func() {
 		if probe, err := catalog.cache.CreateScratchFile(); err == nil {
@@ -91,7 +98,11 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 func (f *Follower) Close() error {
 	for _, file := range f.files {
 		file.discardBuilder()
+		for len(file.states) > 0 {
+			file.dropState(0)
+		}
 	}
+	f.windowCache.close()
 	return f.packFile.Close()
 }
 
@@ -126,7 +137,8 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 		}
 		run := listing.run
 		if isFirst && f.savedWindowCount.Load() == 0 {
-			f.name = newFollowerName(run)
+			f.name = newFollowerName(run, "")
+			f.inheritState(ctx, run)
 		}
 		if f.isSuperseded(listing) {
 			f.logger.Info("the follower ends, since another has taken over or its windows were removed", "run", f.runName)
@@ -146,7 +158,12 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 			return f.removeUnusedWindows(ctx, run, ListWindows(run))
 		case input != extendedInput && time.Since(extensionTime) >= windowInterval:
 			extendedInput, extensionTime = input, time.Now()
-			err = f.extendWindows(ctx, run, listing.time)
+			if err = f.extendWindows(ctx, run, listing.time); err == nil {
+				f.logger.Info("run indexed", "run", f.runName, "lag", time.Since(listing.time), "pack_size", f.pack.GetSize())
+			}
+			if err == nil && time.Now().After(f.stateTime) && f.packWindows.size >= f.statePackSize && len(f.listPending()) == 0 {
+				err = f.saveState(ctx, run)
+			}
 		}
 		if _, isFatal := errors.AsType[followerError](err); isFatal {
 			return err
@@ -177,8 +194,8 @@ func (f *Follower) pollRun(ctx context.Context, listings chan followerListing) {
 		listings <- followerListing{run, requestTime, savedWindowCount}
 		// The probe runs beside the work, so that its sync delays no request.
 		isProbeDue := false
-		for _, summary := range pending {
-			if id := summary.Recording; !isProbing.Load() && time.Since(progressTimes[id]) >= progressInterval {
+		for _, request := range pending {
+			if id := request.recording; !isProbing.Load() && time.Since(progressTimes[id]) >= progressInterval {
 				progressTimes[id], isProbeDue = time.Now(), true
 				_ = f.catalog.client.PutRecord(ctx, f.runName, fmt.Sprintf("%s%s/%d", repackPrefix, id, time.Now().UnixNano()), nil) // without it a reader builds for itself
 			}
@@ -191,48 +208,6 @@ func (f *Follower) pollRun(ctx context.Context, listings chan followerListing) {
 			})
 		}
 	}
-}
-
-// noteRequests adds the recordings that a reader has asked for, or is likely to, and returns all that are pending.
-func (f *Follower) noteRequests(run *quorum.Run) []*Summary {
-	status := DescribeRun(run)
-	f.mutex.Lock()
-	for _, summary := range listSummaries(run, summaryPrefix) {
-		request := repackPrefix + summary.Recording.String()
-		isNeeded := hasRecord(run, request) || summary.Recording == status.Recording && status.IsKept()
-		if _, isKnown := f.requests[summary.Recording]; !isKnown && isNeeded && len(summary.Runs) == 1 && !hasRecord(run, request+doneSuffix) && hasManifest(run, summary.Recording) {
-			f.requests[summary.Recording] = &summary
-		}
-	}
-	f.mutex.Unlock()
-	return f.listPending()
-}
-
-// listPending returns the oldest recording first, since a derived file cannot go back.
-func (f *Follower) listPending() (pending []*Summary) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, summary := range f.requests {
-		if summary != nil {
-			pending = append(pending, summary)
-		}
-	}
-	slices.SortFunc(pending, func(first, second *Summary) int { return cmp.Compare(first.SegmentCount, second.SegmentCount) })
-	return pending
-}
-
-func (f *Follower) publishRequests(ctx context.Context) error {
-	for pending := f.listPending(); len(pending) > 0; pending = f.listPending() {
-		id := pending[0].Recording
-		err := f.publishRecording(ctx, id)
-		f.mutex.Lock()
-		f.requests[id] = nil
-		f.mutex.Unlock()
-		if err = cmp.Or(err, f.catalog.client.PutRecord(ctx, f.runName, repackPrefix+id.String()+doneSuffix+f.name, nil)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // sealIfEnded seals a run whose processes have all ended, sooner than the next pass of maintenance would.
@@ -291,30 +266,19 @@ func (f *Follower) extendPack(ctx context.Context, manifest *sealedManifest) (*R
 	if f.streamTag == "" && len(manifest.Streams) > 0 {
 		f.streamTag = getStreamTag(manifest.Streams[0].Name)
 	}
+	f.releaseSavedBlocks()
+	f.pack.Reader, f.pack.OnBlock = followerPack{ctx, f}, func() error { return f.limitLocalPack(ctx) }
 	index, err := f.pack.Extend(ctx, manifest.describePack(quorumSource{f.catalog, manifest.Manifest}))
 	if err != nil {
 		return nil, followerError{err}
 	}
 	opened := f.catalog.newRecording(&resolved{manifest: manifest, source: quorumSource{f.catalog, manifest.Manifest}})
-	opened.pack.Store(&pack.Pack{Index: *index, File: f.packFile})
+	opened.pack.Store(f.pack.Open(index))
 	return opened, nil
 }
 
-// savePackWindows saves the blocks that no window has, in windows of about maxWindowSize.
-func (f *Follower) savePackWindows(ctx context.Context) error {
-	for f.savedPackSize < f.pack.GetSize() {
-		end := f.pack.FindBlockEnd(f.savedPackSize + f.maxWindowSize)
-		name, err := f.saveWindow(ctx, newFileContent(f.packFile, f.savedPackSize, end))
-		if err != nil {
-			return err
-		}
-		f.packWindows, f.packStarts, f.savedPackSize = append(f.packWindows, name), append(f.packStarts, f.savedPackSize), end
-	}
-	return nil
-}
-
 // publishRecording announces the pack and the derived files of a recording, each as soon as it is complete.
-func (f *Follower) publishRecording(ctx context.Context, id Hash) error {
+func (f *Follower) publishRecording(ctx context.Context, id Hash, files []*followedFile) error {
 	startTime := time.Now()
 	manifest, err := f.catalog.fetchManifest(ctx, event.Hash(id))
 	if err != nil {
@@ -334,20 +298,20 @@ func (f *Follower) publishRecording(ctx context.Context, id Hash) error {
 	tasks.Go(func() error {
 		err := f.savePackWindows(ctx)
 		if err == nil {
-			err = opened.announcePack(ctx, locateBlocks(&opened.pack.Load().Index, f.packWindows, f.packStarts))
+			err = opened.announcePack(ctx, locateBlocks(&opened.pack.Load().Index, f.packWindows.names, f.packWindows.starts))
 		}
 		logResult("pack published", err == nil)
 		return err
 	})
 	var publishedCount atomic.Int64
-	for _, file := range f.files {
+	for _, file := range files {
 		tasks.Go(func() error {
 			err := file.publishFile(ctx, opened)
 			if errors.Is(err, growing.ErrDeclined) {
 				f.logger.Info("a file is left to the reader", "run", f.runName, "reason", err)
 				return nil
 			}
-			logResult("index published", err == nil && int(publishedCount.Add(1)) == len(f.files))
+			logResult("index published", err == nil && int(publishedCount.Add(1)) == len(files))
 			return err
 		})
 	}

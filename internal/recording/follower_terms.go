@@ -26,12 +26,22 @@ func getFollowerTerm(name string) int {
 }
 
 // newFollowerName returns a name that is greater than that of each follower with a window in run.
-func newFollowerName(run *quorum.Run) string {
+// It has the form TERM.LINEAGE.RANDOM. An empty lineage starts a new one.
+func newFollowerName(run *quorum.Run, lineage string) string {
+	const randomSize = 13
 	term := 0
 	for _, window := range ListWindows(run) {
 		term = max(term, getFollowerTerm(getFollowerName(window)))
 	}
-	return fmt.Sprint(term+1, ".", rand.Text())
+	return fmt.Sprint(term+1, ".", cmp.Or(lineage, rand.Text()[:randomSize]), ".", rand.Text()[:randomSize])
+}
+
+// getLineage returns what the name of a follower shares with those of the followers that inherit its windows.
+func getLineage(name string) string {
+	if parts := strings.Split(name, "."); len(parts) > 1 {
+		return parts[1]
+	}
+	return name
 }
 
 // isSuperseded reports whether the run has a greater follower, or had one that has removed windows of this one.
@@ -43,22 +53,25 @@ func (f *Follower) isSuperseded(listing followerListing) bool {
 		if order > 0 {
 			return true
 		}
-		if order == 0 {
+		if order == 0 && !isStateWindow(window) {
 			ownCount++
 		}
 	}
-	return ownCount < listing.savedWindowCount
+	return ownCount < listing.savedWindowCount || !hasWindows(listing.run, f.isInherited)
 }
 
-// removeUnusedWindows frees those of windows whose follower has published nothing: it was lost, or the run has passed unopened.
+// removeUnusedWindows frees those of windows whose lineage has published nothing: it was lost, or the run has passed unopened.
+// It also frees the states.
 func (f *Follower) removeUnusedWindows(ctx context.Context, run *quorum.Run, windows []quorum.Object) error {
 	isUsed := map[string]bool{}
 	for _, record := range run.Records {
 		if _, follower, isDone := strings.Cut(record.Name, doneSuffix); isDone && strings.HasPrefix(record.Name, repackPrefix) {
-			isUsed[follower] = true
+			isUsed[getLineage(follower)] = true
 		}
 	}
-	isPublished := func(window quorum.Object) bool { return isUsed[getFollowerName(window)] }
+	isPublished := func(window quorum.Object) bool {
+		return isUsed[getLineage(getFollowerName(window))] && !isStateWindow(window)
+	}
 	return f.catalog.client.RemoveObjects(ctx, slices.DeleteFunc(windows, isPublished))
 }
 
@@ -69,5 +82,11 @@ func (f *Follower) removeOwnWindows(ctx context.Context) error {
 		return err
 	}
 	isForeign := func(window quorum.Object) bool { return getFollowerName(window) != f.name }
+	if slices.ContainsFunc(ListWindows(run), func(window quorum.Object) bool {
+		name := getFollowerName(window)
+		return getLineage(name) == getLineage(f.name) && getFollowerTerm(name) > getFollowerTerm(f.name)
+	}) {
+		return nil // a successor may have inherited them
+	}
 	return f.removeUnusedWindows(ctx, run, slices.DeleteFunc(ListWindows(run), isForeign))
 }

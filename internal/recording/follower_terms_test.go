@@ -11,7 +11,7 @@ func (r *growingRun) startFollower() *Follower {
 	listed, err := r.client.GetRun(r.ctx, growingRunName)
 	requireNoError(r.t, err)
 	follower := r.newFollower()
-	follower.name = newFollowerName(listed)
+	follower.name = newFollowerName(listed, "")
 	r.saveEvents(func() int { return 5 })
 	r.extendWindows(follower)
 	return follower

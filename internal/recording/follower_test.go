@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ import (
 type countingBuilder struct {
 	file *os.File
 	size int64
+	// restoredSize is the size in the state from which the builder continues.
+	restoredSize int64
 }
 
 const countedBlockSize = followedChunkSize / 50
@@ -50,6 +53,14 @@ func (b *countingBuilder) Finish(ctx context.Context, log event.Log) (int64, err
 	return b.size, err
 }
 
+func (b *countingBuilder) SaveState() ([]byte, error) { return binary.AppendVarint(nil, b.size), nil }
+
+func (b *countingBuilder) RestoreState(_ context.Context, _ event.Log, state []byte) error {
+	b.size, _ = binary.Varint(state)
+	b.restoredSize = b.size
+	return nil
+}
+
 func (b *countingBuilder) GetStableSize() int64 { return b.size }
 func (b *countingBuilder) Close()               {}
 
@@ -63,8 +74,10 @@ type growingRun struct {
 
 const growingRunName = "growing"
 
-func newGrowingRun(t *testing.T) *growingRun {
-	run, log := &growingRun{fixture: startFixture(t)}, eventtest.NewLog()
+func newGrowingRun(t *testing.T) *growingRun { return startFixture(t).addGrowingRun() }
+
+func (f *fixture) addGrowingRun() *growingRun {
+	run, log := &growingRun{fixture: f}, eventtest.NewLog()
 	for index := range 3 {
 		script := recordingtest.NewScript(log, fmt.Sprint("script", index), 30, 1)
 		run.scripts, run.savedCounts = append(run.scripts, script), append(run.savedCounts, 0)
@@ -143,7 +156,7 @@ func TestFollowerPublishesWhatAReaderWouldBuild(t *testing.T) {
 		case 5: // another store takes over
 			follower = run.newFollower()
 		}
-		requireNoError(t, follower.publishRecording(run.ctx, id))
+		requireNoError(t, follower.publishRecording(run.ctx, id, follower.files))
 		catalog := run.newCatalog()
 		opened := run.openRecording(catalog, id.String())
 		run.requireEvents(opened, savedCounts)
@@ -170,7 +183,7 @@ func TestReaderAsksTheFollowerAndBuildsWhatIsLost(t *testing.T) {
 	go func() { result <- follower.FollowRun(ctx) }()
 	run.saveEvents(func() int { return 10 })
 	catalog := run.newCatalog()
-	catalog.timeouts.follower = time.Hour
+	catalog.timeouts.follower, catalog.timeouts.publication = time.Hour, time.Hour
 	opened := run.openRecording(catalog, growingRunName)
 	requireEqual(t, "whether the pack is local", opened.pack.Load().File != nil, false)
 	published, err := opened.OpenPublishedFile(run.ctx, "counted")
@@ -232,10 +245,10 @@ func TestWindowThatIsSavedAfterRemovalIsGarbageUnderAReusedName(t *testing.T) {
 	for _, selected := range garbage {
 		names = append(names, selected.Name)
 	}
-	requireEqual(t, "garbage", names, follower.packWindows)
+	requireEqual(t, "garbage", names, follower.packWindows.names)
 }
 
-// After an agent's restart two streams have the same events, and the longer one supplies them.
+// After a failover two streams have the same events, and the longer one supplies them.
 func TestFollowerKeepsEventsWhoseSupplyingStreamChanges(t *testing.T) {
 	t.Parallel()
 	run := newGrowingRun(t)
@@ -247,9 +260,31 @@ func TestFollowerKeepsEventsWhoseSupplyingStreamChanges(t *testing.T) {
 	run.extendWindows(follower)
 	run.SaveStream(growingRunName, resent.AddEvents(script, 10, 30, 3))
 	id := run.sealRun()
-	requireNoError(t, follower.publishRecording(run.ctx, id))
+	requireNoError(t, follower.publishRecording(run.ctx, id, follower.files))
 	catalog := run.newCatalog()
 	run.requireEvents(run.openRecording(catalog, id.String()), []int{30})
 	readSize, _ := catalog.GetRepackProgress()
 	requireEqual(t, "bytes of segments that the reader repacked", readSize, 0)
 }
+
+func TestReaderOfThePackAloneCostsTheFollowerNoFile(t *testing.T) {
+	t.Parallel()
+	run := newGrowingRun(t)
+	follower, catalog := run.startFollower(), run.newCatalog()
+	catalog.timeouts.follower, catalog.options.RequestsOnlyPack = time.Hour, true
+	catalog.timeouts.publication = time.Hour
+	id := run.sealRun()
+	run.saveEvents(func() int { return 5 }) // the last recording of a run that may have failed is published unasked
+	ctx, cancel := context.WithCancel(run.ctx)
+	var following sync.WaitGroup
+	defer following.Wait()
+	defer cancel()
+	following.Go(func() { _ = follower.FollowRun(ctx) })
+	opened := run.openRecording(catalog, id.String())
+	requireEqual(t, "whether the pack is local", opened.pack.Load().File != nil, false)
+	requireEqual(t, "whether the files were requested", hasRecordNamed(run.listRun(), repackPrefix+opened.ID.String()), false)
+	requireEqual(t, "whether a file is published", hasRecord(run.listRun(), derivedPrefix), false)
+	requireCountedFile(t, run.openRecording(catalog, growingRunName))
+}
+
+// After an agent's restart two streams have the same events, and the longer one supplies them.

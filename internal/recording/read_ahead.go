@@ -72,7 +72,7 @@ func (r *Recording) locateBlock(source *pack.Pack, block *pack.StoredBlock, isRe
 
 // readAhead precedes the read of blocks[index].
 func (c *eventCursor) readAhead(source *pack.Pack, blocks []pack.StoredBlock, index int) {
-	if source.File != nil {
+	if source.File != nil || len(source.Windows) > 0 && c.recording.scanCache.Load() != nil {
 		return
 	}
 	r := c.recording

@@ -227,9 +227,11 @@ type blockMemory struct {
 // readEncodedBlock fills encoded, which has the size of the block.
 func (r *Recording) readEncodedBlock(ctx context.Context, source *pack.Pack, block *pack.StoredBlock, encoded []byte) error {
 	if source.File != nil {
-		return pack.FillVerified(encoded, source.File, block.Offset, block.Hash)
+		return source.ReadLocalBlock(encoded, block)
 	}
-	if len(source.Windows) > 0 {
+	if scanCache := r.scanCache.Load(); scanCache != nil && len(source.Windows) > 0 {
+		return pack.FillVerified(encoded, windowReader{ctx, scanCache, source.Windows, block.Chunk}, block.Offset, block.Hash)
+	} else if len(source.Windows) > 0 {
 		content, err := r.downloads.fetchContent(ctx, r.locateBlock(source, block, false))
 		copy(encoded, content)
 		return err

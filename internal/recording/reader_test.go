@@ -66,7 +66,7 @@ func TestPackHasBlocksOfBoundedSizeAndSortedClockSamples(t *testing.T) {
 	opened := openStreams(t, newLocalCatalog(t), stream)
 	blocks := opened.pack.Load().Blocks[0]
 	requireEqual(t, "block count", len(blocks), 2)
-	requireEqual(t, "first block", blocks[0].Block, pack.Block{FirstIndex: 0, NextIndex: 5, FirstAccess: 1})
+	requireEqual(t, "first block", blocks[0].Block, pack.Block{FirstIndex: 0, NextIndex: 5, FirstAccess: 1, FirstTime: eventtest.TimeStep})
 	requireEqual(t, "second block", blocks[1].Block, pack.Block{FirstIndex: 5, NextIndex: 11, FirstAccess: 3})
 	requireEqual(t, "clock samples", opened.ListClockSamples("10.0.0.1"), []event.ClockSample{{Monotonic: 4}, {Monotonic: 9}})
 }

@@ -51,6 +51,8 @@ type Recording struct {
 	pack      atomic.Pointer[pack.Pack]
 	downloads *downloader
 	history   readHistory
+	// scanCache is set by BeginScan.
+	scanCache atomic.Pointer[windowCache]
 	// listing has the latest snapshot of the first run. isAbandoned means that its follower does not answer.
 	listing struct {
 		sync.Mutex

@@ -183,7 +183,7 @@ func (r *shellRun) countCommandRounds(t *testing.T) map[string]int {
 		requireNoError(t, err)
 		id = summary.Recording
 	})}
-	requireNoError(t, r.follower.publishRecording(r.ctx, id))
+	requireNoError(t, r.follower.publishRecording(r.ctx, id, r.follower.files))
 	r.WaitUntilReplicated()
 	readSelection := func(t *testing.T, opened *Recording, patterns ...string) {
 		selected, err := SelectProcesses(opened.processes, patterns)

@@ -23,7 +23,9 @@ import (
 //
 // A reader asks for a recording with the record repack/ID. The follower saves repack/ID/NUMBER at once and then at
 // every progressInterval, and repack/ID/done/FOLLOWER when it has published all that it will.
+// With repack/ID/pack a reader asks for the pack alone.
 const (
+	packOnlySuffix   = "/pack"
 	windowPrefix     = "window1/"
 	doneSuffix       = "/done/"
 	progressInterval = 2 * time.Second
@@ -49,15 +51,18 @@ func (c *Catalog) NeedsFollower(run *quorum.Run) bool {
 }
 
 // saveWindow returns the name of a new window. It is random, since a removed name cannot be saved again.
+// stateTag is empty unless it holds a part of a followerState.
 // Unless a reader waits, it then pauses, to leave the stores' disks to the agents.
-func (f *Follower) saveWindow(ctx context.Context, content quorum.Content) (string, error) {
-	name := windowPrefix + f.name + "/" + f.streamTag + "-" + rand.Text()
+func (f *Follower) saveWindow(ctx context.Context, stateTag string, content quorum.Content) (string, error) {
+	name := windowPrefix + f.name + "/" + f.streamTag + "-" + stateTag + rand.Text()
 	startTime := time.Now()
 	err := f.catalog.client.PutDerived(ctx, f.runName, name, content)
 	if err != nil {
 		return "", err
 	}
-	f.savedWindowCount.Add(1)
+	if stateTag == "" {
+		f.savedWindowCount.Add(1)
+	}
 	if len(f.listPending()) == 0 {
 		err = retry.SleepFor(ctx, min(windowPauseFactor*time.Since(startTime), maxWindowPause))
 	}
@@ -118,7 +123,10 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		r.listing.run = r.runs[0]
 	}
 	request, progressTime, progressCount := repackPrefix+r.ID.String(), time.Now(), 0
-	deadline := time.Now().Add(r.getPublicationTimeout())
+	record, deadline := request, time.Now().Add(r.getPublicationTimeout())
+	if r.catalog.options.RequestsOnlyPack && prefix == getPackRecordPrefix(r.ID) {
+		record += packOnlySuffix
+	}
 	for run := r.listing.run; ; run = r.listing.run {
 		if suffix, isPresent := findRecord(run, prefix); isPresent {
 			return suffix, nil
@@ -133,10 +141,10 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		if r.listing.isAbandoned || len(r.runs) > 1 || r.saveErr != nil || hasRecord(run, request+doneSuffix) || len(ListWindows(run)) == 0 {
 			return "", errNotPublished
 		}
-		if hasRecord(run, request) {
+		if hasRecordNamed(run, record) {
 			err = retry.SleepFor(ctx, requestPollInterval)
 		} else {
-			err = r.catalog.client.PutRecord(ctx, run.Name, request, nil)
+			err = r.catalog.client.PutRecord(ctx, run.Name, record, nil)
 		}
 		if err == nil {
 			run, err = r.catalog.client.GetRun(ctx, run.Name)
@@ -167,4 +175,8 @@ func countRecords(run *quorum.Run, prefix string) (count int) {
 		}
 	}
 	return count
+}
+
+func hasRecordNamed(run *quorum.Run, name string) bool {
+	return slices.ContainsFunc(run.Records, func(record quorum.Object) bool { return record.Name == name })
 }

@@ -2,7 +2,7 @@
 
 **Found by** a review of the documented limits.
 
-**Symptom.** Every command that needs the index fails for such a run, if one of the [conditions](../../docs/internals/periods.md#when-a-run-is-not-divided) prevents periods. The recording itself is intact.
+**Symptom.** Every command that needs the index fails for such a run, if they lie in one [period](../../docs/internals/periods.md#periods), as after a gap of that size. The recording itself is intact.
 
 **Cause.** The sweep keeps two flags in each 32-bit counter.
 

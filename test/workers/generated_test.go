@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -108,17 +107,13 @@ func (f *fleet) installPeriodIndex(t *testing.T, run string) {
 	opened, err := recording.NewCatalog(recording.Options{CacheDirectory: t.TempDir()}).OpenRecording(t.Context(), directory+"/run.reprise")
 	requireNoError(t, err)
 	defer opened.Close()
-	var wholeRunReason error
-	options := causal.Options{CacheDirectory: directory, Runs: opened.Runs, OnWholeRun: func(reason error) { wholeRunReason = reason },
+	options := causal.Options{CacheDirectory: directory, Runs: opened.Runs,
 		Periods: causal.PeriodOptions{Step: 100 * time.Millisecond, Margin: fleetPeriodMargin, MinEventCount: 1, MinRunEventCount: 1}}
 	index, err := causal.Open(t.Context(), opened, options)
 	requireNoError(t, err)
 	defer index.Close()
-	if regexp.MustCompile("the clock of host|taken after its period|goes back").MatchString(fmt.Sprint(wholeRunReason)) {
-		t.Skipf("the machine stalled for longer than the shortened Margin: %v", wholeRunReason)
-	}
 	if periodCount := len(index.ListPeriods()); periodCount < 3 {
-		t.Fatalf("the index has %d periods, expected at least 3: %v", periodCount, wholeRunReason)
+		t.Fatalf("the index has %d periods, expected at least 3", periodCount)
 	}
 	cachedPath := strings.TrimSpace(testcluster.RequireOutput(t, exec.Command("find", f.LoadConfig().CacheDirectory, "-name", options.GetFileName())))
 	requireNoError(t, os.Rename(filepath.Join(directory, options.GetFileName()), cachedPath))

@@ -38,6 +38,7 @@ var (
 	benchmarkLoad       = flag.String("load", "redis", "generated requests: redis, listing (the same with one KEYS) or sql")
 	shouldPlan          = flag.Bool("plan", false, "also time the plans for 10 and for all processes")
 	isWhole             = flag.Bool("whole", false, "do not divide a long run into periods")
+	shouldCheckSections = flag.Bool("sections", false, "also compare each section with a decoding from the start")
 	shouldDigest        = flag.Bool("digest", false, "also print a hash of all edges")
 )
 
@@ -55,6 +56,10 @@ func BenchmarkBuild(b *testing.B) {
 		index := measureIndex(b, log, parentDirectory)
 		if *shouldPlan {
 			measurePlans(b, index, len(log.ListProcesses()))
+		}
+
+		if *shouldCheckSections {
+			requireSections(b, index)
 		}
 		if *shouldDigest {
 			printDigest(b, index, len(log.ListProcesses()))

@@ -43,7 +43,8 @@ type Edge struct {
 	// Entry of To, its Exit, the Exit of its reply. GateAccess is 0 if there is no such event.
 	GateAccess uint64
 	GatePhase  Phase
-	// IsRejected marks an edge whose effects are not ordered, because it would close Cycle or has infer.RuleStaleRead.
+	// IsRejected marks an edge whose effects are not ordered, because it would close Cycle, has infer.RuleStaleRead,
+	// or leads into an earlier period.
 	// It keeps its gate if that orders only the two sends and closes no cycle.
 	IsRejected bool
 	// Cycle starts with this edge. Each edge ends in the process in which the next one starts.

@@ -18,14 +18,14 @@ import (
 // These tests are not parallel, since other tests would add to the heap.
 
 func TestClosedConnectionsToAHiddenComponentNeedNoMemory(t *testing.T) {
-	const connectionCount, maxSizePerConnection = 10_000, 300
+	const connectionCount, maxSizePerConnection = 10_000, 30
 	smallerSize := measureScanOfConnections(t, connectionCount)
 	if size := (measureScanOfConnections(t, 3*connectionCount) - smallerSize) / (2 * connectionCount); size > maxSizePerConnection {
 		t.Errorf("the scan keeps %d bytes for each connection, expected at most %d", size, maxSizePerConnection)
 	}
 }
 
-// measureScanOfConnections returns the growth of the heap.
+// measureScanOfConnections returns the growth of the heap after the second period.
 func measureScanOfConnections(t *testing.T, connectionCount int) int64 {
 	const servedInterval = 500
 	s, client, server := newScriptPair()
@@ -40,15 +40,18 @@ func measureScanOfConnections(t *testing.T, connectionCount int) int64 {
 		}
 		client.ReceivePayload(3, "+PONG\r\n").CloseDescriptor(3)
 	}
-	heapSizes := map[string]int64{}
-	openIndexWithOptions(t, s.Log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1, OnStage: func(stage string) {
-		runtime.GC() // a sync.Pool needs two cycles
-		heapSizes[stage] = measureHeap()
+	var heapSizes []int64
+	periods := causal.PeriodOptions{Step: 20 * time.Second, Margin: time.Second, MinEventCount: 1, MinRunEventCount: 1}
+	openIndexWithOptions(t, s.Log, causal.Options{Periods: periods, OnStage: func(stage string) {
+		if stage == "scan" {
+			runtime.GC() // a sync.Pool needs two cycles
+			heapSizes = append(heapSizes, measureHeap())
+		}
 	}})
 	if count := countEdges(t, s, infer.RuleSendReceive); count != 2*connectionCount/servedInterval {
 		t.Errorf("the recorded server has %d edges, expected two for each of its %d connections", count, connectionCount/servedInterval)
 	}
-	return heapSizes["match"] - heapSizes["scan"]
+	return heapSizes[len(heapSizes)-1] - heapSizes[2]
 }
 
 func TestPeriodsForgetWhatEndedProcessesHaveRead(t *testing.T) {
@@ -67,7 +70,7 @@ func TestPeriodsForgetWhatEndedProcessesHaveRead(t *testing.T) {
 	var heapSizes []int64
 	step := time.Duration(endTime / stepCount)
 	openIndexWithOptions(t, log, causal.Options{
-		Periods: causal.PeriodOptions{Step: step, Margin: step / 8, MinEventCount: 1, MinRunEventCount: 1}, OnWholeRun: func(reason error) { t.Error(reason) },
+		Periods: causal.PeriodOptions{Step: step, Margin: step / 8, MinEventCount: 1, MinRunEventCount: 1},
 		OnStage: func(stage string) {
 			if stage == "scan" {
 				heapSizes = append(heapSizes, measureHeap())
@@ -100,7 +103,7 @@ func TestTrimmedFileHistoryKeepsTheEdgesWithinEachPeriod(t *testing.T) {
 	log.AddClockSample("10.0.0.1", event.ClockSample{Monotonic: endTime})
 	step := time.Duration(endTime / 8)
 	divided := openIndexWithOptions(t, log, causal.Options{
-		Periods: causal.PeriodOptions{Step: step, Margin: step / 4, MinEventCount: 1, MinRunEventCount: 1}, OnWholeRun: func(reason error) { t.Fatal(reason) },
+		Periods: causal.PeriodOptions{Step: step, Margin: step / 4, MinEventCount: 1, MinRunEventCount: 1},
 	})
 	describeEdge := func(edge causal.Edge) string { return fmt.Sprint(edge.From, edge.To, edge.Rule, edge.Confidence) }
 	isListed := map[string]bool{}

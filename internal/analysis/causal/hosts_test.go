@@ -68,15 +68,15 @@ func TestLateRenameKeepsThePeriods(t *testing.T) {
 	s.AddClockSample("10.0.0.1", event.ClockSample{Monotonic: time.Hour.Nanoseconds()})
 	renamePath(writer.OpenFile(3, "/srv/new", unix.O_CREAT|unix.O_WRONLY).SetTime(5*time.Minute), "/srv/new", "/srv/live")
 	reader.OpenFile(3, "/srv/live", unix.O_RDONLY)
-	edges := listEdges(t, openIndexWithOptions(t, s.Log, causal.Options{Periods: minutePeriods, OnWholeRun: func(reason error) { t.Error(reason) }}))
+	edges := listEdges(t, openIndexWithOptions(t, s.Log, causal.Options{Periods: minutePeriods}))
 	if len(edges) != 1 || edges[0].Rule != infer.RuleWriteRead {
 		t.Errorf("the edges are %+v, expected one from the rename to the open", edges)
 	}
 }
 
-// A request that is open for a few steps delays the end of its period. After a longer one, the run is not divided.
+// The period of the send orders the request while it is still open.
 func TestEdgeFromASlowRequestHasAGate(t *testing.T) {
-	for duration, isDivided := range map[time.Duration]bool{3 * time.Minute: true, 20 * time.Minute: false} {
+	for _, duration := range []time.Duration{3 * time.Minute, 20 * time.Minute} {
 		s, writer, reader := newScriptPair()
 		s.AddClockSample("10.0.0.1", event.ClockSample{Monotonic: time.Hour.Nanoseconds()})
 		writer.ConnectSocket(3, "10.0.0.1:40000", "10.9.0.1:23").SendPayload(3, "set new-value\n")
@@ -84,7 +84,7 @@ func TestEdgeFromASlowRequestHasAGate(t *testing.T) {
 		writer.SetTime(duration).CloseDescriptor(3).SetTime(30*time.Minute).PollDescriptor(0, unix.POLLIN, 0)
 		index := openIndexWithOptions(t, s.Log, causal.Options{Periods: minutePeriods})
 		gatePlan, err := plan.BuildPlan(t.Context(), index, []int{0, 1}, true)
-		if err != nil || len(gatePlan.Gates[1]) == 0 || (len(index.ListPeriods()) > 1) != isDivided {
+		if err != nil || len(gatePlan.Gates[1]) == 0 || len(index.ListPeriods()) < 2 {
 			t.Errorf("after %v the plan of %d periods is %+v with the error %v, expected a gate of the reader", duration, len(index.ListPeriods()), gatePlan, err)
 		}
 	}
@@ -107,7 +107,7 @@ func TestDiscardedFIFOBytesStayDiscardedInLaterPeriods(t *testing.T) {
 	transferBytes("0123456789", "0123456789")
 	writer.SetTime(5*time.Minute).WritePayload(3, "y")
 	reader.ReadPayload(3, "y")
-	divided := openIndexWithOptions(t, s.Log, causal.Options{Periods: minutePeriods, OnWholeRun: func(reason error) { t.Error(reason) }})
+	divided := openIndexWithOptions(t, s.Log, causal.Options{Periods: minutePeriods})
 	if actual, expected := listRecordedEdges(t, divided), listRecordedEdges(t, openIndex(t, s.Log, infer.Config{})); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the recorded edges are %+v, expected %+v", actual, expected)
 	}

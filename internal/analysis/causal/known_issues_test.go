@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/model/event"
 	"reprise/testbed/knownissue"
 )
 
@@ -80,47 +78,6 @@ func TestTransactionThatALockTimeoutRollsBackWritesNoRow(t *testing.T) {
 			t.Error(err)
 		}
 	}
-}
-
-func TestIdleConnectionOrStaleReadKeepsARunDivided(t *testing.T) {
-	const consoleSocket, writeCount, writeInterval = 9, 100, 100 * time.Millisecond
-	checkPeriods := func(t *testing.T, hasIdleConnection bool, readValue string) (reason error) {
-		s := newScenario()
-		p, q := s.addClient("p", "10.0.0.1", storeAddress), s.addClient("q", "10.0.0.1", storeAddress)
-		for index, current := range []client{q, p} {
-			current.ConnectSocket(consoleSocket, fmt.Sprint("10.0.0.1:", 5000+index), "10.0.0.7:7000")
-			current.SendPayload(consoleSocket, "set mtu 9000\n").ReceivePayload(consoleSocket, "ok\n")
-		}
-		q.CloseDescriptor(consoleSocket).ExitProcess(0)
-		if !hasIdleConnection {
-			p.CloseDescriptor(consoleSocket)
-		}
-		getLastTime := func() int64 { return p.Events[len(p.Events)-1].Time }
-		for index := range writeCount {
-			sendTime := time.Duration(getLastTime()) + writeInterval
-			p.SetTime(sendTime).SendPayload(storeSocket, encodeCommands(fmt.Sprint("SET k v", index))).ReceivePayload(storeSocket, okReply)
-		}
-		p.SendPayload(storeSocket, encodeCommands("GET k")).ReceivePayload(storeSocket, encodeBulk(readValue)).ExitProcess(0)
-		s.AddClockSample("10.0.0.1", event.ClockSample{Monotonic: getLastTime()})
-		index := openIndexWithOptions(t, s.Log, causal.Options{
-			Periods:    causal.PeriodOptions{Step: time.Second, Margin: 160 * time.Millisecond, MinEventCount: 1, MinRunEventCount: 1},
-			OnWholeRun: func(err error) { reason = err },
-		})
-		if count := len(index.ListPeriods()); reason == nil && count < 2 {
-			t.Fatalf("the index has %d periods, expected at least 2", count)
-		}
-		return reason
-	}
-	lastValue := fmt.Sprint("v", writeCount-1)
-	if err := checkPeriods(t, false, lastValue); err != nil {
-		t.Fatal(err)
-	}
-	t.Run("idle connection", func(t *testing.T) {
-		knownissue.ExpectFailure(t, "long-run-is-not-divided", "an edge ends in an earlier period", checkPeriods(t, true, lastValue))
-	})
-	t.Run("stale read", func(t *testing.T) {
-		knownissue.ExpectFailure(t, "long-run-is-not-divided", "show more of it", checkPeriods(t, false, fmt.Sprint("v", writeCount-3)))
-	})
 }
 
 func TestClosedConnectionsToARecordedServerNeedNoMemory(t *testing.T) {

@@ -9,13 +9,46 @@ import (
 
 	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
 )
 
-// Period is one period of the index of a long run.
+// Period is one period of an index.
 type Period struct {
 	index    *Index
 	number   int
 	getTable periodTable
+	// These load a block of the period on first use.
+	readLabels       func() ([]*numberedLabel, error)
+	readProgress     func() (indexfile.ProgressTable, error)
+	readResumePoints func() (map[uint32]traffic.ResumePoint, error)
+}
+
+func (i *Index) newPeriod(number int) Period {
+	return Period{
+		index: i, number: number, getTable: newPeriodTable(&i.metadata.Periods[number]),
+		readLabels: sync.OnceValues(func() ([]*numberedLabel, error) { return i.loadLabels(number) }),
+		readProgress: sync.OnceValues(func() (indexfile.ProgressTable, error) {
+			return readValue[indexfile.ProgressTable](i, func(root *indexfile.Metadata) indexfile.BlockLocation {
+				return root.Periods[number].Progress
+			})
+		}),
+		readResumePoints: sync.OnceValues(func() (map[uint32]traffic.ResumePoint, error) {
+			return readValue[map[uint32]traffic.ResumePoint](i, func(root *indexfile.Metadata) indexfile.BlockLocation {
+				return root.Periods[number].ResumePoints
+			})
+		}),
+	}
+}
+
+// FindBlocks returns the blocks [first, end) of the period's order log that contain every path from the Entry of before to
+// the Entry of after. Both are results of LocateEntry.
+func (p *Period) FindBlocks(before, after AccessID) (first, end int, err error) {
+	progress, err := p.readProgress()
+	if err != nil {
+		return 0, 0, err
+	}
+	first, end = progress.FindBlocks(before, after)
+	return first, end, nil
 }
 
 // PeriodProcess is a process that has an Entry or Exit in a period.
@@ -28,7 +61,7 @@ type PeriodProcess struct {
 	FirstPhase           Phase
 }
 
-// ListPeriods returns nil if the index is not divided. Otherwise only the periods have an order log.
+// ListPeriods returns at least one period. Each has its own order log.
 func (i *Index) ListPeriods() []Period { return i.periods }
 
 // ListProcesses returns a new slice, by ascending index and position.
@@ -41,13 +74,21 @@ func (p *Period) ListProcesses() (processes []PeriodProcess) {
 	return processes
 }
 
-// GetOrderLog returns the log of the period. Only its blocks can be read.
-func (p *Period) GetOrderLog() OrderLog {
-	periods, first, table := p.index.metadata.Periods, 0, p.getTable()
+// getBlockRange returns the period's part of indexfile.Metadata.Order.
+func (p *Period) getBlockRange() (first, end int) {
+	periods := p.index.metadata.Periods
 	if p.number > 0 {
 		first = periods[p.number-1].BlockCount
 	}
-	log := OrderLog{SlotCount: periods[p.number].SlotCount, HasOutgoing: make([]bool, len(table)), index: p.index, blocks: p.index.metadata.Order[first:periods[p.number].BlockCount]}
+	return first, periods[p.number].BlockCount
+}
+
+// GetOrderLog returns the log of the period.
+func (p *Period) GetOrderLog() OrderLog {
+	table := p.getTable()
+	first, end := p.getBlockRange()
+	log := OrderLog{SlotCount: p.index.metadata.Periods[p.number].SlotCount, HasOutgoing: make([]bool, len(table)), index: p.index,
+		firstBlock: first, blockCount: end - first}
 	for position, row := range table {
 		log.HasOutgoing[position] = row.EndCount > row.StartCount && p.index.hasOutgoing[row.Index]
 	}
@@ -61,7 +102,8 @@ func (p *Period) Prefetch() {
 		return
 	}
 	start, end := int64(math.MaxInt64), int64(0)
-	for _, block := range p.GetOrderLog().blocks {
+	log := p.GetOrderLog()
+	for _, block := range p.index.metadata.Order[log.firstBlock:][:log.blockCount] {
 		start, end = min(start, block.Offset), max(end, block.Offset+block.Size)
 	}
 	file, _, _ := published.Outer()
@@ -118,7 +160,6 @@ type RecordedWait struct {
 }
 
 // VisitRecordedWaits passes the enforced recorded edges that end at accesses firstAccess to lastAccess of a process to visit.
-// The index must have periods.
 func (i *Index) VisitRecordedWaits(processIndex int, firstAccess, lastAccess uint64, visit func(RecordedWait)) error {
 	block := idleEdgeBlocks.Get().(*decodedEdgeBlock)
 	defer idleEdgeBlocks.Put(block)

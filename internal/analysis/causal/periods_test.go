@@ -178,8 +178,8 @@ type periodFollower struct {
 	builder *causal.PeriodBuilder
 	file    *os.File
 	// stable is the content that the builder has declared stable.
-	stable       []byte
-	restartCount int
+	stable                      []byte
+	restartCount, failoverCount int
 }
 
 func (f *periodFollower) restart() {
@@ -193,6 +193,20 @@ func (f *periodFollower) restart() {
 	file := f.file
 	f.t.Cleanup(func() { _ = file.Close() })
 	f.stable = nil
+}
+
+// failOver replaces the builder with one that continues from its state.
+func (f *periodFollower) failOver(log event.Log) {
+	state, err := f.builder.SaveState()
+	if stable := f.stable; state != nil {
+		f.restart()
+		f.stable, f.failoverCount = stable, f.failoverCount+1
+		err = f.builder.RestoreState(f.t.Context(), log, state)
+		_, _ = f.file.WriteAt(stable, 0) // runBuilder compares them
+	}
+	if err != nil {
+		f.t.Fatal(err)
+	}
 }
 
 // runBuilder returns the content of the file.
@@ -235,6 +249,7 @@ func (f *periodFollower) requireBatchResult(log event.Log) bool {
 			t.Fatalf("part %d of the index is\n%+v, expected\n%+v", part, actual[part], expected[part])
 		}
 	}
+	requireSections(t, index)
 	return len(index.ListPeriods()) > 1
 }
 
@@ -264,6 +279,9 @@ func TestExtendedIndexEqualsBatchBuild(t *testing.T) {
 					if _, err := follower.runBuilder(func() error { return follower.builder.Extend(t.Context(), prefix) }); err != nil {
 						t.Fatal(err)
 					}
+					if choice < 12 {
+						follower.failOver(prefix)
+					}
 				}
 			}
 			follower.requireBatchResult(run.Log)
@@ -291,7 +309,6 @@ func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 2))
 			run, options := generateLongRun(random, 1500, nil), drawPeriodOptions(random)
-			options.OnWholeRun = func(reason error) { t.Log(reason) }
 			index, whole, processes := openIndexWithOptions(t, run.Log, options), openIndex(t, run.Log, infer.Config{}), run.ListProcesses()
 			if len(index.ListPeriods()) > 2 {
 				dividedCount++
@@ -299,6 +316,7 @@ func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 			if actual, expected := listRecordedEdges(t, index), listRecordedEdges(t, whole); !reflect.DeepEqual(actual, expected) {
 				t.Fatalf("the recorded edges are\n%+v, expected\n%+v", actual, expected)
 			}
+			requireSections(t, index)
 			order, wholeOrder := plan.NewRecordedOrder(index), plan.NewRecordedOrder(whole)
 			for range 200 {
 				position := random.Float64()
@@ -339,7 +357,7 @@ func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 	}
 }
 
-func TestLateEvidenceGivesTheIndexOfTheWholeRun(t *testing.T) {
+func TestLateEvidenceKeepsTheEarlierPeriods(t *testing.T) {
 	t.Parallel()
 	addRequest := func(run *longRun, command, reply string) {
 		run.scripts[0].SetThread(0).SendPayload(firstStoreSocket, encodeCommands(command)).ReceivePayload(firstStoreSocket, reply)
@@ -359,18 +377,29 @@ func TestLateEvidenceGivesTheIndexOfTheWholeRun(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			random, reason := rand.New(rand.NewPCG(3, 3)), error(nil)
+			random := rand.New(rand.NewPCG(3, 3))
 			run, follower := generateLongRun(random, 1000, finish), periodFollower{t: t, options: drawPeriodOptions(random)}
-			follower.options.OnWholeRun, follower.options.WindowEventCount = func(err error) { reason = err }, 0
+			follower.options.WindowEventCount = 0
 			follower.restart()
 			if !follower.requireBatchResult(run.CopyPrefix(func(bootID string) int64 { return time.Second.Nanoseconds() + getHostSkew(bootID) })) {
 				t.Fatal("the run is not divided before the evidence")
 			}
-			if follower.requireBatchResult(run.Log) || reason == nil {
-				t.Fatal("the run is still divided")
+			if !follower.requireBatchResult(run.Log) || follower.restartCount > 0 {
+				t.Fatalf("the run is not divided, or its index was started again %d times", follower.restartCount)
 			}
-			if !reflect.DeepEqual(listEdges(t, openIndexWithOptions(t, run.Log, follower.options)), listEdges(t, openIndex(t, run.Log, infer.Config{}))) {
-				t.Error("the edges differ from those of a short run")
+			divided, whole := openIndexWithOptions(t, run.Log, follower.options), openIndex(t, run.Log, infer.Config{})
+			if actual, expected := divided.ListComponents(), whole.ListComponents(); !reflect.DeepEqual(actual, expected) {
+				t.Errorf("the components are %+v, expected %+v", actual, expected)
+			}
+			confidences := map[[2]causal.AccessID]infer.Confidence{}
+			for _, edge := range listEdges(t, whole) {
+				confidences[[2]causal.AccessID{edge.From, edge.To}] = max(confidences[[2]causal.AccessID{edge.From, edge.To}],
+					edge.Confidence)
+			}
+			for _, edge := range listEdges(t, divided) {
+				if expected := confidences[[2]causal.AccessID{edge.From, edge.To}]; expected == infer.Guess && edge.Confidence > expected {
+					t.Errorf("edge %+v has a higher grade than with all evidence, where it is a guess", edge)
+				}
 			}
 		})
 	}
@@ -389,7 +418,7 @@ func TestPeriodsAreAsAccurateAsTheWholeRun(t *testing.T) {
 				truth = append(truth, request.trueRequest)
 			}
 			periods := causal.PeriodOptions{Step: 100 * time.Millisecond, Margin: 40 * time.Millisecond, MinEventCount: 1, MinRunEventCount: 1}
-			index := openIndexWithOptions(t, log, causal.Options{Periods: periods, OnWholeRun: func(reason error) { t.Error(reason) }})
+			index := openIndexWithOptions(t, log, causal.Options{Periods: periods})
 			divided, whole := scoreOpenIndex(t, log, truth, index), scoreIndex(t, log, truth)
 			t.Logf("without its %d periods: %v", len(index.ListPeriods()), whole)
 			divided.requirePrecision(t)
@@ -399,7 +428,9 @@ func TestPeriodsAreAsAccurateAsTheWholeRun(t *testing.T) {
 				}
 			}
 			requireUniqueProofs(t, index, ordered)
-			if actual, expected := divided.precision[infer.Proven].total, whole.precision[infer.Proven].total; valueCount < 10 && actual > expected {
+			// A period can exclude the initial state where the whole run cannot, because a later write restores that state.
+			if actual, expected := divided.precision[infer.Proven].total, whole.precision[infer.Proven].total; valueCount < 10 &&
+				actual > expected+expected/200 {
 				t.Errorf("%d edges are proven, and %d in the whole run: a value that another period wrote is not unique", actual, expected)
 			}
 			divided.requireRecall(t, whole.readsAndWrites.all.getPercent()-0.5)
@@ -438,7 +469,6 @@ func TestExtendedIndexOfRealScriptsEqualsBatchBuild(t *testing.T) {
 	samples, random := log.ListClockSamples(log.ListProcesses()[0].Script.BootID), rand.New(rand.NewPCG(4, 4))
 	follower, dividedCount := periodFollower{t: t}, 0
 	follower.options.Periods = causal.PeriodOptions{Step: time.Duration(400+random.IntN(400)) * time.Millisecond, Margin: time.Second, MinEventCount: 1, MinRunEventCount: 1}
-	follower.options.OnWholeRun = func(reason error) { t.Log(reason) }
 	follower.restart()
 	firstTime, lastTime := samples[0].Monotonic, samples[len(samples)-1].Monotonic
 	for now := (firstTime + lastTime) / 2; now < lastTime; now += random.Int64N((lastTime - firstTime) / 3) {

@@ -29,8 +29,9 @@ func (i *Index) ReadEdges() iter.Seq2[Edge, error] {
 type EdgeFilter struct {
 	// IsRecordedOnly leaves out the inferred edges.
 	IsRecordedOnly bool
-	// isSelectedLabel and isSelectedProcess are nil if they select all.
-	isSelectedLabel, isSelectedProcess []bool
+	// isSelectedLabel, which is indexed by period first, and isSelectedProcess are nil if they select all.
+	isSelectedLabel   [][]bool
+	isSelectedProcess []bool
 }
 
 // NewEdgeFilter selects the edges whose key isSelectedKey accepts and that have an end in one of
@@ -45,12 +46,29 @@ func (i *Index) NewEdgeFilter(isSelectedKey func(key string) bool, processIndexe
 	if isSelectedKey == nil {
 		return filter, nil
 	}
-	labels, err := i.readLabels()
-	filter.isSelectedLabel = make([]bool, len(labels))
-	for number := range labels {
-		filter.isSelectedLabel[number] = isSelectedKey(labels[number].Key)
+	filter.isSelectedLabel = make([][]bool, len(i.periods))
+	for period := range i.periods {
+		labels, err := i.periods[period].readLabels()
+		if err != nil {
+			return filter, err
+		}
+		isSelected := make([]bool, len(labels))
+		for index, label := range labels {
+			isSelected[index] = isSelectedKey(label.Key)
+		}
+		if slices.Contains(isSelected, true) {
+			filter.isSelectedLabel[period] = isSelected
+		}
 	}
-	return filter, err
+	return filter, nil
+}
+
+// selectLabels returns the argument of isSelectedIndex for the labels of a period.
+func (f *EdgeFilter) selectLabels(period uint32) (isSelected []bool, hasAny bool) {
+	if f.isSelectedLabel == nil {
+		return nil, true
+	}
+	return f.isSelectedLabel[period], f.isSelectedLabel[period] != nil
 }
 
 func isSelectedIndex(isSelected []bool, index uint32) bool {
@@ -68,7 +86,7 @@ func (i *Index) ReadEdgesTo(processIndex int, firstAccess, lastAccess uint64) it
 }
 
 // EdgeVisitor receives an edge that is valid during the call, and returns false to stop. labelNumber is
-// equal for the edges of one Channel and Key, and differs between two builds of an index.
+// equal for the edges of one Channel and Key, and differs between two calls of Open.
 type EdgeVisitor func(edge *Edge, labelNumber uint32) (bool, error)
 
 // VisitEdgesTo is a faster ReadEdgesTo for the edges that filter selects.
@@ -83,7 +101,9 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 	blocks, sorter := i.metadata.Processes[process].EdgeBlocks, edgeSorter{visit: visit}
 	limits := listLaterAccesses(blocks)
 	for blockIndex, stored := range blocks {
-		if sorter.limit = limits[blockIndex]; uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
+		isSelectedLabel, hasSelectedLabel := filter.selectLabels(i.metadata.Processes[process].BlockPeriods[blockIndex])
+		sorter.limit = limits[blockIndex]
+		if !hasSelectedLabel || uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
 			continue
 		}
 		if err := i.readEdgeBlock(process, blockIndex, block); err != nil {
@@ -92,7 +112,7 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 		for offset := range block.edges {
 			source := &block.edges[offset]
 			if uint64(source.ToAccess) < firstAccess || uint64(source.ToAccess) > lastAccess || filter.IsRecordedOnly && source.Header.GetConfidence() != infer.Recorded ||
-				!isSelectedIndex(filter.isSelectedLabel, source.Label) || !isSelectedIndex(sources, source.FromProcess) {
+				!isSelectedIndex(isSelectedLabel, source.Label) || !isSelectedIndex(sources, source.FromProcess) {
 				continue
 			}
 			if cycle := i.expandEdge(block, offset, &edge); cycle != nil {
@@ -100,7 +120,7 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 					return err
 				}
 			}
-			if isContinued, err := sorter.addEdge(&edge, source.Label); err != nil || !isContinued {
+			if isContinued, err := sorter.addEdge(&edge, block.getLabel(source).number); err != nil || !isContinued {
 				return err
 			}
 		}
@@ -133,7 +153,7 @@ func (i *Index) ListRejectingProcesses() (processIndexes []int) {
 		processIndexes = append(processIndexes, int(rejected.Cycle[0].Process))
 	}
 	for processIndex := range i.metadata.Processes {
-		if i.metadata.Processes[processIndex].HasStaleReadEdges {
+		if i.metadata.Processes[processIndex].HasRefutedEdges {
 			processIndexes = append(processIndexes, processIndex)
 		}
 	}
@@ -145,8 +165,13 @@ func (i *Index) ListRejectingProcesses() (processIndexes []int) {
 type decodedEdgeBlock struct {
 	first   indexfile.EdgeID
 	edges   []indexfile.StoredEdge
-	labels  []indexfile.Label
+	period  int
+	labels  []*numberedLabel
 	content []byte
+}
+
+func (b *decodedEdgeBlock) getLabel(edge *indexfile.StoredEdge) *numberedLabel {
+	return b.labels[min(int(edge.Label), len(b.labels)-1)]
 }
 
 var idleEdgeBlocks = sync.Pool{New: func() any { return new(decodedEdgeBlock) }}
@@ -185,24 +210,30 @@ func (i *Index) readCycle(blocks blockCache, ids []indexfile.EdgeID) ([]Edge, er
 }
 
 func (i *Index) readEdgeBlock(process uint32, blockIndex int, block *decodedEdgeBlock) (err error) {
-	if block.labels, err = i.readLabels(); err != nil {
+	block.first = indexfile.EdgeID{Process: process, Ordinal: uint32(blockIndex * indexfile.EdgesPerBlock)}
+	block.period = int(i.metadata.Processes[process].BlockPeriods[blockIndex])
+	if block.labels, err = i.periods[block.period].readLabels(); err != nil {
 		return err
 	}
-	block.first, err = indexfile.EdgeID{Process: process, Ordinal: uint32(blockIndex * indexfile.EdgesPerBlock)}, i.decodeEdgeBlock(process, blockIndex, block)
-	if periods := i.metadata.Processes[process].BlockPeriods; err == nil && len(periods) > 0 {
-		return i.periods[periods[blockIndex]].convertEdges(process, block.edges)
+	block.content, err = i.readBlock(func(root *indexfile.Metadata) indexfile.BlockLocation {
+		return root.Processes[process].EdgeBlocks[blockIndex].Location
+	}, block.content)
+	if err != nil {
+		return err
 	}
-	return err
+	block.edges = indexfile.DecodeEdges(block.edges[:0], block.content)
+	return i.periods[block.period].convertEdges(process, block.edges)
 }
 
 // expandEdge sets all of edge but its Cycle. It returns the members of that, or nil.
 func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cycle []indexfile.EdgeID) {
 	source, id := &block.edges[offset], indexfile.EdgeID{Process: block.first.Process, Ordinal: block.first.Ordinal + uint32(offset)}
-	name, cycle := block.labels[min(int(source.Label), len(block.labels)-1)], i.cycles[id]
+	name, cycle := block.getLabel(source), i.cycles[id]
+	from, to := &i.metadata.Processes[source.FromProcess], &i.metadata.Processes[id.Process]
 	*edge = Edge{
 		From: AccessID{Process: int(source.FromProcess), Number: uint64(source.FromAccess)}, To: AccessID{Process: int(id.Process), Number: uint64(source.ToAccess)},
-		FromRequest: traffic.RequestID{Process: int(source.FromProcess), Number: source.FromRequest},
-		ToRequest:   traffic.RequestID{Process: int(id.Process), Number: source.ToRequest},
+		FromRequest: traffic.RequestID{Process: int(source.FromProcess), Number: from.ResolveRequest(source.FromRequest)},
+		ToRequest:   traffic.RequestID{Process: int(id.Process), Number: to.ResolveRequest(source.ToRequest)},
 		Rule:        source.Header.GetRule(), Confidence: source.Header.GetConfidence(), Channel: name.Channel, Key: name.Key,
 		Evidence: infer.Evidence{
 			Detail: source.Detail, Basis: source.Header.GetBasis(), IsNearGap: source.Header&indexfile.EdgeNearGapFlag != 0,
@@ -211,11 +242,11 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		GateAccess: uint64(source.ToAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
 		IsTimeOrdered: source.Header&indexfile.EdgeTimeOrderedFlag != 0,
 	}
-	i.metadata.WithdrawnProofs.RegradeEdge(&edge.Confidence, &edge.Evidence, source.Label)
+	i.amendEdge(edge, block.period, name.Label)
 	if source.Header&indexfile.EdgeLateExitFlag != 0 {
 		edge.ToRequest.Number = 0
 	}
-	if moved, isMoved := i.metadata.Processes[id.Process].FindMovedGate(id.Ordinal); edge.Rule == infer.RuleStaleRead {
+	if moved, isMoved := to.FindMovedGate(id.Ordinal); source.Header.IsRefuted() {
 		edge.GateAccess, edge.IsRejected = 0, true
 	} else if isMoved {
 		edge.GateAccess = uint64(moved)

@@ -1,15 +1,12 @@
 package causal
 
 // The stores may delete a published index while a command reads it, and a large cached one is verified only as it is read.
-// An open index then builds a replacement, which has the same blocks except for their offsets and the numbers of the labels.
+// An open index then builds a replacement, whose blocks have the same meaning at other offsets.
 
 import (
-	"bytes"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 
 	"reprise/internal/analysis/causal/indexfile"
@@ -17,16 +14,9 @@ import (
 
 type replacement struct {
 	build func() (*Index, error)
-	// hasSuppliedLabels says that the original labels are lost, so that no original edge block can be used.
-	hasSuppliedLabels bool
-
-	once   sync.Once
-	err    error
-	index  *Index
-	labels []indexfile.Label
-
-	numberingOnce   sync.Once
-	originalNumbers []uint32 // of labels
+	once  sync.Once
+	err   error
+	index *Index
 }
 
 // buildReplacement returns nil if i.replacement can stand in for a block whose read has failed with readErr.
@@ -43,8 +33,6 @@ func (i *Index) buildReplacement(readErr error) error {
 			r.err = fmt.Errorf("%w, and building it again failed: %w", readErr, err)
 		} else if r.index = rebuilt; !i.metadata.HasSameBlocks(rebuilt.metadata) {
 			r.err = fmt.Errorf("%w; it has been replaced, so run the command again", readErr)
-		} else {
-			r.labels, r.err = rebuilt.decodeLabels()
 		}
 	})
 	return r.err
@@ -56,64 +44,12 @@ func (r *replacement) close() {
 	}
 }
 
-func (i *Index) decodeLabels() (labels []indexfile.Label, err error) {
-	content, err := i.file.ReadBlock(i.metadata.Labels, nil)
-	if err != nil {
-		return nil, err
-	}
-	return labels, gob.NewDecoder(bytes.NewReader(content)).Decode(&labels)
-}
+// blockLocator returns the location of one block in the index, or in its replacement.
+type blockLocator func(*indexfile.Metadata) indexfile.BlockLocation
 
-// loadLabels is called once, before any edge block is read.
-func (i *Index) loadLabels() ([]indexfile.Label, error) {
-	labels, err := i.decodeLabels()
-	if err == nil {
-		return labels, nil
-	}
-	if err := i.buildReplacement(err); err != nil {
-		return nil, err
-	}
-	i.replacement.hasSuppliedLabels = true
-	return i.replacement.labels, nil
-}
-
-// decodeEdgeBlock sets block.edges, whose label numbers index block.labels.
-func (i *Index) decodeEdgeBlock(process uint32, blockIndex int, block *decodedEdgeBlock) error {
-	decodeFrom := func(source *Index) (err error) {
-		block.content, err = source.file.ReadBlock(source.metadata.Processes[process].EdgeBlocks[blockIndex].Location, block.content)
-		block.edges = indexfile.DecodeEdges(block.edges[:0], block.content)
-		return err
-	}
-	r := &i.replacement
-	if r.hasSuppliedLabels {
-		return decodeFrom(r.index)
-	}
-	readErr := decodeFrom(i)
-	if readErr == nil {
-		return nil
-	}
-	if err := i.buildReplacement(readErr); err != nil {
-		return err
-	}
-	r.numberingOnce.Do(func() {
-		numbers := make(map[indexfile.Label]uint32, len(block.labels))
-		for number, original := range block.labels {
-			numbers[original] = uint32(number)
-		}
-		for _, rebuilt := range r.labels {
-			r.originalNumbers = append(r.originalNumbers, numbers[rebuilt])
-		}
-	})
-	err := decodeFrom(r.index)
-	for index := range block.edges {
-		block.edges[index].Label = r.originalNumbers[block.edges[index].Label]
-	}
-	return err
-}
-
-// readBlock reads a block of the order log.
-func (i *Index) readBlock(location indexfile.BlockLocation, buffer []byte) ([]byte, error) {
-	content, err := i.file.ReadBlock(location, buffer)
+// readBlock reuses buffer if it is large enough.
+func (i *Index) readBlock(locate blockLocator, buffer []byte) ([]byte, error) {
+	content, err := i.file.ReadBlock(locate(i.metadata), buffer)
 	if err == nil {
 		return content, nil
 	}
@@ -121,5 +57,21 @@ func (i *Index) readBlock(location indexfile.BlockLocation, buffer []byte) ([]by
 		return nil, err
 	}
 	rebuilt := i.replacement.index
-	return rebuilt.file.ReadBlock(rebuilt.metadata.Order[slices.Index(i.metadata.Order, location)], buffer)
+	return rebuilt.file.ReadBlock(locate(rebuilt.metadata), buffer)
+}
+
+func (i *Index) readCompressed(locate blockLocator) ([]byte, error) {
+	block, err := i.readBlock(locate, nil)
+	if err != nil {
+		return nil, err
+	}
+	return indexfile.Decompress(block)
+}
+
+func readValue[T any](i *Index, locate blockLocator) (value T, _ error) {
+	block, err := i.readBlock(locate, nil)
+	if err == nil {
+		err = indexfile.DecodeValue(block, &value)
+	}
+	return value, err
 }

@@ -255,7 +255,10 @@ func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 	const readCount, maxHeapSize = 2_000_000, 48 << 20 // the operations alone are 176 MB
 	log := generateLog(4, 4*readCount, 1, 0)
 	peak := measureHeapGrowth(func() {
-		index, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1 << 20, OnStage: func(string) { runtime.GC() }})
+		periods := causal.PeriodOptions{Step: 16 * time.Second, Margin: 100 * time.Millisecond, StepEventCount: 100_000}
+		index, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), Periods: periods, OnStage: func(string) {
+			runtime.GC()
+		}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -50,6 +50,8 @@ const (
 	findingRepeated                             // a write that an earlier period has dropped may have installed the observed value
 	findingWeakObservation                      // the observed value does not show that an overlapping write came first
 	findingZeroIsAbsent                         // digestZero also stands for an absent key, as it does for a counter
+	findingSettled                              // a Compactor has kept the operation although every edge to it is final
+	findingDistant                              // see Operation.IsDistant
 )
 
 func (a *attributes) setFinding(finding findings, isSet bool) {

@@ -143,7 +143,9 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 			if uses.first == nil {
 				uses = findValueUses(g.getOperations(current))
 			}
-			if uses.isOverwritten(earlier, observer) && !address.isFed && assumesLag {
+			isOverwritten := uses.isOverwritten(earlier, observer) ||
+				uses.isWritten[earlier.getState()] && o.context.readsDroppedValue(observer)
+			if isOverwritten && !address.isFed && assumesLag {
 				found.lacksReversion, found.staleKeys[observer.Key] = found.lacksReversion ||
 					!o.mayBeReverted(earlier, observer, &writes), true
 				if staleValue, found.staleRequests[getRequestName(observer)] = observer.Observed,

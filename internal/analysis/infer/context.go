@@ -21,10 +21,10 @@ type Context struct {
 	GetFootprint func(label uint64) *protocol.Operation
 	// GetPlacement returns what Operation.SetOtherPlacement has numbered.
 	GetPlacement func(process uint32, index int64) Placement
+	// GetKeyPast returns what earlier periods have dropped of the key with that Operation.Key. It may be nil.
+	GetKeyPast func(key uint64) *KeyPast
 	// Releases are sorted by Start.
 	Releases []Release
-	// HashesProofs makes the Detail of a proof by a unique value the HashWrittenValue of its write.
-	HashesProofs bool
 	// ListRefuted returns the assumptions that the configuration denies for a label. It may be nil, and is called concurrently.
 	ListRefuted func(label uint64) Assumptions
 
@@ -37,8 +37,8 @@ type Context struct {
 	// levelVotes and aliasScores are the sums over the parts of each divided component.
 	levelVotes  map[uint64]levelVotes
 	aliasScores map[uint64]map[familyPair]int
-	// staleMutex guards Address.HasStaleReads while the parts of a component are ordered.
-	staleMutex sync.Mutex
+	// findingsMutex guards Address.Findings and Address.HasStaleReads while the parts of a component are ordered.
+	findingsMutex sync.Mutex
 }
 
 // Address is one way of reaching a component.
@@ -65,6 +65,9 @@ type Address struct {
 	HasManyBatches bool
 	// HasStaleReads is a result: some read returned a value that had been overwritten, or the address may be a replica.
 	HasStaleReads bool
+	// Findings start as those of the earlier periods, and are a result. EarlierComponentID is their ComponentID, or 0.
+	Findings           Findings
+	EarlierComponentID uint64
 
 	// mayBeStale is true if any read through the address may observe an earlier state.
 	mayBeStale bool
@@ -99,14 +102,6 @@ func (c *Context) listRefuted(operation *Operation) Assumptions {
 }
 
 func (c *Context) getAddress(operation *Operation) *Address { return c.Addresses[operation.Address] }
-
-func (c *Context) reportStaleReads(addresses []*Address) {
-	c.staleMutex.Lock()
-	defer c.staleMutex.Unlock()
-	for _, address := range addresses {
-		address.HasStaleReads = true
-	}
-}
 
 func (c *Context) getLabel(operation *Operation) uint64 {
 	if operation.hasFlag(flagOpaque) {

@@ -7,14 +7,17 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-// The barriers order operations of different windows, but name no key. This file adds the direct edges between
+// Barriers and boundaries order the operations of different windows and periods, but name no key. This file adds the direct edges between
 // an operation and the write that it follows, if no window holds both. They rest on times alone.
 
 // HasWindows reports whether the parts are windows of time.
 func (d *Division) HasWindows() bool { return d.Parts[0].isWindow }
 
-// isDistant reports whether earlier lies before the window that emits the edges into later.
+// isDistant reports whether the search that emits the edges into later lacks earlier. d is nil for a component without windows.
 func (d *Division) isDistant(earlier, later *Operation) bool {
+	if d == nil || earlier.IsDistant() || later.IsDistant() {
+		return earlier.IsDistant() && !later.IsDistant()
+	}
 	part := sort.Search(len(d.Parts), func(part int) bool { return d.Parts[part].core.End > later.Start })
 	return d.getEffectBounds(earlier).End < d.Parts[part].extent.Start
 }
@@ -31,15 +34,20 @@ type distantLinker struct {
 	pushes map[Digest][]int32
 }
 
-// OrderAcrossWindows takes all operations of one key of a component that has windows, after ApplyReview.
+// OrderAcrossWindows takes all operations of one key of a component, after ApplyReview. division is nil unless that has windows.
 func (o *Orderer) OrderAcrossWindows(operations []Operation, division *Division) {
+	hasDistant := slices.ContainsFunc(operations, func(operation Operation) bool { return operation.IsDistant() })
+	if division == nil && !hasDistant {
+		return
+	}
 	votes := o.context.levelVotes[o.context.getAddress(&operations[0]).ComponentID]
 	for index := 0; votes != (levelVotes{}) && index < len(operations); index++ {
 		if read := &operations[index]; read.hasOperand(operandPlacementIndex) {
 			o.settlePlacement(read, votes)
 		}
 	}
-	if o.setGroup(operations); operations[0].hasFlag(flagWide) || !division.isDistant(&operations[0], &operations[len(operations)-1]) {
+	o.setGroup(operations)
+	if operations[0].hasFlag(flagWide) || !hasDistant && !division.isDistant(&operations[0], &operations[len(operations)-1]) {
 		return
 	}
 	linker := distantLinker{Orderer: o, division: division, byField: map[uint64][]int32{}, reads: map[uint64][]int32{},

@@ -117,7 +117,12 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 		return
 	}
 	found := o.reviewChanges()
-	o.context.reportStaleReads(found.stale)
+	for _, address := range found.stale {
+		o.context.addFindings(address, FindingStale)
+	}
+	if found.foreignCount > 0 {
+		o.context.addFindings(own, FindingUnknownWriter)
+	}
 	for index := 0; len(found.stale) > 0 && index < len(operations); index++ {
 		if operation := &operations[index]; slices.Contains(found.stale, o.context.getAddress(operation)) {
 			operation.markStale()

@@ -61,7 +61,7 @@ func (o *Orderer) matchMessages() {
 			}
 		case hasUnknownProducer && !isBefore(producer, operation) && o.mayHaveEarlierProducer(operation):
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
-		case hasUnknownProducer || operation.hasFinding(findingContested):
+		case hasUnknownProducer || operation.hasFinding(findingContested|findingRepeated):
 			graded.confidence = Likely
 		}
 		o.addEdge(producer, operation, graded)

@@ -122,7 +122,7 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	edge.attachChecks(from, to)
 	switch edge.Basis {
 	case BasisUniqueValue:
-		if o.context.HashesProofs && edge.Confidence == Proven {
+		if edge.Confidence == Proven { // a later period may write the value again
 			edge.Detail, _ = from.HashWrittenValue()
 		}
 	case BasisToken, BasisClosing:

@@ -45,6 +45,9 @@ func NewSurvey(context *Context) *Survey {
 	s.addressCounts = map[string]int{}
 	for _, address := range context.Addresses {
 		s.addressCounts[address.Protocol]++
+		if address.EarlierComponentID != 0 && address.EarlierComponentID != address.ComponentID {
+			s.mergeComponents(address.ComponentID, address.EarlierComponentID)
+		}
 	}
 	for _, same := range groupBy(s.context.Addresses,
 		func(address *Address) [2]string { return [2]string{address.Protocol, address.Server.ID} }) {
@@ -272,15 +275,23 @@ func (s *Survey) selectModel(componentID uint64) effectModel {
 // Apply makes the rules follow the findings. An address of a component that accepted no write, while
 // another did, may be a replica. OrderComponent finds the stale addresses and unknown writers of a coupled component by itself.
 func (s *Survey) Apply(isCoupled func(componentID uint64) bool) {
-	hasWrites := map[uint64]bool{}
+	hasWrites, earlierFindings := map[uint64]bool{}, map[uint64]Findings{}
 	for _, address := range s.context.Addresses {
+		earlierFindings[address.ComponentID] |= address.Findings
 		hasWrites[address.ComponentID] = hasWrites[address.ComponentID] || address.HasWrites
 	}
 	s.context.contested, s.context.hasFindings = s.contested, len(s.contested) > 0
 	for _, address := range s.context.Addresses {
 		mayBeReplica := !address.HasWrites && hasWrites[address.ComponentID] && address.Protocol != "" && !address.isDevice()
-		address.mayBeStale = address.Server.IsReplica || mayBeReplica || s.stale[address] && !isCoupled(address.ComponentID)
-		address.hasUnknownWriter = s.hasUnknownWriter[address.ComponentID] && !isCoupled(address.ComponentID)
+		if s.stale[address] && !isCoupled(address.ComponentID) {
+			address.Findings |= FindingStale
+		}
+		if s.hasUnknownWriter[address.ComponentID] && !isCoupled(address.ComponentID) {
+			address.Findings |= FindingUnknownWriter
+		}
+		address.Findings |= earlierFindings[address.ComponentID] & FindingUnknownWriter
+		address.mayBeStale = address.Server.IsReplica || mayBeReplica || address.Findings&FindingStale != 0
+		address.hasUnknownWriter = address.Findings&FindingUnknownWriter != 0
 		address.HasStaleReads, address.model = address.mayBeStale, s.selectModel(address.ComponentID)
 		s.context.hasFindings = s.context.hasFindings || address.mayBeStale || address.model != effectModel{}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/infer"
-	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -43,12 +42,6 @@ func (t hostTable) hashPeer(script *event.Script, peer descriptor.Address) uint6
 
 type callbackMatcher struct{}
 
-// callbackEvidence has the sends of the current step, and those that earlier steps have retained. Their process is not set.
-type callbackEvidence struct {
-	peerSends     spill.List[peerTransfer]
-	retainedSends []peerTransfer
-}
-
 // Scan implements Matcher.
 func (callbackMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access) error {
 	s.addPeerSend(scanned)
@@ -64,25 +57,14 @@ func (callbackMatcher) Match(_ context.Context, p *Pass) error {
 	return nil
 }
 
-// Retain implements Matcher.
-func (callbackMatcher) Retain(s *Scanner) {
-	s.retainedSends = s.peerSends.MoveRecords(s.Store, s.retainedSends)
-}
-
-// Load implements Matcher. Most passes have no callback, so the sends are not copied.
-func (callbackMatcher) Load(p *Pass) {
-	for index, retained := range p.allRetained() {
-		p.scans[index].retainedSends = retained.retainedSends
-	}
-}
+// Load implements Matcher. A send gets its process when it is read.
+func (callbackMatcher) Load(*Pass) {}
 
 // Carry implements Matcher. Times decide these edges, so one from a settled send is implied.
-func (callbackMatcher) Carry(p *Pass) int {
+func (callbackMatcher) Carry(p *Pass) {
 	for index, retained := range p.allRetained() {
-		isSettled := func(send peerTransfer) bool { return send.time < p.settledTimes[index] }
-		retained.retainedSends = slices.Clone(slices.DeleteFunc(retained.retainedSends, isSettled))
+		retained.peerSends = deleteRecords(retained.peerSends, func(send peerTransfer) bool { return send.time < p.settledTimes[index] })
 	}
-	return 0
 }
 
 // addPeerSend takes any access.
@@ -97,7 +79,7 @@ func (s *Scanner) addPeerSend(made *access.Access) {
 	if peer.IP.Addr() != s.lastPeer {
 		s.lastPeer, s.lastPeerKey = peer.IP.Addr(), s.hosts.hashPeer(s.script, peer)
 	}
-	s.peerSends.Append(s.Store, peerTransfer{s.lastPeerKey, accessTime{time: made.Entry.Time, access: uint32(made.GetNumber())}})
+	s.peerSends = append(s.peerSends, peerTransfer{s.lastPeerKey, accessTime{time: made.Entry.Time, access: uint32(made.GetNumber())}})
 }
 
 // collectCallbacks takes the accepted connections that no recorded process made.
@@ -141,17 +123,11 @@ func (p *Pass) matchCallbacks(worker int) {
 	}
 	p.callbacks = nil
 	for process := 0; process < len(p.scans) && len(byPeer) > 0; process++ {
-		addSend := func(send peerTransfer) {
+		for _, send := range p.scans[process].peerSends {
 			if byPeer[send.peerKey] != nil {
 				send.process = uint32(process)
 				addTransfer(send, true)
 			}
-		}
-		for send := range p.scans[process].peerSends.All(p.Store) {
-			addSend(*send)
-		}
-		for _, send := range p.scans[process].retainedSends {
-			addSend(send)
 		}
 	}
 	for _, transfers := range byPeer {

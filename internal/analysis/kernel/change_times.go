@@ -31,7 +31,7 @@ func (s *Scanner) addChangeTimeSignal(request *traffic.Request, source *protocol
 		made := accessTime{time: instant, access: uint32(request.GetAccess())}
 		signal := s.newSignal(s.hashStatusOfPath(source.Key), made, uint32(duration/changeTimeUnit), kind)
 		signal.isAbsent = source.Kind == protocol.KindDelete
-		s.fileSignals.Append(s.Store, signal)
+		s.fileSignals = append(s.fileSignals, signal)
 	}
 	switch use := &request.File; {
 	case use.StatusAge > 0 && use.StatusAge/changeTimeUnit <= math.MaxUint32:

@@ -1,20 +1,20 @@
 package kernel
 
 import (
+	"iter"
 	"net/netip"
 	"slices"
 
-	"reprise/internal/base/spill"
 	"reprise/internal/model/descriptor"
 )
 
 // A script that connects for each request closes millions of sockets, most of them to hidden components. The scan
-// spills all but the first to each address, and only those that a recorded server may have accepted are loaded again.
+// packs all but the first to each address, and only those that a recorded server may have accepted are loaded again.
 
 // closedClients is that part of a processScan.
 type closedClients struct {
-	records   spill.List[closedClient]
-	transfers spill.List[transfer]
+	records   []closedClient
+	transfers []transfer
 	// templates are the descriptions without their ID and local port. templateIndexes is the inverse.
 	templates       []descriptor.Description
 	templateIndexes map[descriptor.Description]uint32
@@ -31,11 +31,11 @@ type closedClient struct {
 	isConnectPending, isReadShutdown          bool
 }
 
-// spillClient takes an endpoint that has just been released. A scan in periods drops such endpoints by itself.
-func (s *Scanner) spillClient(client *endpoint) {
+// packClient takes an endpoint that has just been released.
+func (s *Scanner) packClient(client *endpoint) {
 	const minEndpointCount = 16 // so that a short process needs no further memory
 	template, closed := *client.description, s.closedClients
-	if s.source.IsRetained || closed == nil && len(s.endpoints) < minEndpointCount || client.opening.access == 0 || client.lastReceiveTime == 0 ||
+	if closed == nil && len(s.endpoints) < minEndpointCount || client.opening.access == 0 || client.lastReceiveTime == 0 ||
 		template.IsAccepted || template.IsReceived || template.ID != (descriptor.ID{Access: template.ID.Access, Process: int32(s.process)}) || client.isPassed || client.rightsMessages != nil {
 		return
 	}
@@ -49,22 +49,19 @@ func (s *Scanner) spillClient(client *endpoint) {
 		closed.templateIndexes[template], closed.templates = uint32(len(closed.templates)), append(closed.templates, template)
 		return
 	}
-	closed.records.Append(s.Store, closedClient{
+	closed.records = append(closed.records, closedClient{
 		opening: client.opening, connecting: client.connecting, release: client.release, failure: client.failure, creationAccess: client.description.ID.Access,
 		firstUseTime: client.firstUseTime, lastReceiveTime: client.lastReceiveTime, abortTime: client.abortTime, sentCount: client.sentCount, receivedCount: client.receivedCount,
-		templateIndex: templateIndex, transferCount: uint32(client.transfers.GetCount()), requestHash: client.requestHash,
+		templateIndex: templateIndex, transferCount: uint32(len(client.transfers)), requestHash: client.requestHash,
 		localPort: client.description.Local.IP.Port(), isConnectPending: client.isConnectPending, isReadShutdown: client.isReadShutdown,
 	})
-	for made := range client.transfers.All(s.Store) {
-		closed.transfers.Append(s.Store, *made)
-	}
+	closed.transfers = append(closed.transfers, client.transfers...)
 	for index, other := range slices.Backward(s.endpoints) {
 		if other == client {
 			s.endpoints = slices.Delete(s.endpoints, index, index+1)
 			break
 		}
 	}
-	client.transfers = spill.List[transfer]{}
 }
 
 // loadClosedClients adds those to sides that another process shares, or whose port or first request a recorded server has.
@@ -77,34 +74,52 @@ func (p *Pass) loadClosedClients(sides map[descriptor.ID]side) {
 			}
 		}
 	}
-	for process := range p.scans {
-		closed, offset := p.scans[process].closedClients, 0
-		if closed == nil {
-			continue
-		}
-		for record := range closed.records.All(p.Store) {
-			description := closed.templates[record.templateIndex]
+	p.isRestored = map[*closedClient]bool{}
+	for process, scan := range p.scans {
+		for record, transfers := range scan.closedClients.allRecords() {
+			description := scan.closedClients.templates[record.templateIndex]
 			description.ID.Access, description.Local.IP = record.creationAccess, netip.AddrPortFrom(description.Local.IP.Addr(), record.localPort)
 			if id := description.ID; isServedPort[description.Remote.IP.Port()] || isServedRequest[record.requestHash] || sides[id] != nil {
-				transfers := make([]transfer, record.transferCount)
-				closed.transfers.CopyRecords(p.Store, transfers, offset) // the store keeps an error
-				sides[id] = slices.Insert(sides[id], 0, p.restoreClient(record, new(description), transfers))
+				p.isRestored[record] = true
+				sides[id] = slices.Insert(sides[id], 0, p.copyEndpoint(record.restoreClient(new(description), transfers), uint32(process)))
 			}
-			offset += int(record.transferCount)
 		}
-		p.scans[process].closedClients = nil
 	}
 }
 
-func (p *Pass) restoreClient(record *closedClient, description *descriptor.Description, transfers []transfer) *endpoint {
-	client := &endpoint{
-		process: uint32(description.ID.Process), description: description, opening: record.opening, connecting: record.connecting, release: record.release, failure: record.failure,
-		firstUseTime: record.firstUseTime, lastReceiveTime: record.lastReceiveTime, abortTime: record.abortTime, sentCount: record.sentCount, receivedCount: record.receivedCount,
-		requestHash: record.requestHash, isConnectPending: record.isConnectPending, isReadShutdown: record.isReadShutdown,
+// allRecords iterates over the records and their transfers. c may be nil.
+func (c *closedClients) allRecords() iter.Seq2[*closedClient, []transfer] {
+	return func(yield func(*closedClient, []transfer) bool) {
+		for index, offset := 0, uint32(0); c != nil && index < len(c.records); index++ {
+			record := &c.records[index]
+			if !yield(record, c.transfers[offset:][:record.transferCount]) {
+				return
+			}
+			offset += record.transferCount
+		}
 	}
-	for _, made := range transfers {
-		client.transfers.Append(p.Store, made)
+}
+
+func (c *closedClient) restoreClient(description *descriptor.Description, transfers []transfer) *endpoint {
+	return &endpoint{
+		description: description, transfers: slices.Clone(transfers), opening: c.opening, connecting: c.connecting, release: c.release,
+		failure: c.failure, firstUseTime: c.firstUseTime, lastReceiveTime: c.lastReceiveTime, abortTime: c.abortTime,
+		sentCount:     c.sentCount,
+		receivedCount: c.receivedCount, requestHash: c.requestHash, isConnectPending: c.isConnectPending, isReadShutdown: c.isReadShutdown,
 	}
-	client.transfers.Flush(p.Store)
-	return client
+}
+
+// carryClosedClients drops those that are settled, and those that the pass has made endpoints again.
+func (s *processScan) carryClosedClients(p *Pass, process uint32) {
+	var kept closedClients
+	for record, transfers := range s.closedClients.allRecords() {
+		if !p.isRestored[record] && record.release.time >= p.settledTimes[process] {
+			kept.records, kept.transfers = append(kept.records, *record), append(kept.transfers, transfers...)
+		}
+	}
+	if s.scanner == nil && kept.records == nil {
+		s.closedClients = nil
+	} else if s.closedClients != nil {
+		s.closedClients.records, s.closedClients.transfers = kept.records, kept.transfers
+	}
 }

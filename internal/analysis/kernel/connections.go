@@ -68,14 +68,13 @@ func (streamMatcher) Match(ctx context.Context, p *Pass) error {
 	p.mergeReceivedSides(sides, map[descriptor.ID]descriptor.ID{}, originals)
 	p.matchFIFOOpens(0, sides)
 	connections := slices.Concat(p.pairLocalSides(sides), p.pairSockets(sides), p.pairTerminals(sides))
-	if p.state.isRetained {
-		p.connections = connections
-	}
+	p.connections = connections
 	p.matchReceivedMessageSockets(0, sides, connections, originals)
 	p.collectListeners()
 	p.addUnrecordedServers(sides, connections)
 	p.collectCallbacks(p.matchProxiedConnections(0, sides, connections))
 	p.matchListeners(0, sides, connections)
+	p.matchPendingAccepts(0, sides, connections)
 	// Several processes that accept from one socket can each see it ready for another's connection.
 	acceptors := map[descriptor.ID]uint32{}
 	isShared := map[descriptor.ID]bool{}
@@ -189,7 +188,7 @@ func (p *Pass) pairLocalSides(sides map[descriptor.ID]side) []connection {
 		for _, user := range users {
 			isWriter := user.description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY || user.description.Stream >= descriptor.Stdout
 			isReader := !isWriter && user.description.ID.Access != 0
-			for made := range user.transfers.All(p.Store) {
+			for _, made := range user.transfers {
 				if isWriter, isReader = isWriter || made.kind == transferSend, isReader || made.kind == transferReceive || made.kind == transferEOF; isReader {
 					break
 				}
@@ -446,3 +445,5 @@ func (p *Pass) matchConnection(worker int, paired *connection, isSharedListener 
 	p.matchFailures(worker, paired.client, paired.server, edge)
 	p.matchFailures(worker, paired.server, paired.client, edge)
 }
+
+func (c *connection) isPaired() bool { return len(c.client) > 0 && len(c.server) > 0 }

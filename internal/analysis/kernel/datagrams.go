@@ -53,6 +53,8 @@ type datagram struct {
 	queueKey, microseconds                           uint32
 	followsFullBuffer, followsSlowPoll, isUnfinished bool
 	isFinalPoll                                      bool
+	// isDropped is set only during Carry.
+	isDropped bool
 }
 
 type messageMatcher struct{}
@@ -81,46 +83,12 @@ func (messageMatcher) ScanInput(s *Scanner, input *event.Event) {
 	}
 }
 
-// Retain implements Matcher. The records are partitioned by key and not by process, so State.Retain takes them.
-func (messageMatcher) Retain(*Scanner) {}
-
-// Load implements Matcher.
-func (messageMatcher) Load(p *Pass) {
-	indexes := make([]uint32, len(p.state.scans))
-	for index, scanIndex := range p.ScanIndexes {
-		indexes[scanIndex] = uint32(index)
-	}
-	p.datagrams = p.newDatagrams()
-	for _, message := range p.state.retainedDatagrams {
-		message.process = indexes[message.process]
-		p.datagrams.Append(0, uint32(message.key), &message)
-	}
-	p.datagrams.Flush(0)
-}
-
-// Carry implements Matcher. It keeps nearly everything, since equal messages are paired by counting from the first.
-func (messageMatcher) Carry(p *Pass) (repeatedCount int) {
-	settledTimes := make([]int64, len(p.state.scans))
-	for index, scanIndex := range p.ScanIndexes {
-		settledTimes[scanIndex] = p.settledTimes[index]
-	}
-	p.state.retainedDatagrams = slices.DeleteFunc(p.state.retainedDatagrams, func(message datagram) bool {
-		if !message.isToUnknownHost {
-			repeatedCount++
-		}
-		return message.isToUnknownHost && message.time < settledTimes[message.process]
-	})
-	return repeatedCount
-}
-
 func (p *Pass) allDatagrams() iter.Seq[*datagram] {
 	return func(yield func(*datagram) bool) {
-		for partition := range p.datagrams.GetPartitionCount() {
-			for batch := range p.datagrams.AllBatches(partition, 0, 1) {
-				for index := range batch {
-					if !batch[index].isToUnknownHost && !yield(&batch[index]) {
-						return
-					}
+		for _, messages := range p.datagrams {
+			for index := range messages {
+				if !messages[index].isToUnknownHost && !yield(&messages[index]) {
+					return
 				}
 			}
 		}
@@ -177,7 +145,7 @@ func (s *Scanner) addMessages(made *access.Access, messages []access.Message, ad
 		if record.isFinalPoll = added.kind == transferReady; record.isFinalPoll {
 			record.key++ // so that it matches no empty datagram
 		}
-		s.datagrams.Append(s.Worker, uint32(record.key), &record)
+		s.datagrams = append(s.datagrams, record)
 		ready = accessTime{}
 	}
 }
@@ -235,7 +203,7 @@ func (s *Scanner) addQueueMessage(made *access.Access) {
 			break
 		}
 	}
-	s.datagrams.Append(s.Worker, uint32(record.key), &record)
+	s.datagrams = append(s.datagrams, record)
 }
 
 // isBroadcast reports whether destination is a multicast address, or the last address of some network that has the host.
@@ -293,8 +261,7 @@ func nameSocketChannel(server descriptor.Address) string {
 // matchDatagrams links each received message to a send of the same content to the same port.
 // onUnmatched receives the messages whose content was only sent or only received.
 func (p *Pass) matchDatagrams(worker, partition int, onUnmatched func(*datagram)) {
-	messages := p.datagrams.CopyPartition(partition, make([]datagram, p.datagrams.GetCount(partition)))
-	p.datagrams.Discard(partition)
+	messages := p.datagrams[partition]
 	slices.SortFunc(messages, func(first, second datagram) int {
 		return cmp.Or(cmp.Compare(first.key, second.key), cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process),
 			cmp.Compare(first.access, second.access), cmp.Compare(first.amount, second.amount))

@@ -46,7 +46,7 @@ func (s *Scanner) AddFileOperation(request *traffic.Request, source *protocol.Op
 	case use.MayCreate || use.ChangesNames:
 		change := s.newNamedSignal(string(source.Key), signalNameChange, request.Send.Last.Time, request.GetAccess())
 		change.isAbsent = source.Kind == protocol.KindDelete
-		s.fileSignals.Append(s.Store, change)
+		s.fileSignals = append(s.fileSignals, change)
 		if old := &request.Operations[0]; old != source { // a rename
 			addSignal(old.Key, signalOldName, request.Send.Last.Time)
 			addSignal(source.Key, signalNewName, request.Send.Last.Time)
@@ -59,7 +59,7 @@ func (p *Pass) listRenamedKeys(hasTarget map[uint64]bool) map[[2]uint64][2]uint6
 	newKeys := map[[2]uint64][2]uint64{}
 	for process := 0; process < len(p.scans) && len(hasTarget) > 0; process++ {
 		var oldKey [2]uint64
-		for signal := range p.scans[process].fileSignals.All(p.Store) {
+		for _, signal := range p.scans[process].fileSignals {
 			if key := [2]uint64{signal.key, uint64(signal.pathHash)}; signal.kind == signalOldName {
 				oldKey = key
 			} else if signal.kind == signalNewName && hasTarget[signal.key] && key != oldKey {
@@ -120,7 +120,7 @@ func (p *Pass) matchSignalsOfName(worker int, signals []fileSignal) {
 func (p *Pass) listNameChangeTimes() map[uint64][]int64 {
 	byKey := map[uint64][]int64{}
 	for process := range p.scans {
-		for signal := range p.scans[process].fileSignals.All(p.Store) {
+		for _, signal := range p.scans[process].fileSignals {
 			if signal.kind == signalNameChange {
 				byKey[signal.key] = append(byKey[signal.key], signal.time)
 			}

@@ -13,7 +13,6 @@ import (
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
-	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -108,12 +107,6 @@ func listOutputFiles(processes []event.Process) map[uint64]bool {
 
 type fileMatcher struct{}
 
-// fileEvidence has the signals of the current step, and those that earlier steps have retained.
-type fileEvidence struct {
-	fileSignals     spill.List[fileSignal]
-	retainedSignals []fileSignal
-}
-
 // fileScanner is the part of a Scanner that follows files.
 type fileScanner struct {
 	hasRecordLock map[uint64]bool // by inode
@@ -145,28 +138,16 @@ func (fileMatcher) Match(_ context.Context, p *Pass) error {
 	return nil
 }
 
-// Retain implements Matcher.
-func (fileMatcher) Retain(s *Scanner) {
-	s.retainedSignals = s.fileSignals.MoveRecords(s.Store, s.retainedSignals)
-}
-
-// Load implements Matcher.
-func (fileMatcher) Load(p *Pass) {
-	for index, retained := range p.allRetained() {
-		for _, signal := range retained.retainedSignals {
-			p.scans[index].fileSignals.Append(p.Store, signal)
-		}
-		p.scans[index].fileSignals.Flush(p.Store)
-	}
-}
+// Load implements Matcher. A signal gets its process when it is read.
+func (fileMatcher) Load(*Pass) {}
 
 // Carry implements Matcher. Times decide all of these edges, so one from a settled signal is implied.
-func (fileMatcher) Carry(p *Pass) int {
+func (fileMatcher) Carry(p *Pass) {
 	for index, retained := range p.allRetained() {
-		isSettled := func(signal fileSignal) bool { return signal.time < p.settledTimes[index] }
-		retained.retainedSignals = slices.Clone(slices.DeleteFunc(retained.retainedSignals, isSettled))
+		retained.fileSignals = deleteRecords(retained.fileSignals, func(signal fileSignal) bool {
+			return signal.time < p.settledTimes[index]
+		})
 	}
-	return 0
 }
 
 func (s *Scanner) releaseFile(description *descriptor.Description, lastEntry *event.Event) {
@@ -218,7 +199,7 @@ func (s *Scanner) addFileSignal(description *descriptor.Description, kind fileSi
 	} else if !s.isOutputFile[key] {
 		return
 	}
-	s.fileSignals.Append(s.Store, s.newSignal(key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind))
+	s.fileSignals = append(s.fileSignals, s.newSignal(key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind))
 }
 
 // addAbandonedLocks notes the locks of a process that ends without an exit.
@@ -231,7 +212,7 @@ func (s *Scanner) addAbandonedLocks() {
 }
 
 func (s *Scanner) addNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) {
-	s.fileSignals.Append(s.Store, s.newNamedSignal(name, kind, instant, accessNumber))
+	s.fileSignals = append(s.fileSignals, s.newNamedSignal(name, kind, instant, accessNumber))
 }
 
 func (s *Scanner) newNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) fileSignal {
@@ -244,7 +225,7 @@ func (s *Scanner) newNamedSignal(name string, kind fileSignalKind, instant int64
 
 // addAddressSignal takes the state of the address that a change makes, or that a bind finds. Scripts bind one as a lock.
 func (s *Scanner) addAddressSignal(addressKey uint64, state protocol.State, kind fileSignalKind, instant int64, accessNumber uint64) {
-	s.fileSignals.Append(s.Store, s.newSignal(addressKey+uint64(state), accessTime{time: instant, access: uint32(accessNumber)}, uint32(state), kind))
+	s.fileSignals = append(s.fileSignals, s.newSignal(addressKey+uint64(state), accessTime{time: instant, access: uint32(accessNumber)}, uint32(state), kind))
 }
 
 func (s *Scanner) addBindSignals(bound *endpoint, made *access.Access) {
@@ -280,7 +261,7 @@ func (p *Pass) matchFileSignals(worker int) {
 	changeTimes := p.listNameChangeTimes()
 	hasSource, hasTarget, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
 	for process := range p.scans {
-		for signal := range p.scans[process].fileSignals.All(p.Store) {
+		for _, signal := range p.scans[process].fileSignals {
 			switch {
 			case signal.kind >= signalOldName || signal.kind == signalLookup && changeTimes[signal.key] == nil:
 			case !signal.isSource():
@@ -293,7 +274,7 @@ func (p *Pass) matchFileSignals(worker int) {
 	newKeys := p.listRenamedKeys(hasTarget)
 	for process := 0; process < len(p.scans) && len(hasTarget) > 0; process++ {
 		followedCounts := map[[2]uint64]int{} // of changeTimes, by key and pathHash
-		for signal := range p.scans[process].fileSignals.All(p.Store) {
+		for _, signal := range p.scans[process].fileSignals {
 			if name := [2]uint64{signal.key, uint64(signal.pathHash)}; signal.kind == signalLookup {
 				count, _ := slices.BinarySearch(changeTimes[signal.key], signal.time+1)
 				if count == followedCounts[name] {

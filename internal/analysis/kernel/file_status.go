@@ -25,7 +25,7 @@ func (s *Scanner) hashStatusOfPath(path []byte) uint64 {
 }
 
 func (s *Scanner) addStatusSignal(key uint64, kind fileSignalKind, instant int64, accessNumber uint64) {
-	s.fileSignals.Append(s.Store, s.newSignal(key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind))
+	s.fileSignals = append(s.fileSignals, s.newSignal(key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind))
 }
 
 // addStatusSignals takes an operation of a request to the file system.
@@ -45,7 +45,7 @@ func (s *Scanner) addStatusSignals(request *traffic.Request, source *protocol.Op
 func (p *Pass) allSignals(firstKind, lastKind fileSignalKind) iter.Seq[fileSignal] {
 	return func(yield func(fileSignal) bool) {
 		for process := range p.scans {
-			for stored := range p.scans[process].fileSignals.All(p.Store) {
+			for _, stored := range p.scans[process].fileSignals {
 				signal := fileSignal{stored.key, accessTime{stored.time, uint32(process), stored.access}, stored.pathHash, stored.kind, stored.isCheck, stored.isAbsent}
 				if firstKind <= signal.kind && signal.kind <= lastKind && !yield(signal) {
 					return

@@ -125,7 +125,7 @@ func (s *Scanner) addLookupSignal(signal fileSignal, instant int64, accessNumber
 	if signal.kind == signalIntervalCheck {
 		added.pathHash, added.isAbsent = uint32(min((instant-signal.time)/changeTimeUnit, math.MaxUint32)), signal.isAbsent
 	}
-	s.fileSignals.Append(s.Store, added)
+	s.fileSignals = append(s.fileSignals, added)
 }
 
 // notePermission makes a denial follow the last change of the status of each directory of name, and a new result the changes since the previous one.

@@ -29,12 +29,10 @@ type Matcher interface {
 	// Match adds the edges that the evidence of the pass implies.
 	Match(ctx context.Context, p *Pass) error
 
-	// Retain moves the evidence that a step has found of one process out of the step's store.
-	Retain(s *Scanner)
-	// Load gives the pass a copy of the retained evidence, with the pass's process indexes.
+	// Load completes the pass's shallow copy of the evidence, and gives it the pass's process indexes.
 	Load(p *Pass)
-	// Carry drops the retained evidence that the pass has settled, and returns the number of records that each later pass must match again.
-	Carry(p *Pass) (repeatedCount int)
+	// Carry drops the retained evidence that the pass has settled. What remains does not grow with the length of the run.
+	Carry(p *Pass)
 }
 
 // matchers is ordered: processMatcher finds the fatal kills that the edges of the others imply, and

@@ -29,7 +29,7 @@ func (s *Scanner) addNetworkSignals(request *traffic.Request, source *protocol.O
 		if inode == 0 {
 			signal.pathHash = hashName(string(source.Key))
 		}
-		s.fileSignals.Append(s.Store, signal)
+		s.fileSignals = append(s.fileSignals, signal)
 	}
 	if use.Inode != 0 && use.Device != 0 && unix.Major(use.Device) == 0 {
 		addSignal(use.Inode, source.Kind == protocol.KindWrite || source.Kind == protocol.KindUnlock)

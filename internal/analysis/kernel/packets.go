@@ -54,7 +54,7 @@ func (s *Scanner) addPacketSignal(made *access.Access) {
 	s.hasSentPacket = true
 	exit := accessTime{time: made.Exit.Time, access: uint32(made.GetNumber())}
 	for _, inode := range network.ListInodes(s.script) {
-		s.fileSignals.Append(s.Store, s.newSignal(xxhash.Sum64String(s.script.BootID), exit, inode, signalPacket))
+		s.fileSignals = append(s.fileSignals, s.newSignal(xxhash.Sum64String(s.script.BootID), exit, inode, signalPacket))
 	}
 }
 
@@ -62,7 +62,7 @@ func (s *Scanner) addPacketSignal(made *access.Access) {
 func (s *Scanner) addTableSignal(request *traffic.Request, source *protocol.Operation) {
 	if request.File.ChangesPackets && source.Kind.IsMutation() {
 		entry := accessTime{time: request.Send.Last.Time, access: uint32(request.GetAccess())}
-		s.fileSignals.Append(s.Store, s.newSignal(xxhash.Sum64(source.Key), entry, traffic.ParseTableNamespace(source.Key), signalTableChange))
+		s.fileSignals = append(s.fileSignals, s.newSignal(xxhash.Sum64(source.Key), entry, traffic.ParseTableNamespace(source.Key), signalTableChange))
 	}
 }
 

@@ -5,15 +5,15 @@ import (
 	"iter"
 
 	"reprise/internal/analysis/infer"
-	"reprise/internal/analysis/traffic"
-	"reprise/internal/base/spill"
 )
 
 // PassOptions describe the graph to which a Pass adds edges.
 type PassOptions struct {
 	Stage
-	// ScanIndexes has, for each of Processes, its index in the steps. It is needed only after State.Retain.
+	// ScanIndexes has, for each of Processes, its index in the steps. They include those of State.MarkNeeded, and their ancestors.
 	ScanIndexes []uint32
+	// PartitionCount is the number of tasks among which the datagrams are divided.
+	PartitionCount int
 	// Clocks is indexed by event.Script.BootID.
 	Clocks map[string]*infer.HostClock
 	// EndTime is the common time up to which every process has been scanned, or infer.NoEnd.
@@ -27,19 +27,22 @@ type PassOptions struct {
 	PrecedesGraph func(process, accessNumber uint32) bool
 }
 
-// Pass is one matching of all evidence. After State.Retain it works on a copy, and only Carry changes that evidence.
+// Pass is one matching of all evidence. It works on a copy, and only Carry changes the State.
 type Pass struct {
 	PassOptions
 	state     *State
 	scans     []*processScan
 	hosts     hostTable
-	datagrams *spill.Partitions[datagram]
+	datagrams [][]datagram // by partition
 	// deaths is indexed by process.
-	deaths    map[uint32]*death
-	listeners map[traffic.Endpoint]bool
-	// endpoints maps the copies of the endpoints to their originals, and connections pairs the copies.
-	endpoints   map[*endpoint]*keptEndpoint
+	deaths     map[uint32]*death
+	deliveries []delivery
+	servers    serverTable
+	// endpoints are the copies of the endpoints, which connections pairs.
+	endpoints   []*endpoint
 	connections []connection
+	// isRestored has the closed clients that are among them.
+	isRestored map[*closedClient]bool
 	// callbacks are the receives that the other matchers found no recorded sender for.
 	callbacks []peerTransfer
 	// settledTimes is the argument of Carry.
@@ -48,18 +51,12 @@ type Pass struct {
 
 // Match adds the edges of all evidence so far.
 func (s *State) Match(ctx context.Context, options PassOptions) (*Pass, error) {
-	p := &Pass{PassOptions: options, state: s, scans: s.scans, hosts: newHostTable(options.Processes), datagrams: s.datagrams}
-	if s.isRetained {
-		p.loadEvidence()
-	}
-	defer p.datagrams.Free()
+	p := &Pass{PassOptions: options, state: s, hosts: newHostTable(options.Processes), servers: s.servers.clone()}
+	p.loadEvidence()
 	for _, matcher := range &matchers {
 		if err := matcher.Match(ctx, p); err != nil {
 			return nil, err
 		}
-	}
-	if !s.isRetained { // the later stages need the memory
-		s.scans, p.scans = nil, nil
 	}
 	return p, nil
 }
@@ -67,7 +64,7 @@ func (s *State) Match(ctx context.Context, options PassOptions) (*Pass, error) {
 func (p *Pass) loadEvidence() {
 	p.scans = make([]*processScan, len(p.Processes))
 	for index, retained := range p.allRetained() {
-		p.scans[index] = &processScan{span: retained.span, lastEntry: retained.lastEntry}
+		p.scans[index] = new(*retained)
 		p.scans[index].lastEntry.process = index
 	}
 	for _, matcher := range &matchers {
@@ -87,11 +84,10 @@ func (p *Pass) allRetained() iter.Seq2[uint32, *processScan] {
 }
 
 // Carry drops the evidence that no later pass needs. settledTimes has, for each process, the time of its host before
-// which every edge is final. It returns the largest number of records of one kind that each later pass must match again.
-func (p *Pass) Carry(settledTimes []int64) (repeatedCount int) {
-	p.settledTimes = settledTimes
+// which every edge is final.
+func (p *Pass) Carry(settledTimes []int64) {
+	p.settledTimes, p.state.servers = settledTimes, p.servers
 	for _, matcher := range &matchers {
-		repeatedCount = max(repeatedCount, matcher.Carry(p))
+		matcher.Carry(p)
 	}
-	return repeatedCount
 }

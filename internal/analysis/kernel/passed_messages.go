@@ -24,7 +24,7 @@ func (p *Pass) appendTransfers(queue messageQueue, users side, isSend bool) mess
 		if user.description.IsReceived {
 			signal.pathHash = 1
 		}
-		for made := range user.transfers.All(p.Store) {
+		for _, made := range user.transfers {
 			if signal.accessTime = (accessTime{made.time, user.process, made.access}); isSend && made.kind == transferSend {
 				signal.kind = signalWrite
 				queue = append(queue, signal)

@@ -109,26 +109,6 @@ func (processMatcher) ScanInput(s *Scanner, input *event.Event) {
 	}
 }
 
-// Retain implements Matcher. A lifecycle is never in a store.
-func (processMatcher) Retain(*Scanner) {}
-
-// Load implements Matcher.
-func (processMatcher) Load(p *Pass) {
-	for index, retained := range p.allRetained() {
-		copied := retained.lifecycle
-		for _, messages := range []*[]processMessage{&copied.kills, &copied.signals, &copied.waits, &copied.checks, &copied.listings, &copied.stateWaits} {
-			*messages = slices.Clone(*messages)
-			for position := range *messages {
-				(*messages)[position].process = index
-			}
-		}
-		p.scans[index].lifecycle = copied
-	}
-}
-
-// Carry implements Matcher. It keeps everything, since a wait or a check of a PID can follow an exit after any time.
-func (processMatcher) Carry(*Pass) int { return 0 }
-
 // addKill ignores signal 0, which is not delivered. A pid that is not positive matches any process.
 func (l *lifecycle) addKill(message processMessage, pid, signal uint64) {
 	if message.pid, message.signal = int32(pid), int32(signal); signal != 0 {
@@ -410,7 +390,7 @@ func (m *processPass) matchSignals(receiver int) {
 			if enteredCount > 1 && (signal.signal < firstQueuedSignal || kills[0].pid <= 0) {
 				m.addMatch(infer.RuleKillSignal, kills[enteredCount-1].accessTime, signal.accessTime, enteredCount)
 			}
-			kills = kills[1:]
+			m.deliveries, kills = append(m.deliveries, delivery{kills[0], signal}), kills[1:]
 		}
 		unmatched[key] = kills
 	}

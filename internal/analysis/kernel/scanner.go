@@ -17,26 +17,24 @@ type Source struct {
 	Decoder *traffic.Decoder
 	// HasSeveralHosts is traffic.Resolver.HasSeveralHosts.
 	HasSeveralHosts bool
-	// IsRetained says that Scanner.Retain follows each step.
-	IsRetained bool
 	// OnAnnouncedReceive gets the number of a poll, or 0, when the accept or the datagram appears that shows the source of the edge to it.
 	OnAnnouncedReceive func(pollAccess uint32)
 }
 
-// Scanner collects the evidence of one process. Scanners with different values of Worker may run concurrently.
+// Scanner collects the evidence of one process. The scanners of different processes may run concurrently.
 type Scanner struct {
-	// Worker is below Stage.WorkerCount, and may change between two steps.
-	Worker int
-
-	*step
+	*step `snapshot:"-"`
 	*processScan
-	source  Source
-	reader  *access.Reader
+	source  Source         `snapshot:"-"`
+	reader  *access.Reader `snapshot:"-"`
+	script  *event.Script  `snapshot:"-"`
 	process uint32
-	script  *event.Script
 	hasGap  bool
-	// lastForkAccess is the number of the last access that created a child, or 0.
-	lastForkAccess uint64
+	// lastForkAccess is the number of the last access that created a child, and lastGapAccess that of the last one before a gap.
+	lastForkAccess, lastGapAccess uint64
+	// pendingSends and pendingPolls are set by Pause.
+	pendingSends []pendingSend
+	pendingPolls []datagram
 
 	fileScanner
 	lookupScanner
@@ -45,15 +43,15 @@ type Scanner struct {
 	semaphoreScanner
 }
 
-// NewScanner returns the only Scanner of the process at that index of Stage.Processes.
-func (s *State) NewScanner(processIndex int, source Source) *Scanner {
-	scan := &processScan{}
-	scan.scanner = &Scanner{
-		step: &s.step, processScan: scan, source: source, reader: source.Reader,
-		process: uint32(processIndex), script: s.Processes[processIndex].Script,
+// OpenScanner returns the only Scanner of the process at that index of Stage.Processes. In a restored State, that continues.
+func (s *State) OpenScanner(processIndex int, source Source) *Scanner {
+	if s.scans[processIndex] == nil {
+		scan := &processScan{}
+		s.scans[processIndex], scan.scanner = scan, &Scanner{processScan: scan, process: uint32(processIndex)}
 	}
-	s.scans[processIndex] = scan
-	return scan.scanner
+	scanner := s.scans[processIndex].scanner
+	scanner.step, scanner.source, scanner.reader, scanner.script = &s.step, source, source.Reader, s.Processes[processIndex].Script
+	return scanner
 }
 
 // AddEvent takes each result of access.Reader.ReadEvent, before the decoder does.
@@ -112,7 +110,7 @@ func (s *Scanner) addAccess(ctx context.Context, scanned *access.Access) error {
 
 // AddGap says that events are lost after the last one.
 func (s *Scanner) AddGap() {
-	s.hasGap = true
+	s.hasGap, s.lastGapAccess = true, uint64(s.lastEntry.access)
 	s.markTransferGap()
 }
 
@@ -122,14 +120,14 @@ func (s *Scanner) Release(description *descriptor.Description) {
 	s.releaseEndpoint(description, s.reader.GetLastEntry())
 }
 
-// EndProcess follows the last event, before the descriptors are released. hasEnded is false if the process was still running.
-func (s *Scanner) EndProcess(ctx context.Context, hasEnded bool) error {
+// EndProcess follows the last event, before the descriptors are released.
+func (s *Scanner) EndProcess(ctx context.Context) error {
 	for _, unfinished := range s.reader.ListPending() {
 		if err := s.addAccess(ctx, unfinished); err != nil {
 			return err
 		}
 	}
-	s.lifecycle.hasEnded = hasEnded
+	s.lifecycle.hasEnded = true
 	s.undoSemaphoreChanges()
 	s.addAbandonedLocks()
 	return nil
@@ -138,18 +136,14 @@ func (s *Scanner) EndProcess(ctx context.Context, hasEnded bool) error {
 // Close follows the release of the descriptors.
 func (s *Scanner) Close() {
 	if closed := s.closedClients; closed != nil {
-		closed.records.Flush(s.Store)
-		closed.transfers.Flush(s.Store)
 		closed.templateIndexes = nil
 	}
-	s.fileSignals.Flush(s.Store)
-	s.peerSends.Flush(s.Store)
 	s.scanner = nil
 }
 
-// Retain follows the last event of a step if more steps may follow.
-func (s *Scanner) Retain() {
-	for _, matcher := range &matchers {
-		matcher.Retain(s)
-	}
+// Pause follows the last event of a step if the process goes on. It notes the evidence of the accesses whose outcome is open.
+func (s *Scanner) Pause(ctx context.Context) (err error) {
+	s.pendingPolls = s.listPendingPolls()
+	s.pendingSends, err = s.listPendingSends(ctx)
+	return err
 }

@@ -73,7 +73,7 @@ func (s *Scanner) addSemaphorePost(key semaphoreKey, entry accessTime, amount in
 
 func (s *Scanner) addSemaphoreRecord(key semaphoreKey, record datagram) {
 	record.key, record.source, record.isSemaphore = key.set, key.number, true
-	s.datagrams.Append(s.Worker, uint32(key.set>>32), &record)
+	s.datagrams = append(s.datagrams, record)
 }
 
 // hashSemaphoreFile ignores the path, since the creator maps a temporary name.

@@ -1,10 +1,11 @@
 package kernel
 
 import (
-	"iter"
+	"maps"
 	"net/netip"
 	"slices"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -12,12 +13,19 @@ import (
 
 // This file tells recorded servers from hidden components.
 
+// serverTable has the endpoints at which a recorded process listens, and those at which another server has answered.
+type serverTable struct{ isListening, isUnrecorded map[traffic.Endpoint]bool }
+
+func (t serverTable) clone() serverTable {
+	copied := serverTable{map[traffic.Endpoint]bool{}, map[traffic.Endpoint]bool{}}
+	maps.Copy(copied.isListening, t.isListening)
+	maps.Copy(copied.isUnrecorded, t.isUnrecorded)
+	return copied
+}
+
 // addUnrecordedServers notes the endpoints that answered a connection which no recorded process accepted.
 // Past EndTime, the accept may only not have been scanned yet.
 func (p *Pass) addUnrecordedServers(sides map[descriptor.ID]side, connections []connection) {
-	if p.state.unrecordedServers == nil {
-		p.state.unrecordedServers = map[traffic.Endpoint]bool{}
-	}
 	isPaired := map[*endpoint]bool{}
 	for _, paired := range connections {
 		isPaired[paired.client.getOpener()] = true
@@ -29,44 +37,62 @@ func (p *Pass) addUnrecordedServers(sides map[descriptor.ID]side, connections []
 			continue
 		}
 		if connectTime, _ := p.getClock(client.process).ConvertTime(client.opening.time); connectTime < p.EndTime {
-			p.state.unrecordedServers[traffic.NewEndpoint(p.Processes[client.process].Script, client.description.Remote, false)] = true
+			p.servers.isUnrecorded[traffic.NewEndpoint(p.Processes[client.process].Script, client.description.Remote, false)] = true
 		}
 	}
 }
 
 func (p *Pass) collectListeners() {
-	p.listeners = map[traffic.Endpoint]bool{}
 	for _, scan := range p.scans {
 		for _, listener := range scan.listeners {
-			p.listeners[normalizeWildcard(listener)] = true
+			p.servers.isListening[normalizeWildcard(listener)] = true
 		}
 	}
 }
 
-// IsServed reports whether script reaches a recorded server at target.
-func (p *Pass) IsServed(script *event.Script, target traffic.Endpoint) bool {
-	hasListener := p.listeners[target] || target.Address.IP.IsValid() && p.listeners[newWildcard(target, p.hosts.findHost(script, target))]
-	return hasListener && !p.state.unrecordedServers[target]
+func (p *Pass) hasListener(script *event.Script, target traffic.Endpoint) bool {
+	return p.servers.isListening[target] ||
+		target.Address.IP.IsValid() && p.servers.isListening[newWildcard(target, p.hosts.findHost(script, target))]
 }
 
-// AllUnansweredSends iterates over the open connections to hidden components on which a send has had no reply yet.
-// It yields the index of the process in the steps, and the time of that send. It follows Retain.
-func (s *State) AllUnansweredSends() iter.Seq2[int, int64] {
-	return func(yield func(int, int64) bool) {
-		isServed := map[uint64]bool{} // by hashPort
-		for _, scan := range s.scans {
-			for _, listener := range scan.listeners {
-				isServed[hashPort(listener.Address)] = true
+// IsServed reports whether script reaches a recorded server at target.
+func (p *Pass) IsServed(script *event.Script, target traffic.Endpoint) bool {
+	return p.hasListener(script, target) && !p.servers.isUnrecorded[target]
+}
+
+// matchPendingAccepts takes each poll of a running server that no accept has followed yet. Only that accept will
+// show which connect it has announced, so until then it follows the first one that is in the backlog.
+func (p *Pass) matchPendingAccepts(worker int, sides map[descriptor.ID]side, connections []connection) {
+	pollers := map[traffic.Endpoint][]*endpoint{}
+	for _, user := range p.endpoints {
+		if user.ready.access != 0 && user.release.access == 0 && user.description.Remote.IsZero() && !user.description.IsAccepted {
+			address := normalizeWildcard(traffic.NewEndpoint(p.Processes[user.process].Script, user.description.Local, false))
+			pollers[address] = append(pollers[address], user)
+		}
+	}
+	if len(pollers) == 0 {
+		return
+	}
+	isPaired, firstConnects := map[*endpoint]bool{}, map[*endpoint]*endpoint{}
+	for _, paired := range connections {
+		isPaired[paired.client.getOpener()] = true
+	}
+	for _, client := range p.endpoints {
+		if client.opening.access == 0 || client.description.IsAccepted || isPaired[client] || sides[client.description.ID] == nil {
+			continue
+		}
+		script := p.Processes[client.process].Script
+		target := traffic.NewEndpoint(script, client.description.Remote, false)
+		for _, poller := range slices.Concat(pollers[target], pollers[newWildcard(target, p.hosts.findHost(script, target))]) {
+			if first := firstConnects[poller]; first == nil || !p.isEarlier(first.opening, client.opening) {
+				firstConnects[poller] = client
 			}
 		}
-		for index, scan := range s.scans {
-			for _, kept := range scan.keptEndpoints {
-				isUnanswered := scan.scanner != nil && kept.release.access == 0 && kept.unansweredTime != 0
-				if isUnanswered && !isServed[hashPort(kept.description.Remote)] && !yield(index, kept.unansweredTime) {
-					return
-				}
-			}
-		}
+	}
+	for poller, client := range firstConnects {
+		edge := infer.Edge{Label: p.AddChannelLabel(nameSocketChannel(client.description.Remote)), Rule: infer.RuleSendReady,
+			Confidence: infer.Likely}
+		p.addEdgeIfEarlier(worker, client.opening, poller.ready, edge, true)
 	}
 }
 

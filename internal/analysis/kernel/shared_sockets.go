@@ -36,7 +36,7 @@ func (s *Scanner) addSharedSignal(description *descriptor.Description, peer desc
 		signal.key = xxhash.Sum64String(peer.String())
 	}
 	signal.key = infer.CombineHashes(infer.CombineHashes(signal.key, id.Access), uint64(id.Process)<<32|uint64(id.Ordinal))
-	s.fileSignals.Append(s.Store, signal)
+	s.fileSignals = append(s.fileSignals, signal)
 }
 
 // addSharedDatagram ignores a socket that no child can have yet.

@@ -1,34 +1,24 @@
 package kernel
 
 import (
-	"reprise/internal/analysis/traffic"
-	"reprise/internal/base/spill"
+	"slices"
+
 	"reprise/internal/model/event"
 )
 
 // Stage is what a step of the scan and a Pass both work with.
 type Stage struct {
 	Processes []event.Process
-	// Store holds the records of the stage. The caller checks its error, and closes it.
-	Store                       *spill.Store
-	WorkerCount, PartitionCount int
 	// AddChannelLabel returns the infer.Edge.Label of a channel. It is safe for concurrent use.
 	AddChannelLabel func(name string) uint64
 }
 
-func (s *Stage) newDatagrams() *spill.Partitions[datagram] {
-	return spill.NewPartitions[datagram](s.Store, s.WorkerCount, s.PartitionCount)
-}
-
 // State is the evidence of all processes. The zero value is empty.
 type State struct {
-	step
+	step  `snapshot:"-"`
 	scans []*processScan
-	// isRetained is true if the evidence has left the stores of its steps; see Matcher.Retain.
-	isRetained        bool
-	retainedDatagrams []datagram
-	// unrecordedServers is described at addUnrecordedServers.
-	unrecordedServers map[traffic.Endpoint]bool
+	// servers has what the passes that were carried have found.
+	servers serverTable
 }
 
 // step is what the scanners of one step share.
@@ -37,7 +27,6 @@ type step struct {
 	hosts hostTable
 	// isOutputFile is the result of listOutputFiles.
 	isOutputFile map[uint64]bool
-	datagrams    *spill.Partitions[datagram]
 }
 
 // processScan is the evidence of one process.
@@ -47,10 +36,12 @@ type processScan struct {
 	span      span
 	lastEntry accessTime
 
-	lifecycle lifecycle
-	fileEvidence
+	lifecycle   lifecycle
+	fileSignals []fileSignal
+	datagrams   []datagram
+	// peerSends have no process.
+	peerSends []peerTransfer
 	streamEvidence
-	callbackEvidence
 }
 
 // span is the CLOCK_MONOTONIC of the first and the last timed event of a process.
@@ -58,30 +49,41 @@ type span struct{ firstTime, lastTime int64 }
 
 // BeginStep precedes the scanners of a step. stage.Processes extends those of the previous step.
 func (s *State) BeginStep(stage Stage) {
-	if addedCount := len(stage.Processes) - len(s.scans); addedCount > 0 {
+	if len(stage.Processes) > len(s.Processes) {
 		s.hosts, s.isOutputFile = newHostTable(stage.Processes), listOutputFiles(stage.Processes)
-		s.scans = append(s.scans, make([]*processScan, addedCount)...)
+		s.scans = append(s.scans, make([]*processScan, len(stage.Processes)-len(s.scans))...)
 	}
-	s.Stage, s.datagrams = stage, stage.newDatagrams()
+	s.Stage = stage
 }
 
-// Flush completes the records of one worker, after the scanners of a step.
-func (s *State) Flush(worker int) { s.datagrams.Flush(worker) }
+func (s *processScan) hasEvidence() bool {
+	recordCount := len(s.fileSignals) + len(s.datagrams) + len(s.peerSends) + len(s.endpoints) + len(s.unusedReleases) + len(s.socketLinks)
+	for _, messages := range s.lifecycle.listMessages() {
+		recordCount += len(*messages)
+	}
+	return s.scanner != nil || s.closedClients != nil || recordCount > 0
+}
 
-// Retain follows Scanner.Retain and Flush if more steps may follow.
-// Without it, the only Pass takes the step's Stage and consumes its records.
-func (s *State) Retain() {
-	s.isRetained = true
-	for partition := range s.PartitionCount {
-		for batch := range s.datagrams.AllBatches(partition, 0, 1) {
-			s.retainedDatagrams = append(s.retainedDatagrams, batch...)
+// MarkNeeded sets the elements of isNeeded of the processes that a Pass must have: those with evidence, and those whose PID it names.
+func (s *State) MarkNeeded(isNeeded []bool) {
+	isNamed := map[int32]bool{1: true} // the first process of a namespace has another PID in its parent's
+	for index, scan := range s.scans {
+		if !scan.hasEvidence() {
+			continue
+		}
+		isNeeded[index], isNamed[scan.lifecycle.groupID] = true, true
+		for _, messages := range scan.lifecycle.listMessages() {
+			for _, message := range *messages {
+				isNamed[max(message.pid, -message.pid)] = true
+			}
 		}
 	}
+	for index := range s.Processes {
+		isNeeded[index] = isNeeded[index] || isNamed[int32(s.Processes[index].PID)]
+	}
 }
 
-// Free releases the buffers of the step.
-func (s *State) Free() {
-	if s.datagrams != nil {
-		s.datagrams.Free()
-	}
+// deleteRecords is slices.DeleteFunc that also frees the memory.
+func deleteRecords[T any](records []T, isDeleted func(T) bool) []T {
+	return append([]T(nil), slices.DeleteFunc(records, isDeleted)...)
 }

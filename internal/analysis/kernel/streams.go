@@ -41,7 +41,7 @@ func (p *Pass) loadEvents(users side, isSelected func(transferKind) bool) (event
 			events = append(events, streamEvent{accessTime: user.release, kind: transferRelease})
 		}
 		var ready accessTime
-		for made := range user.transfers.All(p.Store) {
+		for _, made := range user.transfers {
 			current := accessTime{made.time, user.process, made.access}
 			if made.kind == transferReady && !isTerminal(user.description) {
 				ready = current

@@ -12,7 +12,6 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
-	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -52,7 +51,10 @@ type transfer struct {
 type endpoint struct {
 	process     uint32
 	description *descriptor.Description
-	transfers   spill.List[transfer]
+	// transfers starts with those without an access, each of which stands for many earlier ones.
+	transfers []transfer
+	// original is set in the copies of a Pass.
+	original *endpoint
 	// opening is the connect or accept of this process that made the connection.
 	opening accessTime
 	// listening is the Entry of the first listen, and connecting the Exit of the connect or of the poll that awaited it. isConnectPending says that this preceded the handshake.
@@ -99,10 +101,9 @@ type unusedRelease struct {
 
 type streamMatcher struct{}
 
-// streamEvidence has the endpoints that the current step has created, and those that earlier steps have retained.
+// streamEvidence is the part of a processScan that concerns pipes and sockets.
 type streamEvidence struct {
 	endpoints      []*endpoint
-	keptEndpoints  []*keptEndpoint
 	unusedReleases []unusedRelease
 	closedClients  *closedClients
 	listeners      []traffic.Endpoint
@@ -149,7 +150,7 @@ func (s *Scanner) getEndpoint(description *descriptor.Description) *endpoint {
 				s.endpoints = append(s.endpoints, t.last)
 			}
 			if s.hasGap && description.ID.Process != int32(s.process) || description.HasLostTransfers {
-				t.last.transfers.Append(s.Store, transfer{kind: transferGap})
+				t.last.transfers = append(t.last.transfers, transfer{kind: transferGap})
 			}
 		}
 	}
@@ -177,12 +178,12 @@ func (s *Scanner) releaseEndpoint(description *descriptor.Description, lastEntry
 	if !description.IsDatagram() {
 		if released.ready.access != 0 {
 			s.addReadyTransfer(released, released.ready)
-			released.transfers.Append(s.Store, transfer{time: s.span.lastTime, kind: transferReceive})
+			released.transfers = append(released.transfers, transfer{time: s.span.lastTime, kind: transferReceive})
 		}
 		released.release = accessTime{lastEntry.Time, s.process, uint32(lastEntry.Access)}
-		released.transfers.Append(s.Store, transfer{time: lastEntry.Time, access: released.release.access, kind: transferRelease})
-		s.spillClient(released)
-		released.transfers.Flush(s.Store)
+		released.transfers = append(released.transfers,
+			transfer{time: lastEntry.Time, access: released.release.access, kind: transferRelease})
+		s.packClient(released)
 	} else if released.ready.access != 0 {
 		s.addFinalPoll(released)
 	}
@@ -193,7 +194,7 @@ func (s *Scanner) releaseEndpoint(description *descriptor.Description, lastEntry
 func (s *Scanner) markTransferGap() {
 	for _, description := range s.reader.GetTable().All() {
 		if interrupted := s.getEndpoint(description); interrupted != nil {
-			interrupted.transfers.Append(s.Store, transfer{time: s.span.lastTime, kind: transferGap})
+			interrupted.transfers = append(interrupted.transfers, transfer{time: s.span.lastTime, kind: transferGap})
 			interrupted.ready = accessTime{}
 		}
 	}
@@ -323,7 +324,7 @@ func (s *Scanner) addStreamTransfer(target *endpoint, added transfer) {
 		if isTerminal(target.description) {
 			added.size = 0 // the content is not recorded
 		}
-		target.transfers.Append(s.Store, added)
+		target.transfers = append(target.transfers, added)
 	}
 }
 
@@ -446,7 +447,7 @@ func (s *Scanner) addPayload(ctx context.Context, target *endpoint, made *access
 		target.unansweredTime = cmp.Or(target.unansweredTime, added.time)
 	}
 	s.addReadyTransfer(target, ready)
-	target.transfers.Append(s.Store, added)
+	target.transfers = append(target.transfers, added)
 	return nil
 }
 

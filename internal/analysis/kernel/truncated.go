@@ -60,7 +60,7 @@ func (messageMatcher) Match(ctx context.Context, p *Pass) error {
 	}
 	p.matchFullQueues(0)
 	p.matchFinalPolls(0)
-	byPartition := make([][]datagram, p.datagrams.GetPartitionCount())
+	byPartition := make([][]datagram, len(p.datagrams))
 	unsolicited := make([][]datagram, len(byPartition))
 	err := p.RunParallel(ctx, len(byPartition), func(worker, partition int) error {
 		p.matchDatagrams(worker, partition, func(message *datagram) {

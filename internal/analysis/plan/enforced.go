@@ -11,8 +11,8 @@ import (
 type EnforcedOrder struct {
 	index       *causal.Index
 	useInferred bool
-	// order is that of the period of the last query, or of the whole index.
-	order  *RecordedOrder
+	// order is that of the period of the last query.
+	order  *periodOrder
 	period int
 
 	startTime time.Time
@@ -33,28 +33,20 @@ func (o *EnforcedOrder) IsOrdered(ctx context.Context, before, after causal.Acce
 		return false
 	}
 	defer func() { o.queryTime += time.Since(startTime) }()
-	log, period := o.index.GetOrderLog(), 0
-	if periods := o.index.ListPeriods(); periods != nil {
-		var lastPeriod int
-		period, before = o.index.LocateEntry(before)
-		if lastPeriod, after = o.index.LocateEntry(after); period < 0 || period != lastPeriod {
-			return 0 <= period && period < lastPeriod
-		}
-		log = periods[period].GetOrderLog()
+	period, before := o.index.LocateEntry(before)
+	lastPeriod, after := o.index.LocateEntry(after)
+	if period < 0 || period != lastPeriod {
+		return 0 <= period && period < lastPeriod
 	}
 	if o.order == nil || period != o.period {
-		o.order, o.period = &RecordedOrder{log: orderLog{log}, passes: map[int]*recordedPass{}, useInferred: o.useInferred}, period
+		o.order, o.period = newPeriodOrder(&o.index.ListPeriods()[period], o.useInferred), period
 	}
-	firstBlock, endBlock := 0, log.GetBlockCount()
-	if o.index.ListPeriods() == nil {
-		firstBlock, endBlock = log.FindBlocks(before, after)
-	}
-	isOrdered, _ := o.order.searchBlocks(ctx, before, after, firstBlock, endBlock)
+	isOrdered, _ := o.order.searchBlocks(ctx, before, after)
 	readCount := 0
 	for _, pass := range o.order.passes {
 		readCount = max(readCount, pass.readCount)
 	}
-	if readCount > maxReadCount || len(o.order.passes)*(log.SlotCount+len(log.HasOutgoing)) > maxSlotCount {
+	if readCount > maxReadCount || len(o.order.passes)*(o.order.log.SlotCount+len(o.order.log.HasOutgoing)) > maxSlotCount {
 		o.order = nil
 	}
 	return isOrdered

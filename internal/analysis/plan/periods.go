@@ -22,22 +22,26 @@ type periodPlan struct {
 	// gates is indexed likewise. It is set once isDone is closed.
 	gates  [][]Gate
 	isDone chan struct{}
-	// isAwaited is the result of findAwaited, if some process ends in the period and another period follows.
-	isAwaited []bool
+	// needsAwaited means that some process ends in the period and another period follows. isAwaited is then the result of findAwaited.
+	needsAwaited bool
+	isAwaited    []bool
 }
 
 func selectProcesses(period *causal.Period, isSelected []bool) []causal.PeriodProcess {
 	return slices.DeleteFunc(period.ListProcesses(), func(process causal.PeriodProcess) bool { return !isSelected[process.Index] })
 }
 
+// gateFinder passes the gates of the selected positions of an order log to deliver.
+type gateFinder func(ctx context.Context, log orderLog, positions []int, deliver func([]GateUpdate) error) error
+
 // projectPeriod finds the gates within a period, and converts them to the recording's numbers.
-func (p *periodPlan) projectPeriod(ctx context.Context, log orderLog, useInferred bool) error {
+func (p *periodPlan) projectPeriod(ctx context.Context, log orderLog, findGates gateFinder) error {
 	p.gates = make([][]Gate, len(p.processes))
 	positions, ranks := make([]int, len(p.processes)), make([]int, len(log.HasOutgoing))
 	for rank, process := range p.processes {
 		positions[rank], ranks[process.Position] = process.Position, rank
 	}
-	return log.streamGates(ctx, positions, useInferred, func(updates []GateUpdate) error {
+	return findGates(ctx, log, positions, func(updates []GateUpdate) error {
 		for _, update := range updates {
 			rank := ranks[update.Process]
 			p.gates[rank] = slices.Grow(p.gates[rank], len(update.Gates))
@@ -51,8 +55,36 @@ func (p *periodPlan) projectPeriod(ctx context.Context, log orderLog, useInferre
 	})
 }
 
-// streamPeriods is StreamGates for an index that has periods.
+// streamPeriods is StreamGates for consecutive periods.
 func streamPeriods(ctx context.Context, periods []causal.Period, isSelected []bool, useInferred bool, deliver func([]GateUpdate) error) error {
+	return projectPeriods(ctx, periods, isSelected, newLogPlanner(newGateStreamer(useInferred)), deliver)
+}
+
+func newGateStreamer(useInferred bool) gateFinder {
+	return func(ctx context.Context, log orderLog, positions []int, deliver func([]GateUpdate) error) error {
+		return log.streamGates(ctx, positions, useInferred, deliver)
+	}
+}
+
+// periodPlanner sets current.gates and current.isAwaited.
+type periodPlanner func(ctx context.Context, period *causal.Period, current *periodPlan) error
+
+func newLogPlanner(findGates gateFinder) periodPlanner {
+	return func(ctx context.Context, period *causal.Period, current *periodPlan) error {
+		if len(current.processes) > 1 {
+			period.Prefetch()
+		}
+		log := orderLog{period.GetOrderLog()}
+		err := current.projectPeriod(ctx, log, findGates)
+		if err == nil && current.needsAwaited {
+			current.isAwaited, err = current.findAwaited(log)
+		}
+		return err
+	}
+}
+
+func projectPeriods(ctx context.Context, periods []causal.Period, isSelected []bool, planPeriod periodPlanner,
+	deliver func([]GateUpdate) error) error {
 	plans, lastPeriods := make([]periodPlan, len(periods)), make([]int, len(isSelected))
 	for index := range periods {
 		plans[index] = periodPlan{processes: selectProcesses(&periods[index], isSelected), isDone: make(chan struct{})}
@@ -71,16 +103,11 @@ func streamPeriods(ctx context.Context, periods []causal.Period, isSelected []bo
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			if len(plans[index].processes) > 1 {
-				periods[index].Prefetch()
-			}
 			group.Go(func() error {
-				current, log := &plans[index], orderLog{periods[index].GetOrderLog()}
-				err := current.projectPeriod(ctx, log, useInferred)
+				current := &plans[index]
 				hasEnded := func(process causal.PeriodProcess) bool { return lastPeriods[process.Index] == index }
-				if err == nil && index+1 < len(plans) && len(current.processes) > 1 && slices.ContainsFunc(current.processes, hasEnded) {
-					current.isAwaited, err = current.findAwaited(log)
-				}
+				current.needsAwaited = index+1 < len(plans) && len(current.processes) > 1 && slices.ContainsFunc(current.processes, hasEnded)
+				err := planPeriod(ctx, &periods[index], current)
 				if err == nil {
 					close(plans[index].isDone)
 				}

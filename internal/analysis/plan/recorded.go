@@ -10,17 +10,25 @@ import (
 	"reprise/internal/analysis/causal"
 )
 
-// RecordedOrder answers happens-before queries from recorded edges alone. A query reads the
-// part of the order log between its two accesses. It is safe for concurrent use.
+// RecordedOrder answers happens-before queries from recorded edges alone. It is safe for concurrent use.
 type RecordedOrder struct {
 	index *causal.Index
-	log   orderLog
-	// periods has the order within each period that has been asked about, if the index has periods.
-	periods map[int]*RecordedOrder
-	mutex   sync.Mutex
-	passes  map[int]*recordedPass // by group of columns
-	// useInferred is true only within an EnforcedOrder.
+	mutex sync.Mutex
+	// periods has those that have been asked about.
+	periods map[int]*periodOrder
+}
+
+// periodOrder answers the queries within one period. A query reads the part of the order log between its two accesses.
+type periodOrder struct {
+	period      *causal.Period
+	log         orderLog
 	useInferred bool
+	mutex       sync.Mutex
+	passes      map[int]*recordedPass // by group of columns
+}
+
+func newPeriodOrder(period *causal.Period, useInferred bool) *periodOrder {
+	return &periodOrder{period: period, log: orderLog{period.GetOrderLog()}, useInferred: useInferred, passes: map[int]*recordedPass{}}
 }
 
 // recordedPass has followed one group of processes through the blocks [firstBlock, endBlock).
@@ -40,7 +48,7 @@ type knowledge struct {
 
 // NewRecordedOrder returns a RecordedOrder that has read nothing yet.
 func NewRecordedOrder(index *causal.Index) *RecordedOrder {
-	return &RecordedOrder{index: index, log: orderLog{index.GetOrderLog()}, periods: map[int]*RecordedOrder{}, passes: map[int]*recordedPass{}}
+	return &RecordedOrder{index: index, periods: map[int]*periodOrder{}}
 }
 
 // IsOrdered reports whether the Entry of before precedes the Entry of after.
@@ -48,14 +56,6 @@ func (o *RecordedOrder) IsOrdered(ctx context.Context, before, after causal.Acce
 	if before.Process == after.Process {
 		return before.Number < after.Number, nil
 	}
-	if o.index.ListPeriods() != nil {
-		return o.searchPeriods(ctx, before, after)
-	}
-	firstBlock, endBlock := o.log.FindBlocks(before, after)
-	return o.searchBlocks(ctx, before, after, firstBlock, endBlock)
-}
-
-func (o *RecordedOrder) searchPeriods(ctx context.Context, before, after causal.AccessID) (bool, error) {
 	first, localBefore := o.index.LocateEntry(before)
 	last, localAfter := o.index.LocateEntry(after)
 	switch {
@@ -66,16 +66,17 @@ func (o *RecordedOrder) searchPeriods(ctx context.Context, before, after causal.
 	}
 	o.mutex.Lock()
 	if o.periods[first] == nil {
-		o.periods[first] = &RecordedOrder{log: orderLog{o.index.ListPeriods()[first].GetOrderLog()}, passes: map[int]*recordedPass{}}
+		o.periods[first] = newPeriodOrder(&o.index.ListPeriods()[first], false)
 	}
 	period := o.periods[first]
 	o.mutex.Unlock()
-	return period.searchBlocks(ctx, localBefore, localAfter, 0, period.log.GetBlockCount())
+	return period.searchBlocks(ctx, localBefore, localAfter)
 }
 
-func (o *RecordedOrder) searchBlocks(ctx context.Context, before, after causal.AccessID, firstBlock, endBlock int) (bool, error) {
+func (o *periodOrder) searchBlocks(ctx context.Context, before, after causal.AccessID) (bool, error) {
+	firstBlock, endBlock, err := o.period.FindBlocks(before, after)
 	if firstBlock >= endBlock {
-		return false, nil
+		return false, err
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -102,7 +103,7 @@ func (p *recordedPass) isKnownOrdered(before, after causal.AccessID) bool {
 // selectPass returns a pass of a group that starts at or before firstBlock. Once the passes
 // of a group have read as many blocks as the log has, one pass from its start serves all
 // further queries, so any sequence of queries reads at most three times the log.
-func (o *RecordedOrder) selectPass(group, firstBlock int) *recordedPass {
+func (o *periodOrder) selectPass(group, firstBlock int) *recordedPass {
 	previous := cmp.Or(o.passes[group], &recordedPass{firstBlock: -1, endBlock: -1})
 	if previous.readCount >= o.log.GetBlockCount() {
 		firstBlock = 0

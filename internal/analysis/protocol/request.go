@@ -11,7 +11,7 @@ package protocol
 type Tag struct {
 	Access  uint64
 	Time    int64  // of the entry for a send, of the exit for a receive
-	Process int32  // a connection can be shared across fork
+	Process int32  `snapshot:"process"` // a connection can be shared across fork
 	Thread  uint32 // event.Event.Thread
 }
 
@@ -158,14 +158,14 @@ type Request struct {
 	// as a transaction with one unknown command. Like an opaque request, it may conflict with every other.
 	HasUnknownEffects bool
 	// FormatStandalone is set in HTTP/2. It returns the request and its reply, if any, as HTTP/1.1 messages.
-	FormatStandalone func() (sent, reply []byte)
+	FormatStandalone func() (sent, reply []byte) `snapshot:"-"`
 	// IsAborted marks an HTTP/2 request that did not end, because its client gave up or its server refused it early,
 	// or that the server did not process, as GOAWAY and REFUSED_STREAM show.
 	IsAborted bool
 	// IsFragment marks a message of a gRPC call whose other messages share its reply or its request.
 	IsFragment bool
 	// Summarize returns the text for GetRawSummary, which may exceed MaxSummaryPartSize.
-	Summarize func(*Request) Summary
+	Summarize func(*Request) Summary `snapshot:"-"`
 	// IsExitStatus is true for the non-zero exit status of an SSH command. Its channel has the request itself.
 	IsExitStatus bool
 	// ResultCount counts the commands that the request ran as a batch, as a Redis EXEC does. ErrorCount of them failed without an effect.

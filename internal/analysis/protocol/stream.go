@@ -17,20 +17,25 @@ const maxIdleCapacity = 256 << 10
 func (s *Stream) Append(content []byte, tag Tag, sequence uint64) {
 	// Compacting only when at least half is consumed keeps the copying linear.
 	if s.byteIndex >= len(s.buffer)-s.byteIndex {
-		if s.byteIndex == len(s.buffer) && cap(s.buffer) > maxIdleCapacity {
-			s.buffer, s.chunks = nil, nil
-		} else if s.byteIndex == len(s.buffer) {
-			s.buffer, s.chunks = s.buffer[:0], s.chunks[:0]
-		} else {
-			s.buffer = append(s.buffer[:0], s.buffer[s.byteIndex:]...)
-			s.chunks = append(s.chunks[:0], s.chunks[s.chunkIndex:]...)
-		}
-		s.byteIndex, s.chunkIndex = 0, 0
+		s.Compact()
 	}
 	s.buffer = append(s.buffer, content...)
 	s.chunks = append(s.chunks, Chunk{})
 	added := &s.chunks[len(s.chunks)-1] // a composite literal would be built on the stack and copied
 	added.Tag, added.End, added.Sequence = tag, s.offset+int64(s.GetSize()), sequence
+}
+
+// Compact removes the consumed bytes from the buffer. It invalidates every slice that the Stream has returned.
+func (s *Stream) Compact() {
+	if s.byteIndex == len(s.buffer) && cap(s.buffer) > maxIdleCapacity {
+		s.buffer, s.chunks = nil, nil
+	} else if s.byteIndex == len(s.buffer) {
+		s.buffer, s.chunks = s.buffer[:0], s.chunks[:0]
+	} else {
+		s.buffer = append(s.buffer[:0], s.buffer[s.byteIndex:]...)
+		s.chunks = append(s.chunks[:0], s.chunks[s.chunkIndex:]...)
+	}
+	s.byteIndex, s.chunkIndex = 0, 0
 }
 
 // GetBytes returns the unconsumed bytes.

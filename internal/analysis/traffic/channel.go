@@ -49,6 +49,7 @@ type Channel struct {
 	IsFile bool
 
 	protocol *protocol.Protocol
+	identity string
 }
 
 // Endpoint is an address together with the scope in which it is unique.
@@ -81,20 +82,24 @@ func GetLocalHost(script *event.Script, endpoint Endpoint) string {
 
 // Resolver maps addresses to channels, and holds what the processes of a script share. It is safe for concurrent use.
 type Resolver struct {
-	source          *access.Source
-	sshSource       *SSHSource
-	families        []*family // by process
-	services        []Service
+	source          *access.Source `snapshot:"-"`
+	sshSource       *SSHSource     `snapshot:"-"`
+	families        []*family      // by process
+	services        []Service      `snapshot:"-"`
 	hasSeveralHosts bool
-	scripts         scriptTable
-	channels        sync.Map // identity string to *Channel
+	// isStepwise is described in growing.go. isGrowing means that the log may get further events.
+	isStepwise, isGrowing bool
+	scripts               scriptTable
+	channels              sync.Map `snapshot:"-"` // identity string to *Channel
 }
 
 // NewResolver returns the Resolver for one recording.
 func NewResolver(source *access.Source, services []Service) *Resolver {
 	processes := source.ListProcesses()
 	hasSeveralHosts := slices.ContainsFunc(processes, func(process event.Process) bool { return process.Script.Host != processes[0].Script.Host })
-	return &Resolver{source: source, sshSource: NewSSHSource(source), families: listFamilies(processes), services: services, hasSeveralHosts: hasSeveralHosts}
+	resolver := &Resolver{source: source, sshSource: NewSSHSource(source), services: services, hasSeveralHosts: hasSeveralHosts}
+	resolver.addFamilies()
+	return resolver
 }
 
 // ResolveEndpoint returns the channel that script reaches at endpoint. Streams and datagrams to one address reach one server, as in DNS.
@@ -142,7 +147,7 @@ func (r *Resolver) resolveLocalChannel(script *event.Script, name string) *Chann
 func (r *Resolver) internChannel(identity string, channel Channel) *Channel {
 	interned, isKnown := r.channels.Load(identity)
 	if !isKnown {
-		channel.ID = hashIdentity(identity)
+		channel.ID, channel.identity = hashIdentity(identity), identity
 		interned, _ = r.channels.LoadOrStore(identity, &channel)
 	}
 	result, _ := interned.(*Channel)

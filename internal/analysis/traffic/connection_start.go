@@ -51,6 +51,10 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 		}
 		connection = d.newConnection(description, peer)
 		owner.connections[peer] = connection
+		if shared := d.family.descriptions[description.ID]; shared != nil && shared.connection != nil &&
+			shared.connection.endTime > d.lastTime {
+			connection.SharedID = description.ID // a child will use it later
+		}
 		if err := d.startConnection(ctx, connection, description, chunk{content: message.Payload, isSent: isSend}); err != nil {
 			return nil, err
 		}
@@ -107,7 +111,11 @@ func (d *Decoder) newConnection(description *descriptor.Description, peer descri
 
 func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protocol) {
 	options := decode.Options{Protocol: selected, IsDatagram: connection.Endpoint.IsDatagram, FindScript: d.findScript}
-	connection.decoder = decode.NewConnection(options, func(request *protocol.Request) { d.emitRequest(connection, request) })
+	connection.decoder = decode.NewConnection(options, d.newRequestHandler(connection))
+}
+
+func (d *Decoder) newRequestHandler(connection *Connection) protocol.Handler {
+	return func(request *protocol.Request) { d.emitRequest(connection, request) }
 }
 
 // dispatchChunk passes the bytes of a socket to the outermost protocol of its connection.

@@ -17,6 +17,7 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/growing"
 )
 
 // RequestID identifies a request within a recording.
@@ -34,6 +35,8 @@ type Request struct {
 	Connection *Connection
 	// File is zero unless the channel is a file system.
 	File FileUse
+	// FollowsPrompt marks a request that answers a password prompt.
+	FollowsPrompt bool
 }
 
 // GetAccess returns the access by which edges name the request: the send that completed
@@ -122,11 +125,15 @@ type Connection struct {
 	lastTimeoutTime int64
 	// replyDeadline is the time until which an event loop would have waited for the first reply, or 0.
 	replyDeadline int64
+	// promptEnd is the findPromptEnd of the last reply.
+	promptEnd int64
 
 	decoder *decode.Connection
-	tls     *tlsState // set if the connection began with a TLS handshake
-	ssh     *sshState
-	proxy   *proxyState // set while the connection may become a tunnel
+	// shared is that of the last request, if processes share the socket.
+	shared *sharedConnection `snapshot:"-"`
+	tls    *tlsState         // set if the connection began with a TLS handshake
+	ssh    *sshState
+	proxy  *proxyState // set while the connection may become a tunnel
 }
 
 // GetTraits returns those of the protocol, as far as that is known.
@@ -159,34 +166,34 @@ type socket struct {
 
 // Decoder decodes the traffic of one process.
 type Decoder struct {
-	processIndex int
-	script       *event.Script
-	resolver     *Resolver
-	handler      Handler
+	processIndex int           `snapshot:"-"`
+	script       *event.Script `snapshot:"-"`
+	resolver     *Resolver     `snapshot:"-"`
+	handler      Handler       `snapshot:"-"`
 
+	sessions        tlsSessions
 	sockets         map[descriptor.ID]*socket
 	connectionCount uint32
 	request         Request
-	messages        []access.Message
+	messages        []access.Message `snapshot:"-"`
 	// lastDescription and lastConnection cache the look-up of a stream socket.
 	lastDescription *descriptor.Description
 	lastConnection  *Connection
 	pendingSends    []pendingSend
 	deferredError   error
 
-	// family is nil for a script without children. It is loaded at the first event.
-	family        *family
-	sharedCursors map[descriptor.ID]*sharedCursor
+	// family is loaded at the first event.
+	family        *family `snapshot:"-"`
+	sharedCursors []*sharedCursor
 	// lastTime is the time of the last event that has one, and thread the thread of the last event.
 	lastTime   int64
 	thread     uint32
 	lastAccess uint64
 	killTime   int64 // see Connection.KillTime
 	// findScript is set at the first event. scriptError is its failure.
-	findScript  func(hash string) []byte
+	findScript  func(hash string) []byte `snapshot:"-"`
 	scriptError error
 
-	sessions  tlsSessions
 	sshReader *SSHReader
 	// nestedMessages await decodeNestedMessages, and tunnelCount numbers their channels.
 	nestedMessages []nestedMessage
@@ -201,7 +208,7 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 	decoder := &Decoder{
 		processIndex: processIndex, script: script, resolver: resolver, handler: handler,
 		sockets: map[descriptor.ID]*socket{}, request: Request{ID: RequestID{Process: processIndex}},
-		family: resolver.families[processIndex], sharedCursors: map[descriptor.ID]*sharedCursor{}, directoryTimes: directoryTimes{},
+		family: resolver.families[processIndex], directoryTimes: directoryTimes{},
 	}
 	decoder.sshReader = resolver.sshSource.NewReader(processIndex, decoder.addSSHMessage)
 	return decoder
@@ -210,10 +217,8 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 // AddEvent decodes one result of access.Reader.ReadEvent. table is the reader's table.
 func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
 	if d.findScript == nil {
-		if d.findScript = d.resolver.newScriptFinder(ctx, &d.scriptError); d.family != nil {
-			if err := d.family.loadShared(ctx, d.resolver); err != nil {
-				return err
-			}
+		if err := d.loadFamily(ctx); err != nil {
+			return err
 		}
 	}
 	d.thread = current.Thread
@@ -231,7 +236,15 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 	if err == nil && len(d.nestedMessages) > 0 {
 		err = d.decodeNestedMessages(ctx)
 	}
+	if len(d.sharedCursors) > 0 && current.Kind == event.KindExit {
+		d.emitShared(d.lastTime)
+	}
 	return err
+}
+
+func (d *Decoder) loadFamily(ctx context.Context) error {
+	d.findScript = d.resolver.newScriptFinder(ctx, &d.scriptError)
+	return d.family.loadShared(ctx, d.resolver)
 }
 
 func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
@@ -280,8 +293,11 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 // with the reader's last Entry.
 func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.Event) {
 	d.flushDeferredChunks(context.Background(), description)
+	previousTime := d.lastTime
+	d.lastTime = max(d.lastTime, lastEntry.Time) // AddEvent gets that Entry only afterwards
 	d.releaseLocks(description, lastEntry)
-	d.closeShared(description.ID)
+	d.releaseShared(description)
+	d.lastTime = previousTime
 	description = d.sshReader.resolveRelease(description)
 	if released := d.sockets[description.ID]; released != nil {
 		d.sshReader.Release(description)
@@ -317,9 +333,17 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 			}
 		}
 	}
+	if growing.IsRunning(&d.resolver.source.ListProcesses()[d.processIndex]) { // in the order of VisitOpenRequests
+		d.closeConnections(d.listConnections())
+		clear(d.sockets)
+		d.sshReader.stopSockets(errSSHGap)
+		d.EmitLateRequests()
+	}
 	d.finishNetlinkChange(0)
 	table.CloseAll()
 	d.closeConnections(d.listConnections())
+	clear(d.sockets)
+	d.EmitLateRequests()
 	return cmp.Or(d.scriptError, d.deferredError)
 }
 
@@ -350,7 +374,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if made.Description.IsAccepted || made.Description.IsPair || !isSend && !made.HasTransferredPayload() && (!made.IsReceive() || made.IsPeek()) {
 		return nil
 	}
-	if d.emitShared(made.Description, made.GetNumber()) {
+	if d.joinShared(made.Description) {
 		return nil
 	}
 	if isEndOfStream(made) {
@@ -437,43 +461,6 @@ func (d *Decoder) emitRequest(connection *Connection, request *protocol.Request)
 		connection.RequestCount++
 	}
 	d.request.ID.Number++
-	d.request.Request, d.request.Connection = request, connection
+	d.request.Request, d.request.Connection, d.request.FollowsPrompt = request, connection, connection.notePrompt(request)
 	d.handler.OnRequest(&d.request)
-}
-
-func (d *Decoder) listConnections() []*Connection {
-	var connections []*Connection
-	for _, owner := range d.sockets {
-		connections = slices.AppendSeq(connections, maps.Values(owner.connections))
-	}
-	return sortConnections(connections)
-}
-
-// sortConnections fixes the order of map values, on which request numbers depend.
-func sortConnections(connections []*Connection) []*Connection {
-	connections = slices.DeleteFunc(connections, func(connection *Connection) bool { return connection == nil })
-	slices.SortFunc(connections, func(first, second *Connection) int { return cmp.Compare(first.Number, second.Number) })
-	return slices.Compact(connections) // a fileTransfer has two addresses
-}
-
-func (d *Decoder) closeConnections(connections []*Connection) {
-	d.lastDescription, d.lastConnection = nil, nil
-	for _, connection := range sortConnections(connections) {
-		connection.KillTime = d.killTime
-		if connection.proxy != nil {
-			connection.flushProxyHandshake()
-		}
-		if connection.tls != nil {
-			d.closeSession(connection)
-		}
-		if connection.ssh != nil {
-			d.closeSSH(connection)
-		} else {
-			connection.Statistics = connection.decoder.Close()
-		}
-		connection.Statistics = d.addEncryption(connection, connection.Statistics)
-		if d.handler.OnClose != nil {
-			d.handler.OnClose(connection)
-		}
-	}
 }

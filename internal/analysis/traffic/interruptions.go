@@ -44,6 +44,18 @@ func (c *Connection) GetEnding() decode.Ending {
 	return c.decoder.GetEnding()
 }
 
+// GetProtocolName may be called only by Handler.OnRequest.
+func (c *Connection) GetProtocolName() string {
+	switch {
+	case c.decoder != nil:
+		return c.decoder.GetProtocolName()
+	case c.shared != nil:
+		return c.shared.statistics.Protocol
+	default:
+		return ""
+	}
+}
+
 func isReset(transfer *access.Access) bool {
 	return transfer.Exit != nil && transfer.Exit.Result == -int64(unix.ECONNRESET)
 }

@@ -49,6 +49,9 @@ func (d *Decoder) addLockOperation(made *access.Access) {
 	// A flock of a description that other processes have outlives this one's descriptors, as in `exec 9>FILE; flock 9`.
 	_, isInherited := d.findLastHolder(owner.id)
 	isInherited = made.Entry.Call == unix.SYS_FLOCK && (isInherited || int(owner.id.Process) != d.processIndex)
+	if isInherited { // a stepwise decoding has noted the locks from before a child's first one
+		delete(files.locks, owner)
+	}
 	switch held, errno := files.locks[owner], made.GetErrno(); {
 	case operation == 0 || errno != 0 && errno != unix.EAGAIN:
 		return
@@ -83,12 +86,13 @@ func (f *fileState) addRelease(path string, mode int) {
 	}
 }
 
-// findLastHolder reports whether processes share the flock of a description, and which one releases it.
+// findLastHolder reports whether processes share the flock of a description, and which one releases it, if that is known by now.
 func (d *Decoder) findLastHolder(id descriptor.ID) (holder lastHolder, isShared bool) {
-	if d.family != nil {
-		holder, isShared = d.family.lastHolders[id]
+	shared := d.findShared(id)
+	if shared != nil && shared.isClosed && shared.gapTime == 0 {
+		holder = lastHolder{shared.closingProcess, shared.lockMode}
 	}
-	return holder, isShared
+	return holder, shared != nil
 }
 
 // releaseLocks ends the locks of a description that is being closed. The access may be the exit
@@ -97,12 +101,16 @@ func (d *Decoder) releaseLocks(description *descriptor.Description, lastEntry *e
 	files := &d.files
 	files.useInode(description)
 	delete(files.statuses, description.ID)
+	holder, isShared := d.findLastHolder(description.ID)
+	if isShared && d.resolver.isStepwise {
+		delete(files.locks, lockOwner{description.ID, description.Path})
+	}
 	for _, owner := range [...]lockOwner{{description.ID, description.Path}, {path: description.Path}} {
 		files.addRelease(owner.path, files.locks[owner])
 		delete(files.locks, owner)
 		files.releaseRanges(owner, wholeFile)
 	}
-	if holder, _ := d.findLastHolder(description.ID); holder.process == d.processIndex {
+	if holder.process == d.processIndex {
 		files.addRelease(description.Path, holder.mode)
 	}
 	releaseTime := max(lastEntry.Time, files.request.Reply.Last.Time+1)

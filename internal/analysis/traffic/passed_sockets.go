@@ -3,13 +3,19 @@ package traffic
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/growing"
 )
 
 // The receiver of a socket from SCM_RIGHTS records no address for it. This file takes that from the sender.
@@ -41,57 +47,145 @@ func usesPassedSocket(transfer *access.Access) bool {
 		int(transfer.Description.ID.Process) == transfer.GetProcessIndex() && (transfer.IsSend() || transfer.IsReceive())
 }
 
-func (r *SSHReader) resolvePassedSocket(ctx context.Context, transfer *access.Access) (*access.Access, error) {
-	sockets, err := r.source.listPassedSockets(ctx, r.source.source.ListProcesses()[r.processIndex].Script.BootID)
-	if original := sockets[transfer.Description.ID]; original != nil {
-		transfer = new(*transfer)
-		transfer.Description = original
-	}
-	return transfer, err
+// passedSocketTable has the hosts on which a process has used a received socket.
+type passedSocketTable struct {
+	mutex sync.Mutex
+	hosts map[string]*rightsHost // by boot ID
+	// isStepwise means that a socket must not depend on events after its receive.
+	isStepwise bool
 }
 
-// listPassedSockets reads the processes of a host the first time that it is asked for.
-func (s *SSHSource) listPassedSockets(ctx context.Context, bootID string) (passedSockets, error) {
-	s.passedMutex.Lock()
-	defer s.passedMutex.Unlock()
-	if sockets, isKnown := s.passedSockets[bootID]; isKnown || s.isGrowing {
-		return sockets, nil
+// rightsHost is what has been read of the processes of one host.
+type rightsHost struct {
+	messages map[rightsCarrier][]rightsMessage
+	// firstSendTimes has the time of the first send on each socket of a client.
+	firstSendTimes map[descriptor.ID]int64
+	// positions has where each unfinished process has paused. The processes below readCount have been opened.
+	positions map[int]*access.Position
+	readCount int
+	// pendingSends are the messages whose send has no Exit at those positions.
+	pendingSends map[rightsCarrier][]rightsMessage
+	// sockets is nil if the log has grown since the last reading. isMissed has the IDs that it has lacked in the current step.
+	sockets  passedSockets
+	isMissed map[descriptor.ID]bool
+}
+
+func (r *SSHReader) resolvePassedSocket(ctx context.Context, transfer *access.Access) (*access.Access, error) {
+	table, id := &r.source.passed, transfer.Description.ID
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	host, err := r.source.readRightsHost(ctx, r.source.source.ListProcesses()[r.processIndex].Script.BootID)
+	if err != nil {
+		return transfer, err
 	}
-	messages, hasSent := map[rightsCarrier][]rightsMessage{}, map[descriptor.ID]bool{}
-	for index, process := range s.source.ListProcesses() {
-		if process.Script.BootID == bootID {
-			if err := s.readRightsMessages(ctx, index, messages, hasSent); err != nil {
-				return nil, err
+	if original := host.sockets[id]; original != nil {
+		transfer = new(*transfer)
+		transfer.Description = original
+	} else {
+		host.isMissed[id] = true
+	}
+	return transfer, nil
+}
+
+// checkPassedSockets follows ForgetProcesses. If continuesStep, it fails for a socket whose sender was saved after its use.
+func (s *SSHSource) checkPassedSockets(ctx context.Context, continuesStep bool) error {
+	for bootID, host := range s.passed.hosts {
+		if !continuesStep {
+			clear(host.isMissed)
+		}
+		for id := range host.isMissed {
+			if _, err := s.readRightsHost(ctx, bootID); err != nil || host.sockets[id] != nil {
+				return cmp.Or(err, fmt.Errorf("the sender of a socket: %w", growing.ErrChanged))
 			}
 		}
 	}
-	sockets := passedSockets{}
-	for _, ofCarrier := range messages {
-		sockets.addMessages(ofCarrier, hasSent)
-	}
-	s.passedSockets[bootID] = sockets
-	return sockets, nil
+	return nil
 }
 
-func (s *SSHSource) readRightsMessages(ctx context.Context, processIndex int, messages map[rightsCarrier][]rightsMessage, hasSent map[descriptor.ID]bool) error {
-	return s.readEventsWithTable(ctx, processIndex, descriptor.ID{Process: -1}, func(current *event.Event, made *access.Access, table *descriptor.Table) error {
-		if made != nil && made.IsSend() && isClientSocket(made.Description) {
-			hasSent[made.Description.ID] = true
+// readRightsHost reads the events of a host that are new since the last call.
+func (s *SSHSource) readRightsHost(ctx context.Context, bootID string) (*rightsHost, error) {
+	host := s.passed.hosts[bootID]
+	if host == nil {
+		host = &rightsHost{
+			messages: map[rightsCarrier][]rightsMessage{}, firstSendTimes: map[descriptor.ID]int64{},
+			positions: map[int]*access.Position{}, isMissed: map[descriptor.ID]bool{},
 		}
-		message := rightsMessage{descriptions: listPassedDescriptions(current, made, table)}
-		if len(message.descriptions) == 0 {
+	} else if host.sockets != nil {
+		return host, nil
+	}
+	delete(s.passed.hosts, bootID) // after an error the next call starts again
+	for processes := s.source.ListProcesses(); host.readCount < len(processes); host.readCount++ {
+		if processes[host.readCount].Script.BootID == bootID {
+			host.positions[host.readCount] = nil
+		}
+	}
+	host.pendingSends = map[rightsCarrier][]rightsMessage{}
+	for _, processIndex := range slices.Sorted(maps.Keys(host.positions)) {
+		if err := s.readRightsMessages(ctx, processIndex, host); err != nil {
+			return nil, err
+		}
+	}
+	host.sockets = passedSockets{}
+	for carrier, messages := range host.messages {
+		host.addSockets(slices.Concat(messages, host.pendingSends[carrier]), s.passed.isStepwise)
+	}
+	if s.passed.hosts == nil {
+		s.passed.hosts = map[string]*rightsHost{}
+	}
+	s.passed.hosts[bootID] = host
+	return host, nil
+}
+
+func (s *SSHSource) readRightsMessages(ctx context.Context, processIndex int, host *rightsHost) error {
+	reader, err := s.source.OpenAt(ctx, processIndex, host.positions[processIndex])
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for {
+		current, made, err := reader.ReadEvent()
+		switch {
+		case errors.Is(err, io.EOF):
+			messages := host.messages
+			if delete(host.positions, processIndex); errors.Is(err, growing.ErrPaused) {
+				host.positions[processIndex], messages = reader.GetPosition(), host.pendingSends
+			}
+			for _, unfinished := range reader.ListPending() {
+				s.addRightsMessage(messages, unfinished, reader.GetTable())
+			}
 			return nil
+		case err != nil:
+			return err
+		case made == nil:
+		case current.Kind == event.KindExit && current.Result >= 0:
+			s.addRightsMessage(host.messages, made, reader.GetTable())
+		case current.Kind == event.KindEntry && made.IsSend() && isClientSocket(made.Description):
+			host.firstSendTimes[made.Description.ID] = selectEarlier(host.firstSendTimes[made.Description.ID], current.Time)
 		}
-		if message.time, message.isSend = current.Time, made.IsSend(); message.isSend {
-			message.time = made.Entry.Time
-		}
-		if socket := made.Description; !socket.IsPair && socket.SocketType != unix.SOCK_DGRAM {
-			message.connectionID = socket.ID
-		}
-		carrier := s.newRightsCarrier(made.Description, message.isSend)
-		messages[carrier] = append(messages[carrier], message)
-		return nil
-	})
+	}
+}
+
+// addRightsMessage takes a successful access, or one without an Exit.
+func (s *SSHSource) addRightsMessage(messages map[rightsCarrier][]rightsMessage, made *access.Access, table *descriptor.Table) {
+	call, described := made.Entry.Call, made.Exit
+	if call == unix.SYS_SENDMSG {
+		described = made.Entry
+	}
+	if call != unix.SYS_SENDMSG && call != unix.SYS_RECVMSG || made.Description == nil || described == nil {
+		return
+	}
+	message := rightsMessage{time: described.Time, isSend: call == unix.SYS_SENDMSG}
+	for _, number := range descriptor.ListPassed(described) {
+		message.descriptions = append(message.descriptions, table.Get(number))
+	}
+	if len(message.descriptions) == 0 {
+		return
+	}
+	if socket := made.Description; !socket.IsPair && socket.SocketType != unix.SOCK_DGRAM {
+		message.connectionID = socket.ID
+	}
+	carrier := s.newRightsCarrier(made.Description, message.isSend)
+	messages[carrier] = append(messages[carrier], message)
 }
 
 func (s *SSHSource) newRightsCarrier(socket *descriptor.Description, isSend bool) (carrier rightsCarrier) {
@@ -113,32 +207,13 @@ func (s *SSHSource) newRightsCarrier(socket *descriptor.Description, isSend bool
 	return carrier
 }
 
-// listPassedDescriptions returns nil unless current is the Exit of a transfer of descriptors.
-func listPassedDescriptions(current *event.Event, made *access.Access, table *descriptor.Table) (descriptions []*descriptor.Description) {
-	if current.Call != unix.SYS_SENDMSG && current.Call != unix.SYS_RECVMSG || current.Kind != event.KindExit || made == nil || made.Description == nil || current.Result < 0 {
-		return nil
-	}
-	if made.IsSend() {
-		current = made.Entry
-	}
-	for _, number := range descriptor.ListPassed(current) {
-		descriptions = append(descriptions, table.Get(number))
-	}
-	return descriptions
-}
-
 func isClientSocket(description *descriptor.Description) bool {
 	return description.IsSocket() && isShareable(description)
 }
 
-// PassesConnection reports whether current is the Exit of a send of a socket that is connected to a server.
-func PassesConnection(current *event.Event, made *access.Access, table *descriptor.Table) bool {
-	return slices.ContainsFunc(listPassedDescriptions(current, made, table), isClientSocket)
-}
-
-// addMessages pairs the sends and receives of one carrier in the order of their times. It skips
+// addSockets pairs the sends and receives of one carrier in the order of their times. It skips
 // those that are in flight on several connections at once, since either could have been received first.
-func (p passedSockets) addMessages(messages []rightsMessage, hasSent map[descriptor.ID]bool) {
+func (h *rightsHost) addSockets(messages []rightsMessage, isStepwise bool) {
 	slices.SortStableFunc(messages, func(first, second rightsMessage) int { return cmp.Compare(first.time, second.time) })
 	var sends []rightsMessage
 	isAmbiguous := false
@@ -152,10 +227,10 @@ func (p passedSockets) addMessages(messages []rightsMessage, hasSent map[descrip
 		}
 		for index, received := range message.descriptions[:min(len(message.descriptions), len(sends[0].descriptions))] {
 			if original := sends[0].descriptions[index]; !isAmbiguous && received != nil && isClientSocket(original) {
-				p[received.ID] = new(*original)
-				p[received.ID].ID = received.ID
+				socket, sendTime := new(*original), h.firstSendTimes[original.ID]
+				socket.ID, h.sockets[received.ID] = received.ID, socket
 				// The decoder of the receiver lacks the state that the requests of the sender have left, such as the database.
-				p[received.ID].HasLostTransfers = original.HasLostTransfers || hasSent[original.ID]
+				socket.HasLostTransfers = original.HasLostTransfers || sendTime != 0 && (!isStepwise || sendTime <= message.time)
 			}
 		}
 		sends = sends[1:]

@@ -2,8 +2,10 @@ package traffic
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"runtime"
@@ -15,6 +17,7 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/growing"
 )
 
 // Redis clients call a script by its hash, and only the first to find it missing sends its text.
@@ -27,39 +30,70 @@ const (
 )
 
 type scriptTable struct {
-	mutex  sync.Mutex
-	byHash map[string][]byte // nil until the search has succeeded
-	// isOutdated means that the log has grown since the search.
-	isOutdated, hasMissed bool
+	mutex  sync.Mutex `snapshot:"-"`
+	byHash map[string][]byte
+	// isCurrent means that the log has not grown since the search. isSearched has the processes that need no other.
+	isCurrent  bool
+	isSearched []bool
+	// isMissed has the hashes that the current step has not found.
+	isMissed map[string]bool
 }
 
 // FindScript returns the text of the Redis script with a hash, or nil if no process is known to have sent it.
 func (r *Resolver) FindScript(ctx context.Context, hash string) ([]byte, error) {
-	r.scripts.mutex.Lock()
-	defer r.scripts.mutex.Unlock()
-	if r.scripts.byHash == nil || r.scripts.isOutdated && r.scripts.byHash[hash] == nil {
-		tables := make([]map[string][]byte, len(r.source.ListProcesses()))
-		err := parallel.RunWithLimit(ctx, len(tables), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) (err error) {
-			tables[index], err = searchScripts(ctx, r.source, index)
-			return err
-		})
-		if err != nil {
+	t := &r.scripts
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isCurrent && t.byHash[hash] == nil {
+		if err := t.searchProcesses(ctx, r.source); err != nil {
 			return nil, err
 		}
-		r.scripts.byHash, r.scripts.isOutdated = map[string][]byte{}, false
-		for _, table := range tables {
-			maps.Copy(r.scripts.byHash, table)
-		}
 	}
-	r.scripts.hasMissed = r.scripts.hasMissed || r.scripts.byHash[hash] == nil
-	return r.scripts.byHash[hash], nil
+	if t.byHash[hash] == nil && t.isMissed != nil {
+		t.isMissed[hash] = true
+	}
+	return t.byHash[hash], nil
 }
 
-func searchScripts(ctx context.Context, source *access.Source, processIndex int) (map[string][]byte, error) {
+func (t *scriptTable) searchProcesses(ctx context.Context, source *access.Source) error {
+	tables := make([]map[string][]byte, len(source.ListProcesses()))
+	t.isSearched = append(t.isSearched, make([]bool, len(tables)-len(t.isSearched))...)
+	err := parallel.RunWithLimit(ctx, len(tables), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) (err error) {
+		if !t.isSearched[index] {
+			tables[index], t.isSearched[index], err = searchScripts(ctx, source, index)
+		}
+		return err
+	})
+	if t.byHash == nil {
+		t.byHash = map[string][]byte{}
+	}
+	for _, table := range tables {
+		maps.Copy(t.byHash, table)
+	}
+	t.isCurrent = err == nil
+	return err
+}
+
+// extendScripts is the part of ExtendLog that concerns Redis scripts.
+func (r *Resolver) extendScripts(ctx context.Context, continuesStep bool) error {
+	missed := r.scripts.isMissed
+	r.scripts.isCurrent, r.scripts.isMissed = false, map[string]bool{}
+	for hash := range missed {
+		if !continuesStep {
+			break
+		}
+		if script, err := r.FindScript(ctx, hash); script != nil || err != nil {
+			return cmp.Or(err, fmt.Errorf("the text of a Redis script: %w", growing.ErrChanged))
+		}
+	}
+	return nil
+}
+
+func searchScripts(ctx context.Context, source *access.Source, processIndex int) (_ map[string][]byte, isComplete bool, _ error) {
 	const maxHeaderSize = 32 // of the RESP that precedes a script
 	reader, err := source.OpenTransient(ctx, processIndex)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer reader.Close()
 	scripts := map[string][]byte{}
@@ -81,7 +115,7 @@ func searchScripts(ctx context.Context, source *access.Source, processIndex int)
 		var payload []byte
 		switch {
 		case errors.Is(err, io.EOF):
-			return scripts, nil
+			return scripts, !errors.Is(err, growing.ErrPaused), nil
 		case err != nil:
 		case current.Kind == event.KindInput && current.Call == event.CallTLSWrite:
 			payload = current.Buffers.Find(event.RolePayload)
@@ -92,13 +126,13 @@ func searchScripts(ctx context.Context, source *access.Source, processIndex int)
 			err = tlsReader.AddEvent(ctx, current, made)
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if len(payload) > 0 {
 			searchPayload(payload)
 		}
 	}
-	return scripts, nil
+	return scripts, true, nil
 }
 
 // newScriptFinder returns a decode.Options.FindScript that keeps its first error in failure.

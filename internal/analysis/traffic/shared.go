@@ -3,56 +3,116 @@ package traffic
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
+	"sort"
+	"sync"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/ssh"
-	"reprise/internal/model/descriptor"
+)
+
+const (
+	// maxSharedSize bounds the traffic of one shared connection. Past it, each process is decoded alone.
+	maxSharedSize = 64 << 20
+	// chunkOverhead is charged for each chunk besides its content.
+	chunkOverhead = 64
 )
 
 // sharedConnection is a connection that several processes used, as in `echo GET >&3; head -1 <&3`.
 // Its bytes are merged in order of time, which is exact unless two processes transfer at once,
 // and decoded once. A request belongs to the process whose access names it.
 type sharedConnection struct {
-	requests   map[int][]*protocol.Request // by process, in order of access
+	// merged has no decoder once that has been closed.
+	merged     Connection
+	cloneMutex sync.Mutex              `snapshot:"-"`
+	requests   map[int][]sharedRequest // by process, in order of readyTime
 	statistics decode.Statistics
-	// firstProcess transferred the first byte, and reports the statistics.
-	firstProcess int
+	// firstProcess transferred the first byte.
+	firstProcess, size int
+	// lastTime is the exitTime of the last chunk. After endTime each process is decoded alone.
+	lastTime, endTime int64
 }
 
-// decodeShared returns nil if the processes must be decoded separately.
-func decodeShared(users []*usage, channel *Channel, findScript func(hash string) []byte) *sharedConnection {
-	var chunks []chunk
-	size, userCount := 0, 0
-	for _, used := range users {
-		if size += used.size; used.hasGap || size > maxSharedSize {
-			return nil
+// sharedRequest is emitted at the first event of its process from readyTime on.
+type sharedRequest struct {
+	request   *protocol.Request
+	readyTime int64
+}
+
+func sortChunks(chunks []exitedChunk) {
+	slices.SortStableFunc(chunks, func(first, second exitedChunk) int {
+		return cmp.Or(cmp.Compare(first.tag.Time, second.tag.Time), cmp.Compare(first.tag.Process, second.tag.Process))
+	})
+}
+
+// newSharedConnection takes a description with its first chunks. Unless isStepwise, those are all.
+func newSharedConnection(shared *sharedDescription, options decode.Options, isStepwise bool) *sharedConnection {
+	sortChunks(shared.chunks)
+	first := &shared.chunks[0]
+	c := &sharedConnection{requests: map[int][]sharedRequest{}, firstProcess: int(first.tag.Process)}
+	hasOneUser := !slices.ContainsFunc(shared.chunks, func(other exitedChunk) bool { return other.tag.Process != first.tag.Process })
+	isEncrypted := isTLSHandshake(first.content) || ssh.IsVersionLine(first.content)
+	if isEncrypted || !isStepwise && (hasOneUser || shared.gapTime != 0 || shared.size > maxSharedSize) {
+		return c
+	}
+	c.endTime = math.MaxInt64
+	c.merged.decoder = decode.NewConnection(options, c.newHandler(shared, isStepwise))
+	return c
+}
+
+func (c *sharedConnection) newHandler(shared *sharedDescription, isStepwise bool) protocol.Handler {
+	return func(request *protocol.Request) {
+		tag, added := getNamingTag(request), sharedRequest{cloneRequest(request), c.lastTime}
+		if !isStepwise {
+			added.readyTime = tag.Time
+		} else if c.lastTime < shared.firstUseTime { // the creator's own decoder has emitted it
+			return
 		}
-		chunks, userCount = append(chunks, used.chunks...), userCount+min(used.size, 1)
+		own := c.requests[int(tag.Process)]
+		position := sort.Search(len(own), func(index int) bool { return own[index].readyTime > added.readyTime })
+		c.requests[int(tag.Process)] = slices.Insert(own, position, added)
 	}
-	slices.SortStableFunc(chunks, func(first, second chunk) int { return cmp.Compare(first.tag.Time, second.tag.Time) })
-	if userCount < 2 || isTLSHandshake(chunks[0].content) || ssh.IsVersionLine(chunks[0].content) {
-		return nil
+}
+
+// addChunks consumes the chunks of shared. isFinal says that no more follow.
+func (c *sharedConnection) addChunks(shared *sharedDescription, isFinal bool) {
+	chunks := shared.chunks
+	shared.chunks = nil
+	if c.merged.decoder == nil {
+		return
 	}
-	shared := &sharedConnection{requests: map[int][]*protocol.Request{}, firstProcess: int(chunks[0].tag.Process)}
-	merged := Connection{decoder: decode.NewConnection(decode.Options{Protocol: channel.protocol, FindScript: findScript}, func(request *protocol.Request) {
-		process := int(getNamingTag(request).Process)
-		shared.requests[process] = append(shared.requests[process], cloneRequest(request))
-	})}
+	sortChunks(chunks)
+	c.endTime = cmp.Or(shared.gapTime, c.endTime)
 	for _, added := range chunks {
-		merged.addChunk(added)
+		c.size += len(added.content) + chunkOverhead
+		if c.size > maxSharedSize {
+			c.endTime = min(c.endTime, added.exitTime-1)
+		}
+		if added.exitTime > c.endTime {
+			break
+		}
+		c.lastTime = max(c.lastTime, added.exitTime)
+		c.merged.addChunk(added.chunk)
 	}
-	if slices.ContainsFunc(users, func(used *usage) bool { return used.hasReachedEOF }) {
-		merged.decoder.MarkEndOfStream()
+	c.statistics = c.merged.decoder.GetStatistics()
+	if !isFinal && c.endTime == math.MaxInt64 {
+		return
 	}
-	shared.statistics = merged.decoder.Close()
-	for _, requests := range shared.requests {
-		slices.SortStableFunc(requests, func(first, second *protocol.Request) int {
-			return cmp.Compare(getNamingTag(first).Access, getNamingTag(second).Access)
-		})
+	closeTime := c.endTime
+	if shared.isClosed {
+		closeTime = min(closeTime, shared.closeTime)
 	}
-	return shared
+	if shared.hasReachedEOF && c.endTime == math.MaxInt64 {
+		c.merged.decoder.MarkEndOfStream()
+	}
+	c.lastTime = max(c.lastTime, closeTime)
+	c.statistics, c.merged.decoder = c.merged.decoder.Close(), nil
+}
+
+func (c *sharedConnection) hasUnconsumedChunk(processIndex int) bool {
+	return c.merged.decoder != nil && c.merged.decoder.HasUnconsumedChunk(int32(processIndex))
 }
 
 // cloneRequest returns a copy that stays valid after the handler returns.
@@ -73,46 +133,4 @@ func cloneRequest(request *protocol.Request) *protocol.Request {
 		}
 	}
 	return &clone
-}
-
-// sharedCursor is the part of a shared connection that one process has not emitted yet.
-type sharedCursor struct {
-	connection *Connection
-	remaining  []*protocol.Request
-}
-
-// emitShared emits the requests that the accesses up to accessNumber name. It reports whether description is shared.
-func (d *Decoder) emitShared(description *descriptor.Description, accessNumber uint64) bool {
-	if d.family == nil || d.family.connections[description.ID] == nil {
-		return false
-	}
-	cursor := d.sharedCursors[description.ID]
-	if cursor == nil {
-		shared := d.family.connections[description.ID]
-		cursor = &sharedCursor{d.newConnection(description, description.Remote), shared.requests[d.processIndex]}
-		cursor.connection.Statistics.Protocol, cursor.connection.IsSecondary = shared.statistics.Protocol, shared.firstProcess != d.processIndex
-		if cursor.connection.SharedID = description.ID; !cursor.connection.IsSecondary {
-			cursor.connection.Statistics = shared.statistics
-		}
-		d.sharedCursors[description.ID] = cursor
-	}
-	for len(cursor.remaining) > 0 && getNamingTag(cursor.remaining[0]).Access <= accessNumber {
-		request := *cursor.remaining[0] // a handler may modify its request
-		cursor.remaining = cursor.remaining[1:]
-		d.emitRequest(cursor.connection, &request)
-	}
-	return true
-}
-
-// IsDecodedSeparately reports whether a child has transferred bytes on a client's stream socket, and each process is decoded alone.
-func (d *Decoder) IsDecodedSeparately(id descriptor.ID) bool {
-	return d.family != nil && d.family.isUndecoded[id]
-}
-
-func (d *Decoder) closeShared(id descriptor.ID) {
-	if cursor := d.sharedCursors[id]; cursor != nil {
-		if delete(d.sharedCursors, id); d.handler.OnClose != nil {
-			d.handler.OnClose(cursor.connection)
-		}
-	}
 }

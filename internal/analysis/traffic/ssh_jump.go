@@ -23,7 +23,9 @@ import (
 
 // pipeTunnel is an SSH connection on pipes to a child process.
 type pipeTunnel struct {
+	// receiveID is sendID unless hasReceived. The first receive may lie beyond what a growing log has.
 	sendID, receiveID descriptor.ID
+	hasReceived       bool
 	relayIndex        int
 	socket            *descriptor.Description // has sendID
 }
@@ -55,14 +57,14 @@ func (s *SSHSource) listPipeTunnels(ctx context.Context, processIndex int) ([]*p
 		id := transfer.Description.ID
 		switch {
 		case startsPipeTunnel(transfer):
-			if relayIndex := findChild(processes, processIndex, id.Access); relayIndex >= 0 {
-				pending[relayIndex] = &pipeTunnel{sendID: id, relayIndex: relayIndex}
+			if relayIndex := findChild(processes, processIndex, id.Access); relayIndex >= 0 && pending[relayIndex] == nil {
+				target, relay := describeRelay(processes[relayIndex].Argv)
+				tunnel := &pipeTunnel{sendID: id, receiveID: id, relayIndex: relayIndex, socket: newTunnelSocket(id, target, relay)}
+				pending[relayIndex], tunnels = tunnel, append(tunnels, tunnel)
 			}
 		case len(pending) > 0 && transfer.IsReceive():
 			if tunnel := pending[findChild(processes, processIndex, id.Access)]; tunnel != nil {
-				target, relay := describeRelay(processes[tunnel.relayIndex].Argv)
-				tunnel.receiveID, tunnel.socket = id, newTunnelSocket(tunnel.sendID, target, relay)
-				tunnels = append(tunnels, tunnel)
+				tunnel.receiveID, tunnel.hasReceived = id, true
 				delete(pending, tunnel.relayIndex)
 			}
 		}
@@ -148,7 +150,8 @@ func (r *SSHReader) resolvePipe(ctx context.Context, transfer *access.Access) (*
 		return transfer, nil
 	}
 	id := transfer.Description.ID
-	if r.pipeSockets[id] == nil && (startsPipeTunnel(transfer) || r.isForkOfClient(int(id.Process))) {
+	if r.pipeSockets[id] == nil && (startsPipeTunnel(transfer) || r.awaitsRelay && isOwnPipe(transfer) ||
+		r.isForkOfClient(int(id.Process))) {
 		tunnels, err := r.source.listPipeTunnels(ctx, int(id.Process))
 		if err != nil {
 			return nil, err
@@ -156,6 +159,7 @@ func (r *SSHReader) resolvePipe(ctx context.Context, transfer *access.Access) (*
 		for _, tunnel := range tunnels {
 			r.pipeSockets[tunnel.sendID], r.pipeSockets[tunnel.receiveID] = tunnel.socket, tunnel.socket
 		}
+		r.awaitsRelay = slices.ContainsFunc(tunnels, func(tunnel *pipeTunnel) bool { return !tunnel.hasReceived })
 	}
 	if r.pipeSockets[id] == nil {
 		return transfer, nil

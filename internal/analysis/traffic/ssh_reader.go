@@ -25,21 +25,21 @@ type SSHSource struct {
 	started map[int]map[descriptor.ID]bool
 	// pipeTunnels caches listPipeTunnels.
 	pipeTunnels map[int][]*pipeTunnel
-	// passedSockets caches listPassedSockets, which finds none if the log isGrowing.
-	passedMutex   sync.Mutex
-	passedSockets map[string]passedSockets
-	isGrowing     bool
+	passed      passedSocketTable
 }
 
 // NewSSHSource returns the SSHSource of a recording.
 func NewSSHSource(source *access.Source) *SSHSource {
-	return &SSHSource{source: source, started: map[int]map[descriptor.ID]bool{}, pipeTunnels: map[int][]*pipeTunnel{}, passedSockets: map[string]passedSockets{}}
+	return &SSHSource{source: source, started: map[int]map[descriptor.ID]bool{}, pipeTunnels: map[int][]*pipeTunnel{}}
 }
 
 // ForgetProcesses drops what has been read, for a log whose processes have grown. No other call may be running.
 func (s *SSHSource) ForgetProcesses() {
 	clear(s.started)
 	clear(s.pipeTunnels)
+	for _, host := range s.passed.hosts {
+		host.sockets = nil
+	}
 }
 
 // SSHReader decrypts the SSH connections of which one process is the client. A connection can continue in
@@ -47,14 +47,16 @@ func (s *SSHSource) ForgetProcesses() {
 type SSHReader struct {
 	// lastEpollTime is the time at which an epoll wait last began or returned.
 	lastEpollTime int64
-	source        *SSHSource
-	processIndex  int
+	source        *SSHSource `snapshot:"-"`
+	processIndex  int        `snapshot:"-"`
 	keys          ssh.Keys
-	emit          func(*descriptor.Description, *ssh.Message)
+	emit          func(*descriptor.Description, *ssh.Message) `snapshot:"-"`
 	// sockets has a nil element for a description that does not carry SSH.
 	sockets map[descriptor.ID]*sshSocket
 	// pipeSockets has the socket of each pipe of a pipeTunnel.
 	pipeSockets map[descriptor.ID]*descriptor.Description
+	// awaitsRelay means that some pipeTunnel lacks its receiveID.
+	awaitsRelay bool
 	// released has the SSH connections that the process has closed. Another thread's transfer can still end after that.
 	released map[descriptor.ID]bool
 	// sessionRequests are those that clients of a ControlMaster have sent it, and that have no channel yet.
@@ -138,10 +140,7 @@ func (r *SSHReader) noteEvent(current *event.Event, made *access.Access) {
 	case made != nil && current.Kind == event.KindExit && made.Description != nil && made.Description.IsAccepted:
 		r.noteSessionRequest(made)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
-		for _, socket := range r.active {
-			socket.err = errSSHGap
-		}
-		r.active = nil
+		r.stopSockets(errSSHGap)
 	case current.Kind != event.KindInput:
 	case current.Call == event.CallRandomBytes || current.Call == unix.SYS_GETRANDOM:
 		r.keys.AddRandomInput(current.Buffers.Find(event.RoleStruct))
@@ -153,6 +152,13 @@ func (r *SSHReader) noteEvent(current *event.Event, made *access.Access) {
 			}
 		}
 	}
+}
+
+func (r *SSHReader) stopSockets(cause error) {
+	for _, socket := range r.active {
+		socket.err = cause
+	}
+	r.active = nil
 }
 
 func (s *sshSocket) addChunk(added chunk) {
@@ -237,12 +243,6 @@ func (s *SSHSource) hasStarted(ctx context.Context, processIndex int, id descrip
 
 // readEvents reads a process until it releases the description lastID.
 func (s *SSHSource) readEvents(ctx context.Context, processIndex int, lastID descriptor.ID, visit func(*event.Event, *access.Access) error) error {
-	return s.readEventsWithTable(ctx, processIndex, lastID, func(current *event.Event, made *access.Access, _ *descriptor.Table) error {
-		return visit(current, made)
-	})
-}
-
-func (s *SSHSource) readEventsWithTable(ctx context.Context, processIndex int, lastID descriptor.ID, visit func(*event.Event, *access.Access, *descriptor.Table) error) error {
 	reader, err := s.source.OpenTransient(ctx, processIndex)
 	if err != nil {
 		return err
@@ -256,7 +256,7 @@ func (s *SSHSource) readEventsWithTable(ctx context.Context, processIndex int, l
 			break
 		}
 		if err = readErr; err == nil {
-			err = visit(current, made, reader.GetTable())
+			err = visit(current, made)
 		}
 	}
 	return err

@@ -63,15 +63,16 @@ type tlsState struct {
 
 // tlsSessions holds what the sessions of a process share. The maps find the connection of a session that has no descriptor.
 type tlsSessions struct {
+	// decryptor precedes the connections, whose sessions point into it.
+	decryptor tlsDecryptor
+	libraries tlsLibraries
+
 	bySession    map[uint64]*Connection
 	lastByThread map[uint32]*Connection
 	// byHello is indexed by event.GetHelloID.
 	byHello map[int64]*Connection
 	// unattributed holds the first writes of sessions without such an ID, oldest first, until their ciphertext is sent.
 	unattributed []event.Event
-
-	decryptor tlsDecryptor
-	libraries tlsLibraries
 }
 
 // isTLSHandshake recognizes a ClientHello, and the request by which PostgreSQL starts TLS.
@@ -92,11 +93,7 @@ func (d *Decoder) decryptChunk(connection *Connection, added chunk) bool {
 	state.hasSentData = state.hasSentData || added.isSent && measureFirstData(added.content) > alertSize
 	if state.decryption == nil && added.isSent && tlsrecord.IsClientHello(added.content) {
 		state.libraryNames = d.sessions.libraries.formatNames()
-		state.decryption = tlsrecord.NewSession(&d.sessions.decryptor.keys, func(message tlsrecord.Message) {
-			d.startPlaintext(connection)
-			state.isDecrypted = true
-			d.addDecryptedChunk(connection, chunk{message.Content, message.Tag, message.IsSent})
-		})
+		state.decryption = tlsrecord.NewSession(&d.sessions.decryptor.keys, d.newPlaintextHandler(connection))
 	}
 	if state.decryption == nil {
 		return false
@@ -126,6 +123,14 @@ func (d *Decoder) addDecryptedChunk(connection *Connection, added chunk) {
 	}
 	added.content = bytes.Clone(added.content)
 	d.nestedMessages = append(d.nestedMessages, nestedMessage{state.inner, added})
+}
+
+func (d *Decoder) newPlaintextHandler(connection *Connection) func(tlsrecord.Message) {
+	return func(message tlsrecord.Message) {
+		d.startPlaintext(connection)
+		connection.tls.isDecrypted = true
+		d.addDecryptedChunk(connection, chunk{message.Content, message.Tag, message.IsSent})
+	}
 }
 
 // startPlaintext discards the handshake, unless the connection already has plaintext.

@@ -12,7 +12,7 @@ import (
 
 // tlsDecryptor passes the AES keys of one process to its sessions.
 type tlsDecryptor struct {
-	keys tlsrecord.Keys
+	keys tlsrecord.Keys `snapshot:"shared"`
 	// waiting are the sessions that may have received a record before its key.
 	waiting []*tlsrecord.Session
 }
@@ -59,7 +59,7 @@ func (t *tlsDecryptor) removeSession(removed *tlsrecord.Session) {
 type TLSReader struct {
 	decryptor tlsDecryptor
 	sessions  map[descriptor.ID]*tlsrecord.Session
-	emit      func(*descriptor.Description, tlsrecord.Message)
+	emit      func(*descriptor.Description, tlsrecord.Message) `snapshot:"-"`
 }
 
 // NewTLSReader returns a reader at the start of a process.
@@ -104,5 +104,24 @@ func (r *TLSReader) Release(description *descriptor.Description) {
 	if session := r.sessions[description.ID]; session != nil {
 		r.decryptor.removeSession(session)
 		delete(r.sessions, description.ID)
+	}
+}
+
+// Compact drops the keys that no session can need. Call it before encoding the reader.
+func (r *TLSReader) Compact() {
+	for _, session := range r.sessions {
+		if session.GetError() == nil {
+			return
+		}
+	}
+	r.decryptor.keys.DropOldKeys()
+}
+
+// Attach completes a reader that snapshot has decoded. table has the descriptors of its process.
+func (r *TLSReader) Attach(table *descriptor.Table) {
+	for _, description := range table.All() {
+		if session := r.sessions[description.ID]; session != nil {
+			session.Attach(func(message tlsrecord.Message) { r.emit(description, message) })
+		}
 	}
 }

@@ -74,6 +74,13 @@ func (l *List[T]) Flush(store *Store) {
 }
 
 func (l *List[T]) sealTail(store *Store) {
+	if store.isUnpacked {
+		records := slices.Clone(l.tail)
+		content := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(records))), len(records)*GetRecordSize[T]())
+		l.blocks = append(l.blocks, block{content: content, first: l.sealedCount, count: int32(len(records))})
+		l.sealedCount, l.tail = l.sealedCount+len(records), l.tail[:0]
+		return
+	}
 	var buffer [maxPackedSize]byte
 	words, columnCount := viewWords(l.tail)
 	packed := packColumns(&buffer, words, columnCount)
@@ -121,8 +128,17 @@ func (l *List[T]) findBlock(record int) int {
 	return sort.Search(len(l.blocks), func(index int) bool { return l.blocks[index].first+int(l.blocks[index].count) > record })
 }
 
+// viewRecords returns the records from first on of a block of NewMemoryStore.
+func viewRecords[T any](source *block, first int) []T {
+	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(source.content))), source.count)[first-source.first:]
+}
+
 // readRecords unpacks a part of one block.
 func readRecords[T any](store *Store, source *block, first int, records []T) bool {
+	if store.isUnpacked {
+		copy(records, viewRecords[T](source, first))
+		return true
+	}
 	words, columnCount := viewWords(records)
 	if source.content != nil {
 		unpackColumns(words, columnCount, source.content, first-source.first, int(source.count))
@@ -184,7 +200,9 @@ func (c *Cursor[T]) ReadBatch() []T {
 	default:
 		source := &c.list.blocks[c.blockIndex]
 		count := min(source.first+int(source.count), c.end) - c.next
-		if c.records = slices.Grow(c.records[:0], count)[:count]; readRecords(c.store, source, c.next, c.records) {
+		if c.store.isUnpacked {
+			c.unread, c.blockIndex = viewRecords[T](source, c.next)[:count], c.blockIndex+1
+		} else if c.records = slices.Grow(c.records[:0], count)[:count]; readRecords(c.store, source, c.next, c.records) {
 			c.unread, c.blockIndex = c.records, c.blockIndex+1
 		} else {
 			c.next = c.end

@@ -23,7 +23,9 @@ const (
 // Store holds the blocks of many lists. It is safe for concurrent use.
 // I/O errors are sticky: lists then lose records, and GetError reports the first error.
 type Store struct {
-	directory       string
+	directory string
+	// isUnpacked means that blocks hold the records as they are.
+	isUnpacked      bool
 	availableMemory atomic.Int64
 	writeCount      atomic.Uint32
 	files           [fileCount]temporaryFile
@@ -44,6 +46,9 @@ func NewStore(directory string, memoryBudget int64) *Store {
 	store.availableMemory.Store(memoryBudget)
 	return store
 }
+
+// NewMemoryStore returns a store that neither packs nor spills. It suits a bounded number of records that are read several times.
+func NewMemoryStore() *Store { return &Store{isUnpacked: true} }
 
 // GetError returns the first I/O error.
 func (s *Store) GetError() error {

@@ -5,25 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
-	"math"
-	"path"
 	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/analysis/traffic"
 	"reprise/internal/debug/explain/detect"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
-	"reprise/internal/model/event"
 )
 
 // HistoryOptions select requests. Key and Peers are globs, and none matches all.
@@ -73,12 +63,17 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 			func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
 	}
 	var pairings pairingCollector
-	requests, isIndirect, err := e.loadHistory(ctx, clients, options, func(decoded *inspect.DecodedRequest) bool {
+	loader := historyLoader{Explainer: e, options: options, clients: clients, isSelectedKey: inspect.NewKeyMatcher(options.Key)}
+	loader.maySelectChannel = func(channelID uint64) bool {
+		return len(options.Peers) == 0 || isSelectedChannel[channelID] || !e.IsHidden[channelID]
+	}
+	loader.isSelectedPeer = func(decoded *inspect.DecodedRequest) bool {
 		pairings.addRequest(decoded)
 		channel := decoded.Connection.Channel
 		return len(options.Peers) == 0 || isSelectedChannel[channel.ID] || !channel.IsFile && !e.IsHidden[channel.ID] &&
 			(isSelectedAddress(channel.Name) || isSelectedAddress(decoded.Connection.Endpoint.Address.String()))
-	})
+	}
+	requests, isIndirect, err := loader.loadHistory(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -139,157 +134,6 @@ func (e *Explainer) mergeFailedConnects(entries []HistoryEntry, connects []*grap
 			After: []inspect.Link{}})
 	}
 	return append(merged, entries...)
-}
-
-// loadHistory returns the requests to the selected peers that name options.Key. A second pass adds those that may have changed
-// the same rows or keys under another name, such as an UPDATE with another predicate, and marks them in isIndirect.
-func (e *Explainer) loadHistory(ctx context.Context, clients []int, options HistoryOptions,
-	isSelectedPeer graph.RequestSelector) (requests []*graph.Request, isIndirect map[traffic.RequestID]bool, err error) {
-	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
-	limit, isSelectedKey := 2*min(options.Limit, math.MaxInt32), inspect.NewKeyMatcher(options.Key)
-	isNamed := func(decoded *inspect.DecodedRequest) bool {
-		return options.Key == "" || decoded.FindOperation(isSelectedKey) != nil || decoded.ChangesRangeOf(options.Key) ||
-			hasUnlistedOperands(decoded) && slices.ContainsFunc(strings.Fields(decoded.GetRawSummary().Sent), isSelectedKey)
-	}
-	var hasMovedPath atomic.Bool
-	otherWrites := make([]map[keyScheme]bool, len(e.Processes))
-	requests, err = e.LoadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
-		if !isSelectedPeer(decoded) {
-			return false
-		} else if isNamed(decoded) {
-			return true
-		}
-		if mayMovePaths(decoded) {
-			hasMovedPath.Store(true)
-		}
-		writes := listPossibleWrites(decoded)
-		for index := range writes {
-			if write := &writes[index]; mayWriteUnnamedKey(write) {
-				if otherWrites[decoded.ID.Process] == nil {
-					otherWrites[decoded.ID.Process] = map[keyScheme]bool{}
-				}
-				otherWrites[decoded.ID.Process][getKeyScheme(decoded.Connection.Channel.ID, write)] = true
-			}
-		}
-		return false
-	})
-	footprints := groupAliasedFootprints(requests, isSelectedKey, otherWrites)
-	directories := map[filePath]bool{}
-	if hasMovedPath.Load() {
-		directories = listAncestorPaths(requests, isSelectedKey)
-	}
-	if err != nil || len(footprints)+len(directories) == 0 {
-		return requests, nil, err
-	}
-	var mutex sync.Mutex
-	isIndirect = map[traffic.RequestID]bool{}
-	requests, err = e.LoadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
-		if isNamed(decoded) {
-			return isSelectedPeer(decoded)
-		} else if !slices.ContainsFunc(listPossibleWrites(decoded), func(write protocol.Operation) bool {
-			if mayMovePaths(decoded) && write.Kind.IsMutation() && directories[filePath{decoded.Connection.Channel.ID, string(write.Key)}] {
-				return true
-			}
-			return mayWriteUnnamedKey(&write) &&
-				slices.ContainsFunc(footprints[getKeyScheme(decoded.Connection.Channel.ID, &write)], func(own *graph.Operation) bool {
-					return protocol.MayOverlap(&own.Operation, &write)
-				})
-		}) {
-			return false
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		isIndirect[decoded.ID] = true
-		return true
-	})
-	return requests, isIndirect, err
-}
-
-// filePath is a path in the file system of one channel.
-type filePath struct {
-	channelID uint64
-	name      string
-}
-
-// mayMovePaths reports whether a call can change the files below its own path: a rename, or a change of a symbolic link.
-func mayMovePaths(decoded *inspect.DecodedRequest) bool {
-	call := decoded.File.Call
-	paths := call.GetEffects().Paths
-	return decoded.Connection.Channel.IsFile && decoded.File.Errno == 0 && call != unix.SYS_RMDIR &&
-		(call.IsRename() || slices.Contains(paths[:], event.FileText) || slices.Contains(paths[:], event.FileRemove))
-}
-
-// listAncestorPaths returns the directories above the selected files of requests.
-func listAncestorPaths(requests []*graph.Request, isSelectedKey func(string) bool) map[filePath]bool {
-	directories := map[filePath]bool{}
-	for _, current := range requests {
-		for _, own := range current.Operations {
-			if !own.IsFile || !isSelectedKey(own.Target) {
-				continue
-			}
-			for name := path.Dir(string(own.Key)); len(name) > 1; name = path.Dir(name) {
-				directories[filePath{own.ChannelID, name}] = true
-			}
-		}
-	}
-	return directories
-}
-
-// hasUnlistedOperands reports whether a decoded request may name keys that are in none of its operations.
-func hasUnlistedOperands(decoded *inspect.DecodedRequest) bool {
-	return decoded.IsOpaque && decoded.IsParsed || !decoded.IsOpaque && decoded.Outcome == protocol.OutcomeFailed && len(decoded.Request.Operations) == 0
-}
-
-// listPossibleWrites returns the operations of a request, or a write of every key if its decoder does not know its effects.
-func listPossibleWrites(decoded *inspect.DecodedRequest) []protocol.Operation {
-	if decoded.HasUnknownEffects || decoded.IsOpaque && !decoded.IsNotification && decoded.Outcome != protocol.OutcomeFailed {
-		return []protocol.Operation{{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true}}
-	}
-	return decoded.Operations
-}
-
-// keyScheme is a way to name the keys of a namespace. Within one that is not wide, different keys are different state.
-type keyScheme struct {
-	graph.NamespaceID
-	keyColumns string
-	isWide     bool
-}
-
-func getKeyScheme(channelID uint64, own *protocol.Operation) keyScheme {
-	return keyScheme{graph.NamespaceID{ChannelID: channelID, Name: string(own.Namespace),
-		IsComponent: own.Extent == protocol.ExtentComponent}, own.KeyColumns, own.IsWide()}
-}
-
-// mayWriteUnnamedKey reports whether an operation may change a key that its target does not spell.
-func mayWriteUnnamedKey(own *protocol.Operation) bool {
-	isData := own.Kind.IsMutation() && own.Kind != protocol.KindSubscribe && own.Kind != protocol.KindUnsubscribe
-	return isData && (own.IsWide() || own.KeyColumns != "") && !own.IsIndirect &&
-		(!own.IsUncertain || own.Extent != protocol.ExtentDescendants)
-}
-
-// groupAliasedFootprints returns, for each scheme of otherWrites, the selected footprints of requests that a write of that scheme may
-// overlap.
-func groupAliasedFootprints(requests []*graph.Request, isSelectedKey func(string) bool,
-	otherWrites []map[keyScheme]bool) map[keyScheme][]*graph.Operation {
-	schemes, footprints, isSeen := map[keyScheme]bool{}, map[keyScheme][]*graph.Operation{}, map[graph.FootprintID]bool{}
-	for _, own := range otherWrites {
-		maps.Copy(schemes, own)
-	}
-	for _, current := range requests {
-		for _, own := range current.Operations {
-			if len(schemes) == 0 || own.IsWide() || own.IsOpaque || !isSelectedKey(own.Target) || isSeen[own.GetFootprintID()] {
-				continue
-			}
-			isSeen[own.GetFootprintID()] = true
-			selected := getKeyScheme(own.ChannelID, &own.Operation)
-			for scheme := range schemes {
-				if scheme != selected && scheme.ChannelID == selected.ChannelID && (scheme.IsComponent || scheme.Name == selected.Name) {
-					footprints[scheme] = append(footprints[scheme], own)
-				}
-			}
-		}
-	}
-	return footprints
 }
 
 // WriteHistoryTable writes the entries as a table.

@@ -30,7 +30,7 @@ type pairingCollector struct {
 	lastRequests map[[2]int]traffic.RequestID
 }
 
-// addRequest takes all requests of a connection in order, whether or not they are listed.
+// addRequest takes the requests of a connection in order, whether or not they are listed. It may get them again.
 func (c *pairingCollector) addRequest(decoded *inspect.DecodedRequest) {
 	if decoded.Pairing == protocol.PairingFramed {
 		return

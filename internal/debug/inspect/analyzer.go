@@ -22,6 +22,8 @@ type Analyzer struct {
 	isKernelKeyShown map[string]bool
 	// includesAllRequests is true in the result of IncludeAllRequests.
 	includesAllRequests bool
+	// isSelectedSection limits the requests that are visited.
+	isSelectedSection func(causal.Section) bool
 }
 
 // NewAnalyzer returns an analyzer. The caller closes index after the last use.
@@ -31,7 +33,15 @@ func NewAnalyzer(engine *Engine, index *causal.Index) *Analyzer {
 		analyzer.IsHidden[component.ChannelID] = true
 	}
 	analyzer.getSharedCodePaths = sync.OnceValues(analyzer.readSharedCodePaths)
-	return analyzer
+	return analyzer.SelectSections(func(causal.Section) bool { return true })
+}
+
+// SelectSections returns a copy that decodes and visits only the requests of the sections that isSelected accepts.
+// isSelected is called concurrently.
+func (a *Analyzer) SelectSections(isSelected func(causal.Section) bool) *Analyzer {
+	selecting := *a
+	selecting.isSelectedSection = isSelected
+	return &selecting
 }
 
 // GetTimeSpan returns the wall-clock times of the first and last event of a process.

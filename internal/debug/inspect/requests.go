@@ -3,7 +3,6 @@ package inspect
 import (
 	"bytes"
 	"context"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -55,7 +54,7 @@ func (d *DecodedRequest) GetReplyTime() time.Time {
 // FindOperation returns the first operation whose raw key isMatch accepts, or nil. The key is valid only during that call.
 func (d *DecodedRequest) FindOperation(isMatch func(key string) bool) *protocol.Operation {
 	for index := range d.Operations {
-		if d.target = d.Operations[index].AppendTarget(d.target[:0]); isMatch(unsafe.String(&d.target[0], len(d.target))) {
+		if d.target = d.Operations[index].AppendTarget(d.target[:0]); isMatch(unsafe.String(unsafe.SliceData(d.target), len(d.target))) {
 			return &d.Operations[index]
 		}
 	}
@@ -105,7 +104,6 @@ func (a *Analyzer) isOmitted(use *traffic.FileUse) bool {
 func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit func(*DecodedRequest)) error {
 	decoded := &DecodedRequest{clock: a.GetClock(a.Processes[processIndex].Script)}
 	var guessed [1]protocol.Operation
-	promptEnds := map[uint32]int64{} // by connection
 	isCodeLoad, err := a.newCodeLoadFilter()
 	if err != nil {
 		return err
@@ -119,62 +117,18 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 		if a.isOmitted(&request.File) || isCodeLoad(request) {
 			return
 		}
-		if request.IsOpaque && guessCommand(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
+		if request.IsOpaque && opaque.GuessCommand(request.Request, &guessed[0]) ||
+			opaque.GuessRefusedKey(request.Request, a.Formatter.MaskBytes, &guessed[0]) {
 			decoded.Operations = guessed[:]
 		}
-		lastEnd := promptEnds[request.Connection.Number]
-		if end := findPromptEnd(&request.Reply); end != lastEnd {
-			promptEnds[request.Connection.Number] = end
-		}
-		decoded.followsPrompt = request.Send.First.Time < lastEnd
+		decoded.followsPrompt = request.FollowsPrompt
 		visit(decoded)
 	}
-	if a.includesAllRequests {
-		return a.Index.GetResolver().ReadRequests(ctx, processIndex, traffic.Handler{OnRequest: visitRequest})
-	}
-	return a.Index.ReadRequests(ctx, processIndex, visitRequest)
-}
-
-// findPromptEnd returns the time until which a send answers a password prompt in reply, or 0. A decoder may continue the reply past the prompt.
-func findPromptEnd(reply *protocol.Message) int64 {
-	if display.IsSecretPrompt(reply.Bytes) {
-		return math.MaxInt64
-	}
-	for _, chunk := range reply.Chunks {
-		if size := chunk.End - reply.Start; size > 0 && size < int64(len(reply.Bytes)) && display.IsSecretPrompt(reply.Bytes[:size]) {
-			return reply.Last.Time
+	return a.Index.ReadSections(ctx, processIndex, a.isSelectedSection, func(request *traffic.Request) {
+		if channel := request.Connection.Channel; a.includesAllRequests || channel.IsFile || a.IsHidden[channel.ID] {
+			visitRequest(request)
 		}
-	}
-	return 0
-}
-
-// guessCommand is opaque.GuessOperation with every operand in the key but the value of a write, so
-// that `set interfaces ge-0/0/1 mtu 9000` and `set interfaces ge-0/0/2 mtu 9000` share none.
-func guessCommand(request *protocol.Request, operation *protocol.Operation) bool {
-	if !opaque.GuessOperation(request, operation) {
-		return false
-	}
-	_, operands, _ := bytes.Cut(bytes.TrimSpace(request.Send.Bytes), []byte(" "))
-	if operation.Kind == protocol.KindRead {
-		operation.Key = operands
-	} else if end := bytes.LastIndexByte(operands, ' '); end > 0 && !bytes.ContainsAny(operands, `"{`) {
-		operation.Key, operation.Value = operands[:end], protocol.NewValue(operands[end+1:])
-	}
-	return true
-}
-
-// guessRefusedKey takes the first operand of a refused request as its key. Decoders give such
-// a request no operation, since it had no effect, but it belongs in the history of the key.
-func (a *Analyzer) guessRefusedKey(request *protocol.Request, operation *protocol.Operation) bool {
-	if request.Outcome != protocol.OutcomeFailed || len(request.Operations) > 0 {
-		return false
-	}
-	words := bytes.Fields(a.Formatter.MaskBytes([]byte(request.GetRawSummary().Sent)))
-	if len(words) > 1 {
-		key, _, _ := bytes.Cut(words[1], []byte(`="`)) // the value of an SNMP variable
-		*operation = protocol.Operation{Kind: protocol.KindRead, Key: key}
-	}
-	return len(words) > 1
+	})
 }
 
 func isSecretKey(key string) bool { return display.IsSecretName(strings.TrimSuffix(key, "]")) }

@@ -40,6 +40,38 @@ func NewSecretsBuilder(file *os.File) *SecretsBuilder {
 
 // Extend reads the new events of log.
 func (b *SecretsBuilder) Extend(ctx context.Context, log event.Log) error {
+	if err := b.advanceLog(log); err != nil {
+		return err
+	}
+	// A parent saves the descriptors of its children, which would otherwise read it again from its start.
+	for _, generation := range b.listGenerations() {
+		if err := parallel.RunWithLimit(ctx, len(generation), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
+			return b.extendProcess(ctx, generation[index])
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listGenerations returns the processes that have not been read to their end, by the number of their ancestors.
+func (b *SecretsBuilder) listGenerations() (generations [][]int) {
+	depths := make([]int, len(b.processes))
+	for number, scan := range b.processes {
+		if parent := b.engine.Processes[number].Parent; parent != event.NoParent {
+			depths[number] = depths[parent] + 1
+		}
+		if depths[number] == len(generations) {
+			generations = append(generations, nil)
+		}
+		if scan == nil || scan.records != nil {
+			generations[depths[number]] = append(generations[depths[number]], number)
+		}
+	}
+	return generations
+}
+
+func (b *SecretsBuilder) advanceLog(log event.Log) error {
 	if err := b.log.Advance(log); err != nil {
 		return err
 	}
@@ -52,7 +84,7 @@ func (b *SecretsBuilder) Extend(ctx context.Context, log event.Log) error {
 	b.engine.source.AddProcesses()
 	b.engine.sshSource.ForgetProcesses()
 	b.processes = append(b.processes, make([]*secretScan, len(b.engine.Processes)-len(b.processes))...)
-	return parallel.RunWithLimit(ctx, len(b.processes), runtime.GOMAXPROCS(0), b.extendProcess)
+	return nil
 }
 
 func (b *SecretsBuilder) extendProcess(ctx context.Context, number int) error {
@@ -60,7 +92,7 @@ func (b *SecretsBuilder) extendProcess(ctx context.Context, number int) error {
 	defer events.Close()
 	events.SetContext(ctx)
 	if b.processes[number] == nil {
-		reader, err := b.engine.source.OpenResumable(ctx, number, events)
+		reader, err := b.engine.source.OpenResumable(ctx, number, nil, events)
 		if err != nil {
 			return err
 		}
@@ -75,7 +107,8 @@ func (b *SecretsBuilder) extendProcess(ctx context.Context, number int) error {
 		case errors.Is(err, growing.ErrPaused):
 			return nil
 		case errors.Is(err, io.EOF):
-			scan.records, scan.collector.isSeen = nil, nil
+			scan.records, scan.collector = nil, secretCollector{secrets: scan.collector.secrets}
+			b.engine.source.ForgetTables(number)
 		case err != nil:
 			return err
 		}

@@ -2,6 +2,7 @@ package inspect_test
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
 	"testing"
@@ -37,6 +38,14 @@ func TestSecretsOfAGrowingRunEqualThoseOfEachRecording(t *testing.T) {
 			content, _ := os.ReadFile(file.Name())
 			if err != nil || !bytes.Equal(content[:size], expected.Bytes()) {
 				t.Fatalf("secrets at time %d are %q with error %v, expected %q", now, content[:size], err, expected.Bytes())
+			}
+			if now/eventtest.TimeStep%3 == 0 { // a successor takes over
+				state, err := builder.SaveState()
+				builder.Close()
+				builder = inspect.NewSecretsBuilder(file)
+				if err = cmp.Or(err, builder.RestoreState(t.Context(), prefix, state)); err != nil {
+					t.Fatalf("failover at time %d: %v", now, err)
+				}
 			}
 		}
 		builder.Close()

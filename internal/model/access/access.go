@@ -29,7 +29,7 @@ type Access struct {
 	transferOutput descriptor.Stream
 	// isEntryOwned means that Entry is a copy, which outlives the batch of a transient reader.
 	isEntryOwned bool
-	process      *processState
+	process      *processState `snapshot:"-"`
 }
 
 // processState is what all accesses of a process share.

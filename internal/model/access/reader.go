@@ -30,6 +30,9 @@ type Reader struct {
 	// If isTransient, the next Entry reuses the access that exited last.
 	isTransient bool
 	reusable    *Access
+	// nextIndex is that of the event after batch. While isSeeking, events returns earlier ones.
+	nextIndex uint64
+	isSeeking bool
 
 	queue   []Item // ReadItem: items that wait for an earlier access to exit
 	isAtEnd bool
@@ -67,6 +70,12 @@ func (r *Reader) ReadEvent() (*event.Event, *Access, error) {
 		var err error
 		if r.batch, err = r.events.ReadBatch(); err != nil {
 			return nil, nil, err
+		}
+		for r.isSeeking && len(r.batch) > 0 && r.batch[0].GetNextIndex() <= r.nextIndex {
+			r.batch = r.batch[1:]
+		}
+		if len(r.batch) > 0 {
+			r.nextIndex, r.isSeeking = r.batch[len(r.batch)-1].GetNextIndex(), false
 		}
 	}
 	current := &r.batch[0]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 
 	"reprise/internal/model/descriptor"
@@ -15,10 +16,15 @@ import (
 // its parent's descriptor table, which the Source obtains by reading the parent once.
 // It is safe for concurrent use.
 type Source struct {
+	// FindPosition may be replaced before any reader is opened.
+	FindPosition PositionFinder
+
 	log       event.Log
 	processes []event.Process
 	children  []map[uint64]int // by parent: fork access to child index
 
+	// forkMutexes keep the children of one parent from each reading it.
+	forkMutexes sync.Map // parent index to *sync.Mutex
 	mutex       sync.Mutex
 	startTables []*descriptor.Table // never modified once set
 	// lastTables has, by parent, the latest of those. Its children share one while its descriptors do not change.
@@ -28,6 +34,7 @@ type Source struct {
 // NewSource returns a Source for log.
 func NewSource(log event.Log) *Source {
 	source := &Source{log: log, lastTables: map[int]*descriptor.Table{}}
+	source.FindPosition = func(int, uint64) (*Position, uint64) { return nil, math.MaxUint64 }
 	source.AddProcesses()
 	return source
 }
@@ -52,36 +59,32 @@ func (s *Source) ListProcesses() []event.Process { return s.processes }
 
 // Open returns a reader at the start of a process.
 func (s *Source) Open(ctx context.Context, processIndex int) (*Reader, error) {
-	return s.openReader(ctx, processIndex, s.log.OpenEvents)
+	return s.openReader(ctx, processIndex, nil, s.log.OpenEvents)
 }
 
 // OpenTransient returns a faster reader, for ReadEvent only. An event, an access and their buffers
 // are valid until the next call, except for pending accesses and the last Entry.
 func (s *Source) OpenTransient(ctx context.Context, processIndex int) (*Reader, error) {
-	openEvents := s.log.OpenEvents
-	if log, isTransient := s.log.(event.TransientLog); isTransient {
-		openEvents = log.OpenTransientEvents
-	}
-	reader, err := s.openReader(ctx, processIndex, openEvents)
+	return s.OpenAt(ctx, processIndex, nil)
+}
+
+// OpenResumable is OpenAt with the given events, which follow position. ReadEvent may be called again after their error.
+func (s *Source) OpenResumable(ctx context.Context, processIndex int, position *Position, events event.Reader) (*Reader, error) {
+	reader, err := s.openReader(ctx, processIndex, position, func(context.Context, int) (event.Reader, error) { return events, nil })
 	if err == nil {
 		reader.isTransient = true
 	}
 	return reader, err
 }
 
-// OpenResumable is OpenTransient with the given events of the process. ReadEvent may be called again after their error.
-func (s *Source) OpenResumable(ctx context.Context, processIndex int, events event.Reader) (*Reader, error) {
-	reader, err := s.openReader(ctx, processIndex, func(context.Context, int) (event.Reader, error) { return events, nil })
-	if err == nil {
-		reader.isTransient = true
-	}
-	return reader, err
-}
-
-func (s *Source) openReader(ctx context.Context, processIndex int, openEvents func(context.Context, int) (event.Reader, error)) (*Reader, error) {
-	table, err := s.NewStartTable(ctx, processIndex)
-	if err != nil {
-		return nil, err
+func (s *Source) openReader(ctx context.Context, processIndex int, position *Position,
+	openEvents func(context.Context, int) (event.Reader, error)) (*Reader, error) {
+	if position == nil {
+		table, err := s.NewStartTable(ctx, processIndex)
+		if err != nil {
+			return nil, err
+		}
+		position = &Position{table: table, lastEntry: &event.Event{}}
 	}
 	process := &s.processes[processIndex]
 	events, err := openEvents(ctx, processIndex)
@@ -92,7 +95,13 @@ func (s *Source) openReader(ctx context.Context, processIndex int, openEvents fu
 	resolveBuffers := func(buffers event.Buffers) (event.Buffers, error) {
 		return state.resolver.ResolvePayloads(ctx, buffers)
 	}
-	return &Reader{source: s, resolveBuffers: resolveBuffers, process: state, events: events, table: table, lastEntry: &event.Event{}}, nil
+	for _, entered := range position.pending {
+		entered.process = state
+	}
+	return &Reader{
+		source: s, resolveBuffers: resolveBuffers, process: state, events: events,
+		table: position.table, pending: position.pending, lastEntry: position.lastEntry, nextIndex: position.nextIndex,
+	}, nil
 }
 
 // NewStartTable returns the descriptor table with which a process starts. It is empty if
@@ -106,7 +115,7 @@ func (s *Source) NewStartTable(ctx context.Context, processIndex int) (*descript
 		return descriptor.NewTable(processIndex, process.Script), nil
 	}
 	if s.getStartTable(processIndex) == nil {
-		if err := s.readForks(ctx, process.Parent); err != nil {
+		if err := s.readForks(ctx, processIndex); err != nil {
 			return nil, err
 		}
 	}
@@ -116,13 +125,24 @@ func (s *Source) NewStartTable(ctx context.Context, processIndex int) (*descript
 	return descriptor.NewTable(processIndex, &event.Script{PID: process.PID}), nil
 }
 
-// readForks reads a process up to its last fork, which saves the table of every child.
-func (s *Source) readForks(ctx context.Context, parentIndex int) error {
+// readForks reads the parent of a child between the positions around the fork, which saves the table of every child there.
+func (s *Source) readForks(ctx context.Context, childIndex int) error {
+	parentIndex := s.processes[childIndex].Parent
+	stored, _ := s.forkMutexes.LoadOrStore(parentIndex, &sync.Mutex{})
+	mutex, _ := stored.(*sync.Mutex)
+	mutex.Lock()
+	defer mutex.Unlock()
+	if s.getStartTable(childIndex) != nil {
+		return nil
+	}
+	position, endAccess := s.FindPosition(parentIndex, s.processes[childIndex].ForkAccess)
 	var lastFork uint64
 	for forkAccess := range s.children[parentIndex] {
-		lastFork = max(lastFork, forkAccess)
+		if forkAccess <= endAccess {
+			lastFork = max(lastFork, forkAccess)
+		}
 	}
-	reader, err := s.OpenTransient(ctx, parentIndex)
+	reader, err := s.OpenAt(ctx, parentIndex, position)
 	if err != nil {
 		return err
 	}
@@ -133,6 +153,21 @@ func (s *Source) readForks(ctx context.Context, parentIndex int) error {
 		err = nil
 	}
 	return errors.Join(err, reader.Close())
+}
+
+// HasChild reports whether the log has the process that a fork has created.
+func (s *Source) HasChild(parentIndex int, forkAccess uint64) bool {
+	_, hasChild := s.children[parentIndex][forkAccess]
+	return hasChild
+}
+
+// ForgetTables frees the tables that a process which has ended started with and passed on. They are read again if they are needed.
+func (s *Source) ForgetTables(processIndex int) {
+	s.forkMutexes.Delete(processIndex)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startTables[processIndex] = nil
+	delete(s.lastTables, processIndex)
 }
 
 func (s *Source) getStartTable(processIndex int) *descriptor.Table {

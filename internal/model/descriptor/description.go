@@ -52,7 +52,7 @@ type ID struct {
 	// Access is the access that created the description, or 0 if the script inherited it.
 	Access uint64
 	// Process is the index of the process that created or first inherited it.
-	Process int32
+	Process int32 `snapshot:"process"`
 	// Ordinal is 1 for the second descriptor of pipe and socketpair, the descriptor
 	// number for an inherited description, negative for the slave that TIOCGPTPEER opened, and otherwise 0.
 	Ordinal int32

@@ -36,7 +36,7 @@ type Table struct {
 	// is closed. Fork does not copy it.
 	OnRelease func(*Description)
 
-	processIndex     int32
+	processIndex     int32 `snapshot:"process"`
 	pid              uint32
 	workingDirectory string
 	slots            []slot // of the selected thread

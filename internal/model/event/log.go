@@ -151,6 +151,20 @@ type TransientLog interface {
 	OpenTransientEvents(ctx context.Context, processIndex int) (Reader, error)
 }
 
+// SeekableLog is a Log that can be read from the middle of a process.
+type SeekableLog interface {
+	// OpenTransientEventsAt is TransientLog.OpenTransientEvents from the Entry of an access, or from an earlier event.
+	OpenTransientEventsAt(ctx context.Context, processIndex int, access uint64) (Reader, error)
+}
+
+// ScannableLog is a Log that saves round trips for a reader of all its processes.
+type ScannableLog interface {
+	// ListFirstTimes returns the time of the first timed event of each process without reading it, or 0 where that is unknown.
+	ListFirstTimes(ctx context.Context) []int64
+	// BeginScan says that all processes will be read side by side, in order of time, until end is called.
+	BeginScan() (end func())
+}
+
 // Reader iterates over the events of one process.
 type Reader interface {
 	// ReadBatch returns at least one event, or io.EOF after the last. The events and

@@ -27,7 +27,9 @@ var (
 // Log is an event.Log of the processes that have been added. The zero Log has no recording yet.
 // Advance and AddProcess must not overlap any other call.
 type Log struct {
-	event.Log // the current recording
+	event.Log `snapshot:"-"` // the current recording
+	// recorded are the processes of that.
+	recorded  []event.Process `snapshot:"-"`
 	processes []event.Process
 	readers   []*Reader
 	// indexes has the index in the current recording of each added process, and numbers is its inverse, or -1.
@@ -53,7 +55,7 @@ func (l *Log) Advance(next event.Log) error {
 		}
 		indexes[number], numbers[index] = index, number
 	}
-	l.Log, l.indexes, l.numbers = next, indexes, numbers
+	l.Log, l.recorded, l.indexes, l.numbers = next, processes, indexes, numbers
 	for number, index := range indexes {
 		l.readers[number].closeSource()
 		l.processes[number] = l.convertProcess(index)
@@ -69,7 +71,7 @@ func getParentNumber(numbers []int, process *event.Process) int {
 }
 
 func (l *Log) convertProcess(index int) event.Process {
-	process := l.Log.ListProcesses()[index]
+	process := l.recorded[index]
 	process.Parent = getParentNumber(l.numbers, &process)
 	return process
 }
@@ -79,7 +81,7 @@ func (l *Log) AddProcess(index int) {
 	if l.numbers[index] >= 0 {
 		return
 	}
-	if parent := l.Log.ListProcesses()[index].Parent; parent != event.NoParent {
+	if parent := l.recorded[index].Parent; parent != event.NoParent {
 		l.AddProcess(parent)
 	}
 	l.numbers[index] = len(l.processes)

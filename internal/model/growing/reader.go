@@ -10,12 +10,6 @@ import (
 	"reprise/internal/model/event"
 )
 
-// seekableLog is a log that can be read from the middle of a process.
-type seekableLog interface {
-	// OpenTransientEventsAt starts at or before the Entry of an access.
-	OpenTransientEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error)
-}
-
 // Reader is an event.Reader that can be used again after ErrPaused. A batch is valid until the next ReadBatch.
 // It withholds the gap that stands for the rest of a running process.
 type Reader struct {
@@ -24,11 +18,11 @@ type Reader struct {
 	// Floor is the time before which the user relies on having seen every event.
 	Floor int64
 
-	ctx    context.Context
+	ctx    context.Context `snapshot:"-"`
 	log    *Log
 	number int
-	source event.Reader
-	batch  []event.Event
+	source event.Reader  `snapshot:"-"`
+	batch  []event.Event `snapshot:"-"`
 	// skippedGapCount is the number of gaps at nextIndex that source still has to repeat.
 	skippedGapCount int
 
@@ -45,8 +39,17 @@ type Reader struct {
 // SetContext sets the context of later reads.
 func (r *Reader) SetContext(ctx context.Context) { r.ctx = ctx }
 
+// Rewind makes the reader start again.
+func (r *Reader) Rewind() {
+	r.closeSource()
+	*r = Reader{Horizon: r.Horizon, Floor: r.Floor, log: r.log, number: r.number}
+}
+
 // IsAtHorizon reports whether the reader has paused although the recording has further events.
 func (r *Reader) IsAtHorizon() bool { return r.nextTime != 0 }
+
+// GetNextTime returns the time of the next event, if IsAtHorizon.
+func (r *Reader) GetNextTime() int64 { return r.nextTime }
 
 // IsLate reports whether the last batch has events without a time that arrived after Floor had passed them.
 func (r *Reader) IsLate() bool { return r.isStarved && r.Floor > r.starvedFloor }
@@ -67,7 +70,7 @@ func (r *Reader) isPrefixOf(process *event.Process) bool {
 }
 
 func (r *Reader) openSource() (err error) {
-	if log, isSeekable := r.log.Log.(seekableLog); isSeekable {
+	if log, isSeekable := r.log.Log.(event.SeekableLog); isSeekable {
 		r.source, err = log.OpenTransientEventsAt(r.ctx, r.log.indexes[r.number], r.lastAccess)
 	} else {
 		r.source, err = r.log.OpenEvents(r.ctx, r.number)
@@ -161,7 +164,7 @@ func (r *Reader) takeEvents(count int) (events []event.Event) {
 
 // pauseSource frees the memory of the source, unless opening it again would read the process from its start.
 func (r *Reader) pauseSource() ([]event.Event, error) {
-	if _, isSeekable := r.log.Log.(seekableLog); isSeekable {
+	if _, isSeekable := r.log.Log.(event.SeekableLog); isSeekable {
 		r.closeSource()
 	}
 	return nil, ErrPaused

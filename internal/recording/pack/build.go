@@ -75,6 +75,8 @@ type repacker struct {
 	fileMutex sync.Mutex
 	file      *os.File
 	fileSize  int64
+	// onBlock may be nil. It gets fileSize after each block, under fileMutex.
+	onBlock func(size int64) error
 }
 
 // Build writes the pack of input to file, and returns the size of its blocks. It adds the
@@ -177,7 +179,9 @@ func (p *repacker) appendToFile(content []byte) (offset int64, err error) {
 	p.fileMutex.Lock()
 	defer p.fileMutex.Unlock()
 	offset, p.fileSize = p.fileSize, p.fileSize+int64(len(content))
-	_, err = p.file.WriteAt(content, offset)
+	if _, err = p.file.WriteAt(content, offset); err == nil && p.onBlock != nil {
+		err = p.onBlock(p.fileSize)
+	}
 	return offset, err
 }
 

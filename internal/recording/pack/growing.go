@@ -2,6 +2,8 @@ package pack
 
 import (
 	"context"
+	"io"
+	"maps"
 	"os"
 	"slices"
 	"sort"
@@ -15,11 +17,16 @@ import (
 // Growing is the pack of a run that is still being saved. It reads each segment once, and only appends
 // to its file, so the packs of all recordings of the run share their blocks.
 type Growing struct {
-	file *os.File
+	// OnBlock may be nil. Extend calls it after each block, and writes no other meanwhile.
+	OnBlock func() error `snapshot:"-"`
+	// Reader reads the blocks. It may be replaced, for a file that lacks the earlier ones.
+	Reader io.ReaderAt `snapshot:"-"`
+
+	file *os.File `snapshot:"-"`
 	size int64
-	// blockEnds has the end of each block in the file, ascending.
+	// blockEnds has the end of each block in the file since ForgetBlockEnds, ascending.
 	blockEnds []int64
-	coreCount int
+	coreCount int `snapshot:"-"`
 	streams   map[string]*streamState
 	// blocks are in event order. An event is equal in all streams that have it, so it is packed once, whichever supplies it later.
 	blocks map[event.ProcessKey][]StoredBlock
@@ -36,8 +43,18 @@ type streamState struct {
 
 // NewGrowing returns an empty pack that writes its blocks to file.
 func NewGrowing(file *os.File, coreCount int) *Growing {
-	return &Growing{file: file, coreCount: coreCount, streams: map[string]*streamState{}, blocks: map[event.ProcessKey][]StoredBlock{}}
+	return &Growing{
+		Reader: file, file: file, coreCount: coreCount, streams: map[string]*streamState{}, blocks: map[event.ProcessKey][]StoredBlock{},
+	}
 }
+
+// Open returns the pack of a result of Extend. It needs no Close.
+func (g *Growing) Open(index *Index) *Pack {
+	return &Pack{Index: *index, File: g.file, reader: g.Reader}
+}
+
+// ListStreams returns the names of those that have been read.
+func (g *Growing) ListStreams() []string { return slices.Collect(maps.Keys(g.streams)) }
 
 // GetSize returns the size of the blocks in the file.
 func (g *Growing) GetSize() int64 { return g.size }
@@ -48,6 +65,19 @@ func (g *Growing) FindBlockEnd(offset int64) int64 {
 		return g.blockEnds[index]
 	}
 	return g.size
+}
+
+// ForgetBlockEnds says that FindBlockEnd will get no offset before offset.
+func (g *Growing) ForgetBlockEnds(offset int64) {
+	count, _ := slices.BinarySearch(g.blockEnds, offset)
+	g.blockEnds = slices.Delete(g.blockEnds, 0, count)
+}
+
+func (g *Growing) addBlockEnd(end int64) error {
+	if g.size, g.blockEnds = end, append(g.blockEnds, end); g.OnBlock != nil {
+		return g.OnBlock()
+	}
+	return nil
 }
 
 // Extend packs the segments of input that are new, and returns the index of input, which may also be
@@ -66,23 +96,17 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 		process.Spans = g.listMissingSpans(process)
 	}
 	packer := newRepacker(missing, g.file, g.coreCount, new(atomic.Uint64))
-	packer.fileSize = g.size
+	packer.fileSize, packer.onBlock = g.size, g.addBlockEnd
 	if err := packer.repackStreams(ctx, states); err != nil {
 		return nil, err
 	}
-	knownCount := len(g.blockEnds)
 	for _, writers := range packer.spans {
 		for _, writer := range writers {
-			for _, block := range writer.blocks {
-				g.blockEnds = append(g.blockEnds, block.Offset+int64(block.Size))
-			}
 			blocks := g.blocks[writer.key]
 			position := sort.Search(len(blocks), func(index int) bool { return blocks[index].FirstIndex > writer.FirstIndex })
 			g.blocks[writer.key] = slices.Insert(blocks, position, writer.blocks...)
 		}
 	}
-	slices.Sort(g.blockEnds[knownCount:])
-	defer func() { g.size = packer.fileSize }()
 	return g.buildIndex(input, packer, states)
 }
 
@@ -141,7 +165,7 @@ func (g *Growing) buildIndex(input *Input, packer *repacker, states []*streamSta
 
 // cutBlock writes a block with the events of another that lie in span.
 func (g *Growing) cutBlock(packer *repacker, process event.ProcessKey, block *StoredBlock, span Span) (StoredBlock, error) {
-	encoded, err := ReadVerified(g.file, block.Offset, block.Size, block.Hash)
+	encoded, err := ReadVerified(g.Reader, block.Offset, block.Size, block.Hash)
 	if err != nil {
 		return StoredBlock{}, err
 	}

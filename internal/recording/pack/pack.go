@@ -30,6 +30,8 @@ type Block struct {
 	FirstIndex, NextIndex uint64
 	// FirstAccess is the number of the first entry in or after the block.
 	FirstAccess uint64
+	// FirstTime is that of the first timed event, or 0. It is set only in a block that starts its process, and not by earlier releases.
+	FirstTime int64
 }
 
 // StoredBlock locates a Block, which is encoded as a segment with one range.
@@ -63,6 +65,8 @@ type Index struct {
 type Pack struct {
 	Index
 	File *os.File // nil if the pack is published
+	// reader, if set, replaces File for reading blocks.
+	reader io.ReaderAt
 
 	pages        []loadedPage // by index in Pages
 	maxBlockSize int
@@ -113,6 +117,14 @@ func (p *Pack) readIndex() error {
 		return err
 	}
 	return gob.NewDecoder(bytes.NewReader(encoded)).Decode(&p.Index)
+}
+
+// ReadLocalBlock fills encoded with a block of a pack that has a File.
+func (p *Pack) ReadLocalBlock(encoded []byte, block *StoredBlock) error {
+	if p.reader != nil {
+		return FillVerified(encoded, p.reader, block.Offset, block.Hash)
+	}
+	return FillVerified(encoded, p.File, block.Offset, block.Hash)
 }
 
 // ReadVerified returns size bytes of file, which must have the hash.

@@ -74,6 +74,9 @@ func (w *spanWriter) appendEvent(e *event.Event, accessCount uint64) {
 		w.encoder.Reset(w.key, accessCount)
 		w.current = Block{FirstIndex: e.Index, FirstAccess: accessCount + 1}
 	}
+	if w.current.FirstIndex == 0 && w.current.FirstTime == 0 {
+		w.current.FirstTime = e.Time
+	}
 	w.encoder.Append(e)
 	w.cursor++
 }

@@ -25,7 +25,7 @@ type address struct {
 
 // addressTable numbers the addresses. It is safe for concurrent use.
 type addressTable struct {
-	mutex     sync.Mutex
+	mutex     sync.Mutex `snapshot:"-"`
 	byID      map[uint64]*address
 	addresses []*address
 }
@@ -92,6 +92,8 @@ func (i *inference) describeAddresses() {
 		if !current.channel.IsFile && !i.isRecorded[current.channel] {
 			described.Protocol, described.Traits = current.usage.protocol, decode.GetTraits(current.usage.protocol)
 		}
+		earlier := i.period.owner.history.conclusions[current.id]
+		described.Findings, described.EarlierComponentID = earlier.findings, earlier.componentID
 		i.labels.addLabel(current.channel.ID, func() indexfile.Label { return indexfile.Label{Channel: current.channel.Name} })
 		i.context.Addresses = append(i.context.Addresses, described)
 	}
@@ -100,7 +102,11 @@ func (i *inference) describeAddresses() {
 // removeClonedIDs clears each Server.ID that the revisions show to be that of several servers.
 func (i *inference) removeClonedIDs(ctx context.Context) error {
 	components, isShared := map[string]uint64{}, map[string]bool{}
+	i.period.isClonedID = maps.Clone(i.period.owner.history.isClonedID)
 	for _, address := range i.context.Addresses {
+		if i.period.isClonedID[address.Server.ID] {
+			address.Server.ID = ""
+		}
 		if id := address.Server.ID; id != "" && components[id] == 0 {
 			components[id] = address.ComponentID
 		} else if id != "" && components[id] != address.ComponentID {
@@ -120,9 +126,9 @@ func (i *inference) removeClonedIDs(ctx context.Context) error {
 			uses[id] = append(uses[id], use)
 		}
 	}, i.keys.reads, i.keys.writes)
-	for id := range isShared {
-		isShared[id] = infer.HasSeveralSequences(uses[id])
-	}
+	maps.DeleteFunc(isShared, func(id string, _ bool) bool { return !infer.HasSeveralSequences(uses[id]) })
+	maps.Copy(isShared, i.period.isClonedID)
+	i.period.isClonedID = isShared
 	for _, address := range i.context.Addresses {
 		if isShared[address.Server.ID] {
 			address.Server.ID = ""

@@ -3,7 +3,6 @@ package build
 import (
 	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -164,23 +163,5 @@ func (i *inference) orderTransfers(ctx context.Context) error {
 		}
 		w.orderer.Flush()
 		return i.scanStore.GetError()
-	})
-}
-
-// loadTransfers adds those that earlier steps have scanned to the partitions of a period.
-func (l *historyLoader) loadTransfers(w *worker, transfers []infer.Transfer) {
-	for _, transfer := range transfers {
-		transfer.ConvertTime(l.clocks[transfer.Process])
-		transfer.Process = l.indexes[transfer.Process]
-		*l.peerTransfers.AddRecord(w.index, uint32(transfer.Group)) = transfer
-	}
-}
-
-// compactTransfers drops those of recorded servers, and the settled ones of decoded requests, whose order a boundary implies.
-// An undecoded request ends only at the next send, so transfers of any age can still be added among its own.
-func (p *period) compactTransfers(transfers []infer.Transfer) []infer.Transfer {
-	return slices.DeleteFunc(transfers, func(transfer infer.Transfer) bool {
-		isSettled := transfer.Time < p.owner.processes[transfer.Process].host.settledTime
-		return p.conclusions[transfer.Address].isRecorded || isSettled && transfer.Request == 0
 	})
 }

@@ -9,7 +9,7 @@
 //  5. sweep sorts the nodes topologically, in parallel over windows of time, rejects the weakest edge
 //     of each cycle, and writes the order log, from which package plan derives the gates of any subset of processes.
 //
-// A long run goes through these stages in periods of time; see periods.go.
+// A run goes through these stages in periods of time; see periods.go.
 package build
 
 import (
@@ -35,12 +35,12 @@ import (
 )
 
 const (
-	// maxAccessNumber leaves two bits of a 32-bit counter for flags. In a long run it applies to each period.
+	// maxAccessNumber leaves two bits of a 32-bit counter for flags. It applies to each period.
 	maxAccessNumber = 1<<30 - 1
 	// defaultMemoryBudget is what each stage may keep in memory before it spills.
 	defaultMemoryBudget = 128 << 20
-	// Above spilledEventCount nearly everything is spilled anyway, so the memory is left to inference.
-	spilledEventCount = 100_000_000
+	// bytesPerEvent estimates the unpacked operations of a period.
+	bytesPerEvent = 24
 	// eventsPerPartition and maxPartitionCount size the partitions of keys and of edges.
 	eventsPerPartition = 50_000
 	maxPartitionCount  = 256
@@ -51,31 +51,29 @@ const (
 
 // builder holds the state that the stages of one build share. The package comment describes them.
 type builder struct {
-	log       event.Log
-	processes []event.Process
-	options   *Options
-	file      *indexfile.BlockFile
-	metadata  indexfile.Metadata
-	// isLarge is true if the recording is large enough for the garbage collector to need tuning.
-	isLarge    bool
+	log        event.Log
+	processes  []event.Process
+	options    *Options
+	file       *indexfile.BlockFile
+	metadata   indexfile.Metadata
 	eventCount uint64
 	// sampleInterval is a power of two: the number of accesses between two timeSamples of a process.
 	sampleInterval uint32
-	// maxAccessNumber is the highest that the scan accepts.
-	maxAccessNumber uint64
-	// period is nil if the build is of a whole recording.
+	// period is nil in the builder of the scan.
 	period *period
 
 	source   *access.Source
 	resolver *traffic.Resolver
 	clocks   map[string]*infer.HostClock
 	labels   *labelTable
+	// edgeLabels numbers those that the edges of a period have.
+	edgeLabels labelNumbers
 	// kernelState is shared by the scan and all periods. kernelPass is set by the match stage.
 	kernelState *kernel.State
 	kernelPass  *kernel.Pass
 	// knownLabels has most of the labels that the scan has added.
 	knownLabels hashCache
-	addresses   addressTable
+	addresses   *addressTable
 	workers     []worker
 
 	// scanStore is freed after inference, edgeStore after compilation and stepStore after the sweep.
@@ -107,24 +105,11 @@ type worker struct {
 	addresses map[uint64]*address
 	// operations holds the partition that the worker orders.
 	operations spill.Buffer[infer.Operation]
-	_          cpu.CacheLinePad
-}
-
-// buildWholeIndex is WriteIndex without periods.
-func buildWholeIndex(ctx context.Context, log event.Log, options *Options, resolver *traffic.Resolver, file *indexfile.BlockFile) (_ *indexfile.Metadata, err error) {
-	if processCount := len(log.ListProcesses()); processCount > maxProcessCount {
-		return nil, fmt.Errorf("the recording has %d processes, and the causal index holds at most %d", processCount, maxProcessCount)
-	}
-	b := newBuilder(log, options, resolver, file, infer.NewHostClocks(log))
-	b.source, b.knownLabels, b.kernelState = access.NewSource(log), newHashCache(b.eventCount), &kernel.State{}
-	b.kernelState.BeginStep(b.newKernelStage())
-	defer b.kernelState.Free()
-	defer func() { err = errors.Join(err, b.freeStores()) }()
-	if b.isLarge && options.OnLargeBuild != nil {
-		defer options.OnLargeBuild()()
-	}
-	return &b.metadata, b.runStages(ctx, stage{"scan", b.scanProcesses}, stage{"match", b.matchRecordedEdges},
-		stage{"infer", b.inferEdges}, stage{"compile", b.compilePrograms}, stage{"sweep", b.sweepGraph})
+	// nearbyEdges await the final boundary.
+	nearbyEdges []infer.Edge
+	// spanningPairs are the ends of the emitted edges of spanning requests.
+	spanningPairs []accessPair
+	_             cpu.CacheLinePad
 }
 
 type stage struct {
@@ -152,25 +137,18 @@ func (b *builder) freeStores() error {
 
 func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, file *indexfile.BlockFile, clocks map[string]*infer.HostClock) *builder {
 	processes := log.ListProcesses()
-	var eventCount uint64
-	for _, process := range processes {
-		eventCount += process.EventCount
-	}
+	eventCount := countEvents(log)
 	partitionCount := int(min(eventCount/eventsPerPartition+1, maxPartitionCount))
 	workerCount := min(runtime.GOMAXPROCS(0), maxWorkerCount, max(partitionCount, len(processes)))
 	options.MemoryBudget = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
-	budget := options.MemoryBudget
-	if eventCount > spilledEventCount {
-		budget /= 8
-	}
 	b := &builder{
-		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
+		log: log, processes: processes, options: options, file: file, resolver: resolver,
 		metadata: indexfile.Metadata{Processes: make([]indexfile.ProcessMetadata, len(processes))},
-		clocks:   clocks, labels: &labelTable{}, workers: newWorkers(workerCount), maxAccessNumber: maxAccessNumber,
+		clocks:   clocks, workers: newWorkers(workerCount),
 		scans: make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
 	}
 	b.eventCount, b.sampleInterval = eventCount, b.getSampleInterval()
-	b.createStores(budget, partitionCount, max(min(2*partitionCount, len(processes)), 1))
+	b.createStores(options.MemoryBudget, partitionCount, max(min(2*partitionCount, len(processes)), 1))
 	return b
 }
 
@@ -189,6 +167,9 @@ func newWorkers(workerCount int) []worker {
 func (b *builder) createStores(budget int64, partitionCount, edgePartitionCount int) {
 	directory, workerCount := b.options.CacheDirectory, len(b.workers)
 	b.scanStore, b.edgeStore, b.stepStore = spill.NewStore(directory, budget), spill.NewStore(directory, budget), spill.NewStore(directory, budget)
+	if b.eventCount*bytesPerEvent <= uint64(budget) {
+		b.scanStore = spill.NewMemoryStore()
+	}
 	b.keys = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.tokens = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.opaqueRequests = b.newOperations(partitionCount)
@@ -256,18 +237,15 @@ func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 	if len(b.options.Config.Vetoes) > 0 && b.isVetoed(edge) {
 		return
 	}
-	var flags indexfile.EdgeHeader
-	if b.period != nil {
-		var isOwned bool
-		if flags, isOwned = b.period.placeEdge(edge); !isOwned {
-			return
-		}
+	flags, isOwned := b.period.placeEdge(w, edge)
+	if !isOwned {
+		return
 	}
 	if edge.Rule.OrdersTransfers() { // the numbers only tell a period that a request is new
 		edge.From.Request, edge.To.Request = 0, 0
 	}
 	if edge.Label != w.lastLabel || w.lastLabelNumber == 0 {
-		w.lastLabel, w.lastLabelNumber = edge.Label, b.labels.numberLabel(edge.Label)
+		w.lastLabel, w.lastLabelNumber = edge.Label, b.edgeLabels.numberLabel(edge.Label)
 	}
 	b.edges.AddRecord(w.index, edge.To.Process).SetEdge(edge, w.lastLabelNumber, flags)
 	if edge.Rule == infer.RuleStaleRead || flags&indexfile.EdgeUnorderedFlag != 0 { // it is listed, but is no part of the graph

@@ -14,8 +14,9 @@ import (
 // compiler holds the buffers that one worker reuses from process to process.
 type compiler struct {
 	*builder
-	// labelHashes is indexed by label number.
-	labelHashes []uint64
+	// labelIndexes and labelHashes are results of sortEdgeLabels.
+	labelIndexes []uint32
+	labelHashes  []uint64
 
 	loadedEdges, sortedEdges spill.Buffer[indexfile.StoredEdge]
 	effects                  spill.Buffer[effectRecord]
@@ -38,9 +39,7 @@ const compileBudgetFactor, bytesPerEdge, bytesPerEffect, bytesPerAccess = 16, 12
 
 // compilePrograms stores the edges of each process and turns them into its program.
 func (b *builder) compilePrograms(ctx context.Context) error {
-	if b.period != nil {
-		parallel.RunForEach(len(b.scans), b.period.rebaseProcess)
-	}
+	parallel.RunForEach(len(b.scans), b.period.rebaseProcess)
 	tasks := listLargestFirst(b.edges.GetPartitionCount(), b.edges.GetCount)
 	maxProcessSize := 0
 	for index := range b.scans {
@@ -48,19 +47,17 @@ func (b *builder) compilePrograms(ctx context.Context) error {
 	}
 	compilerSize := bytesPerEdge*(b.edges.GetCount(tasks[0])+1) + maxProcessSize
 	compilers := make([]compiler, max(min(len(b.workers), compileBudgetFactor*int(b.options.MemoryBudget)/compilerSize), 1))
-	labels, labelHashes := b.labels.listUsedLabels()
-	b.labels = nil
+	labels, labelIndexes, labelHashes := b.sortEdgeLabels()
 	for index := range compilers {
-		compilers[index] = compiler{builder: b, labelHashes: labelHashes, edgeCounts: make([][2]uint32, len(b.processes))}
+		compilers[index] = compiler{builder: b, labelIndexes: labelIndexes, labelHashes: labelHashes,
+			edgeCounts: make([][2]uint32, len(b.processes))}
 	}
 	b.placeCuts()
-	err := runTasks(ctx, b.workers[:len(compilers)], 1+len(tasks), func(w *worker, task int) (err error) {
+	err := runTasks(ctx, b.workers[:len(compilers)], 1+len(tasks), func(w *worker, task int) error {
 		if task > 0 {
 			return compilers[w.index].compilePartition(tasks[task-1])
-		} else if b.period == nil { // the periods share their labels
-			b.metadata.Labels, err = b.file.WriteValue(labels)
 		}
-		return err
+		return b.period.writeLabels(labels)
 	})
 	parallel.RunForEach(len(compilers), func(index int) { compilers[index].freeBuffers() })
 	b.scans = nil
@@ -203,7 +200,7 @@ func (c *compiler) compileProcess(process uint32, writer *programWriter, edges [
 	}
 	writer.writeProgram(edges, writer.listDeclaredEffects(c.declared.Resize(len(writer.effects))[:0]))
 	c.exits, c.metadata.Processes[process].MovedGates = writer.exits, writer.movedGates
-	if c.period != nil && len(writer.lateExits) > 0 {
+	if len(writer.lateExits) > 0 {
 		writer.markLateExits(edges)
 	}
 	return c.writeEdges(process, edges)

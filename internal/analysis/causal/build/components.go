@@ -15,9 +15,54 @@ type channelUsage struct {
 	endpoints                     []traffic.Endpoint
 	connectionCount, requestCount int64
 	statistics                    map[string]decode.Statistics // by protocol
+	// isOwn is false if only the retired children of the process have used the channel. retiredUsers are their numbers in the log.
+	isOwn        bool
+	retiredUsers []uint32
 }
 
-func (s *scanner) getUsage(channel *traffic.Channel) *channelUsage {
+func (u *channelUsage) addEndpoint(endpoint traffic.Endpoint) {
+	if !slices.Contains(u.endpoints, endpoint) {
+		u.endpoints = append(u.endpoints, endpoint)
+	}
+}
+
+// cloneUsages returns a scan that has only copies of the usages.
+func (s *processScan) cloneUsages() *processScan {
+	clone := &processScan{usages: map[*traffic.Channel]*channelUsage{}, addressUsages: map[uint64]*addressUsage{}}
+	for channel, usage := range s.usages {
+		copied := *usage
+		copied.endpoints, copied.statistics = slices.Clip(usage.endpoints), maps.Clone(usage.statistics)
+		clone.usages[channel] = &copied
+	}
+	for id, usage := range s.addressUsages {
+		clone.addressUsages[id] = new(*usage)
+	}
+	return clone
+}
+
+// addRetiredUsages takes over those of the descendant with that number.
+func (s *processScan) addRetiredUsages(retired *processScan, number uint32) {
+	for channel, added := range retired.usages {
+		usage := s.getUsage(channel)
+		for _, endpoint := range added.endpoints {
+			usage.addEndpoint(endpoint)
+		}
+		for name, statistics := range added.statistics {
+			usage.statistics[name] = addStatistics(usage.statistics[name], statistics)
+		}
+		usage.connectionCount, usage.requestCount = usage.connectionCount+added.connectionCount, usage.requestCount+added.requestCount
+		usage.retiredUsers = append(usage.retiredUsers, number)
+	}
+	for id, added := range retired.addressUsages {
+		if s.addressUsages == nil {
+			s.addressUsages = map[uint64]*addressUsage{}
+		}
+		s.addressUsages[id] = cmp.Or(s.addressUsages[id], &addressUsage{})
+		s.addressUsages[id].addUsage(added)
+	}
+}
+
+func (s *processScan) getUsage(channel *traffic.Channel) *channelUsage {
 	if s.usages[channel] == nil {
 		if s.usages == nil {
 			s.usages = map[*traffic.Channel]*channelUsage{}
@@ -30,9 +75,8 @@ func (s *scanner) getUsage(channel *traffic.Channel) *channelUsage {
 func (s *scanner) addConnection(connection *traffic.Connection) {
 	s.closeConnection(connection)
 	usage := s.getUsage(connection.Channel)
-	if !slices.Contains(usage.endpoints, connection.Endpoint) {
-		usage.endpoints = append(usage.endpoints, connection.Endpoint)
-	}
+	usage.addEndpoint(connection.Endpoint)
+	usage.isOwn = true
 	if !connection.IsSecondary {
 		usage.connectionCount++
 	}
@@ -82,11 +126,18 @@ func (b *builder) classifyChannels() map[*traffic.Channel]bool {
 	return classes
 }
 
+// summarizeComponent lists the processes by their numbers in the log.
 func (b *builder) summarizeComponent(channel *traffic.Channel, users []int) indexfile.Component {
-	component := indexfile.Component{ChannelID: channel.ID, Name: channel.Name, Processes: users}
+	component := indexfile.Component{ChannelID: channel.ID, Name: channel.Name}
 	byProtocol := map[string]decode.Statistics{}
 	for _, processIndex := range users {
 		usage := b.scans[processIndex].usages[channel]
+		if usage.isOwn {
+			component.Processes = append(component.Processes, int(b.period.numbers[processIndex]))
+		}
+		for _, number := range usage.retiredUsers {
+			component.Processes = append(component.Processes, int(number))
+		}
 		component.ConnectionCount += usage.connectionCount
 		component.RequestCount += usage.requestCount
 		for _, target := range usage.endpoints {

@@ -3,6 +3,7 @@ package build
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -216,18 +217,25 @@ func (i *inference) orderContacts(ctx context.Context) error {
 	})
 }
 
-// loadContacts adds those that earlier steps have scanned to the partitions of a period. shard is their contactPeer.partition.
-func (l *historyLoader) loadContacts(w *worker, shard int, contacts []infer.Contact) {
-	for _, contact := range contacts {
-		contact.ConvertTime(l.clocks[contact.Process])
+// loadContacts adds the scanned contacts and those of the open requests to the partitions of a period. shard is their contactPeer.partition.
+func (l *historyLoader) loadContacts(shard int, contacts, openContacts []infer.Contact) {
+	for _, contact := range slices.Concat(contacts, openContacts) {
+		contact.ConvertTime(l.clocks.getClock(contact.Process))
 		contact.Process = l.indexes[contact.Process]
-		*l.contacts.AddRecord(w.index, uint32(shard)) = contact
+		*l.contacts.AddRecord(l.worker.index, uint32(shard)) = contact
 	}
 }
 
-// compactContacts drops the settled ones, whose order a boundary implies.
-func (p *period) compactContacts(contacts []infer.Contact) []infer.Contact {
+// trimContacts drops the settled ones, whose order a boundary implies.
+func (c *historyCompactor) trimContacts(contacts []infer.Contact) []infer.Contact {
 	return slices.DeleteFunc(contacts, func(contact infer.Contact) bool {
-		return contact.Time < p.owner.processes[contact.Process].host.settledTime
+		return contact.Time < c.owner.processes[contact.Process].host.settledTime
 	})
+}
+
+// cloneContacts returns a copy with which a probe can add requests, but no socket.
+func (s *contactScanner) cloneContacts() contactScanner {
+	return contactScanner{
+		contactPeers: maps.Clone(s.contactPeers), hasFailed: maps.Clone(s.hasFailed), subscribedPeers: slices.Clip(s.subscribedPeers),
+	}
 }

@@ -12,6 +12,9 @@ import (
 // writeEdges stores the sorted edges of a process, with one write.
 func (c *compiler) writeEdges(process uint32, edges []indexfile.StoredEdge) error {
 	stored, encoded, size := &c.metadata.Processes[process], c.encoded.Resize(len(edges)*indexfile.MaxEncodedEdgeSize), 0
+	for index := range edges {
+		edges[index].Label = c.labelIndexes[edges[index].Label]
+	}
 	for block := range slices.Chunk(edges, indexfile.EdgesPerBlock) {
 		content := indexfile.EncodeEdges(encoded[size:size], block)
 		location := indexfile.BlockLocation{Offset: int64(size), Size: int64(len(content)), Checksum: crc32.ChecksumIEEE(content)}
@@ -35,8 +38,11 @@ func (c *compiler) writeEdges(process uint32, edges []indexfile.StoredEdge) erro
 func (c *compiler) countEdges(stored *indexfile.ProcessMetadata, edges []indexfile.StoredEdge) {
 	for index := range edges {
 		edge := &edges[index]
-		if edge.Header.GetRule() == infer.RuleStaleRead {
-			stored.HasStaleReadEdges = true
+		if edge.Header.IsRefuted() {
+			stored.HasRefutedEdges = true
+			if edge.Header.GetConfidence() == infer.Recorded && !slices.Contains(stored.BackwardSources, edge.FromProcess) {
+				stored.BackwardSources = append(stored.BackwardSources, edge.FromProcess)
+			}
 			continue
 		}
 		counts := &c.edgeCounts[edge.FromProcess]

@@ -37,14 +37,16 @@ type extent struct {
 	start, end boundary
 	// marks are its entries and exits.
 	marks []mark
-	// oldRequestCount is the number of requests that earlier periods have seen.
-	oldRequestCount uint32
 	// effects are numbered from effectBase+1.
 	effects    []effectRecord
 	effectBase uint32
 	nearby     nearbyEvents
+	// unfinished are the accesses that are known to have no Exit.
+	unfinished []uint32
 	// isNamed means that an edge of the period has an end in the process.
 	isNamed atomic.Bool
+	// hasSpanning means that period.isSpanning has an access of the process.
+	hasSpanning bool
 }
 
 // periodSide says whether an event lies before, in or after a period.
@@ -100,47 +102,94 @@ func (e *extent) rebaseNode(node *infer.Node) {
 	}
 }
 
+// isHeldAtExit takes an edge to an access of the process.
+func (e *extent) isHeldAtExit(edge *infer.Edge) bool {
+	return !edge.HoldsEntry() && edge.Rule != infer.RuleConfigured && !slices.Contains(e.unfinished, edge.To.Access)
+}
+
+// locateGate locates the last event that can wait for an edge.
+func (p *period) locateGate(edge *infer.Edge) periodSide {
+	switch to := &p.extents[edge.To.Process]; {
+	case edge.To.Effect != 0:
+		return to.locateReply(edge.To.Effect)
+	case to.isHeldAtExit(edge):
+		return to.locateExit(edge.To.Access)
+	default:
+		return to.locateEntry(edge.To.Access)
+	}
+}
+
+// isLateEdge reports whether an edge between accesses of earlier periods was unknown to those, and says more than the times did.
+func (p *period) isLateEdge(edge *infer.Edge, gate periodSide) bool {
+	if isDataEdge(edge) && p.wasSpanning(edge) {
+		return !p.owner.history.spanning.isOrdered[p.getAccessPair(edge)]
+	}
+	from, to := p.getFollowed(int(edge.From.Process)), p.getFollowed(int(edge.To.Process))
+	if edge.From.Request <= from.ownedRequestCount && edge.To.Request <= to.ownedRequestCount {
+		return edge.Rule == infer.RuleSendReady && to.scan != nil && slices.Contains(to.scan.latePolls, edge.To.Access)
+	}
+	if from.open.wasOpen(edge.From.Request) || to.open.wasOpen(edge.To.Request) { // only their replies are new
+		return gate != beforePeriod && (edge.Confidence == infer.Proven || edge.Confidence == infer.Likely && !edge.IsTimeOrdered)
+	}
+	return gate != beforePeriod || edge.Confidence > infer.Guess
+}
+
 // placeEdge reports whether the period owns an edge, which it does if it is the first to have both ends. It then rebases the edge.
+// Until the boundary is final, it sets aside the edges that depend on that.
 //
 // The boundary implies an edge from an earlier period. An edge to a request that was sent in an earlier
-// period holds the Exit of its reply. If that lies before the boundary too, the period must not end there.
-func (p *period) placeEdge(edge *infer.Edge) (flags indexfile.EdgeHeader, isOwned bool) {
-	p.noteOvertaking(edge)
+// period holds the Exit of its reply. If that lies before the period too, nothing can wait for the edge.
+func (p *period) placeEdge(w *worker, edge *infer.Edge) (flags indexfile.EdgeHeader, isOwned bool) {
+	if p.isPremature(edge) {
+		return 0, false
+	}
 	from, to := &p.extents[edge.From.Process], &p.extents[edge.To.Process]
 	source, target := from.locateEntry(edge.From.Access), to.locateEntry(edge.To.Access)
-	gate := target // the last event that can wait for the edge
-	if edge.To.Effect != 0 {
-		if flags = indexfile.EdgeToEffectFlag; source != inPeriod || target != inPeriod { // most edges need no look-up
-			gate = to.locateReply(edge.To.Effect)
-		}
-	} else if !edge.HoldsEntry() {
-		target = to.locateExit(edge.To.Access)
-		gate = target
+	if edge.To.Effect == 0 {
+		target = p.locateGate(edge)
 	}
-	isNew := source == inPeriod || target == inPeriod || edge.From.Request > from.oldRequestCount || edge.To.Request > to.oldRequestCount
+	if !p.isCut && (source == afterPeriod || target != inPeriod) {
+		if edge.To.Access <= to.nearby.lastAccess {
+			w.nearbyEdges = append(w.nearbyEdges, *edge)
+		}
+		return 0, false
+	}
 	switch {
-	case source == afterPeriod && target != afterPeriod && gate != afterPeriod && edge.Rule != infer.RuleStaleRead:
-		p.hasBackwardEdge.Store(true)
+	case source == afterPeriod || target == afterPeriod:
 		return 0, false
-	case source == afterPeriod || target == afterPeriod || !isNew:
-		return 0, false
-	case edge.Rule == infer.RuleStaleRead:
-		flags |= indexfile.EdgeUnorderedFlag
 	case target == beforePeriod:
-		if flags |= indexfile.EdgeAtReplyFlag; source == beforePeriod || gate != inPeriod {
-			flags |= indexfile.EdgeUnorderedFlag
+		if flags, isOwned = p.placeEdgeToEarlierPeriod(edge, source); !isOwned {
+			return 0, false
 		}
-		if gate == beforePeriod && (edge.Confidence > infer.Guess || edge.From.Process != edge.To.Process) {
-			p.hasLateEdge.Store(true)
-		}
-		if gate == beforePeriod {
-			edge.To.Effect = 0 // so that it has no reply
-		}
-	case source == beforePeriod:
-		flags |= indexfile.EdgeUnorderedFlag
+	case source == beforePeriod || edge.Rule == infer.RuleStaleRead:
+		flags = indexfile.EdgeUnorderedFlag
 	}
+	if edge.To.Effect != 0 {
+		flags |= indexfile.EdgeToEffectFlag
+	}
+	p.noteSpanningEdge(w, edge)
 	p.owner.history.proofs.tagEdge(edge, p.isLast)
 	from.rebaseNode(&edge.From)
 	to.rebaseNode(&edge.To)
+	return flags, true
+}
+
+func (p *period) placeEdgeToEarlierPeriod(edge *infer.Edge, source periodSide) (flags indexfile.EdgeHeader, isOwned bool) {
+	gate := p.locateGate(edge)
+	switch {
+	case source == beforePeriod && !p.isLateEdge(edge, gate), gate != inPeriod && edge.To.Request >= indexfile.OpenRequestFlag:
+		return 0, false
+	case edge.Rule == infer.RuleStaleRead:
+		return indexfile.EdgeUnorderedFlag, true
+	case source == inPeriod && gate == inPeriod:
+		return indexfile.EdgeAtReplyFlag, true
+	}
+	flags = indexfile.EdgeAtReplyFlag | indexfile.EdgeUnorderedFlag
+	if gate == beforePeriod {
+		edge.To.Effect = 0 // so that it has no reply
+		if source == inPeriod {
+			flags |= indexfile.EdgeBackwardFlag
+		}
+	}
 	return flags, true
 }

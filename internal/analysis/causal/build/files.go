@@ -27,8 +27,43 @@ const (
 // fileScan is what the scan keeps of the paths of one process.
 type fileScan struct {
 	// lookupPaths has the paths through which the process has looked a file up, and changedNames the names that it has changed.
-	lookupPaths  map[uint64]string
+	lookupPaths  map[uint64]lookupPath
 	changedNames map[uint64]bool
+}
+
+type lookupPath struct {
+	channel *traffic.Channel
+	name    string
+}
+
+// pathTable has the fileScan of all processes. A changed name is true until the end of a period, and then false until that of the next.
+type pathTable fileScan
+
+func (t *pathTable) takePaths(scanned *fileScan) {
+	if t.lookupPaths == nil {
+		*t = pathTable{map[uint64]lookupPath{}, map[uint64]bool{}}
+	}
+	maps.Copy(t.lookupPaths, scanned.lookupPaths)
+	maps.Copy(t.changedNames, scanned.changedNames)
+	*scanned = fileScan{}
+}
+
+func (t *pathTable) isRecentlyChanged(key uint64) bool { return t.changedNames[key] }
+
+// dropUnused follows the compaction of h.
+func (t *pathTable) dropUnused(h *history) {
+	kept := pathTable{map[uint64]lookupPath{}, map[uint64]bool{}}
+	for index := range h.shards {
+		for _, lookup := range h.shards[index].lookups {
+			kept.lookupPaths[lookup.Key] = t.lookupPaths[lookup.Key]
+		}
+		for _, key := range h.shards[index].sharedFiles.active {
+			if _, isChanged := t.changedNames[key.operations[0].Key]; isChanged {
+				kept.changedNames[key.operations[0].Key] = false
+			}
+		}
+	}
+	*t = kept
 }
 
 func hashPathState(state uint64, channel *traffic.Channel, name string) uint64 {
@@ -57,7 +92,7 @@ func (s *scanner) addSharedState(request *traffic.Request, source *protocol.Oper
 		return
 	}
 	if s.lookupPaths == nil {
-		s.fileScan = fileScan{map[uint64]string{}, map[uint64]bool{}}
+		s.fileScan = fileScan{map[uint64]lookupPath{}, map[uint64]bool{}}
 	}
 	name := string(source.Key)
 	switch {
@@ -73,39 +108,29 @@ func (s *scanner) addSharedState(request *traffic.Request, source *protocol.Oper
 	for _, through := range [...]string{path.Dir(name), use.LinkPath} {
 		if through != "" {
 			lookup := s.operation.ConvertToShared(infer.ConflictDirectory, hashPathState(stateName, channel, through))
-			lookup.Kind, s.lookupPaths[lookup.Key] = protocol.KindRead, through
+			lookup.Kind, s.lookupPaths[lookup.Key] = protocol.KindRead, lookupPath{channel, through}
 			s.lookups.Append(s.worker.index, uint32(lookup.Key>>16), &lookup)
 		}
 	}
 }
 
 // listChangedAncestors returns, by the key of a lookup, the keys of the names in its path that some process has changed.
-func (i *inference) listChangedAncestors() map[uint64][]uint64 {
-	isChanged, ancestors := map[uint64]bool{}, map[uint64][]uint64{}
-	for index := range i.scans {
-		maps.Copy(isChanged, i.scans[index].changedNames)
-	}
-	for index := range i.scans {
-		channel := i.resolver.ResolveFileSystem(i.processes[index].Script)
-		for key, name := range i.scans[index].lookupPaths {
-			var changed []uint64
-			for ; len(isChanged) > 0 && len(name) > 1; name = path.Dir(name) {
-				if ancestor := hashPathState(stateName, channel, name); isChanged[ancestor] {
-					changed = append(changed, ancestor)
-				}
-			}
-			if changed != nil {
-				ancestors[key] = changed
+func (t *pathTable) listChangedAncestors() map[uint64][]uint64 {
+	ancestors := map[uint64][]uint64{}
+	for key, lookup := range t.lookupPaths {
+		for name := lookup.name; len(t.changedNames) > 0 && len(name) > 1; name = path.Dir(name) {
+			ancestor := hashPathState(stateName, lookup.channel, name)
+			if _, isChanged := t.changedNames[ancestor]; isChanged {
+				ancestors[key] = append(ancestors[key], ancestor)
 			}
 		}
-		i.scans[index].fileScan = fileScan{}
 	}
 	return ancestors
 }
 
 func (i *inference) orderSharedFiles(ctx context.Context) error {
 	defer spill.FreeBuffers(i.sharedFiles.reads, i.sharedFiles.writes, i.lookups)
-	if ancestors := i.listChangedAncestors(); len(ancestors) > 0 {
+	if ancestors := i.period.owner.history.paths.listChangedAncestors(); len(ancestors) > 0 {
 		if err := i.visitOperations(ctx, func(w *worker, lookup *infer.Operation) {
 			for _, key := range ancestors[lookup.Key] {
 				i.sharedFiles.addOperation(w, new(lookup.ConvertToShared(infer.ConflictDirectory, key)))

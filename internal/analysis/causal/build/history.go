@@ -3,6 +3,7 @@ package build
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -11,29 +12,32 @@ import (
 	"reprise/internal/base/spill"
 )
 
-const (
-	historyShardCount = 64
-	// maxRepeatedCount bounds the records of one kind that every period has to load again, and
-	// maxHistoryCount all operations that are kept. Past either, the periods would cost more than they save.
-	maxRepeatedCount = 1 << 20
-	maxHistoryCount  = 16 << 20
-)
+const historyShardCount = 64
 
 // history holds the operations that may matter to later periods. Their times are those of
 // their hosts, and their processes are numbered as in the log.
 type history struct {
-	keys, sharedFiles, lookups [historyShardCount]historyShard
-	// opaqueRequests, tokens and transfers are indexed likewise, and are loaded whole.
-	opaqueRequests, tokens [historyShardCount][]infer.Operation
-	transfers              [historyShardCount][]infer.Transfer
-	contacts               [historyShardCount][]infer.Contact
-	dropped                [historyShardCount]infer.DroppedValues
-	proofs                 proofTracker
-	// conclusions are those of the last period, by address.
-	conclusions []conclusion
+	shards [historyShardCount]historyShard
+	proofs proofTracker
+	paths  pathTable
+	// spanning describes the spanning requests of the last period.
+	spanning spanningRequests
+	// conclusions are those of the last period, by the ID of an address.
+	conclusions map[uint64]conclusion
+	// isClonedID has each protocol.Server.ID that some period has shown to be that of several servers.
+	isClonedID map[string]bool
 }
 
 type historyShard struct {
+	keys, sharedFiles keyTable
+	// These lists are loaded whole.
+	lookups, opaqueRequests, tokens []infer.Operation
+	transfers                       []infer.Transfer
+	contacts                        []infer.Contact
+	dropped                         infer.DroppedValues
+}
+
+type keyTable struct {
 	byKey map[uint64]*keyHistory
 	// active are the keys that the next period loads.
 	active         []*keyHistory
@@ -42,34 +46,36 @@ type historyShard struct {
 
 type keyHistory struct {
 	operations []infer.Operation
+	past       infer.KeyPast
+	// lastPeriod is the number of the last period that has loaded the key.
+	lastPeriod int32
 	isActive   bool
-	// hasDropped means that a mutation has been removed.
-	hasDropped bool
 }
 
-// conclusion is what the grades of all edges of an address rest on.
+// conclusion is what a period passes on about an address.
 type conclusion struct {
-	findings              infer.Findings
-	componentID           uint64
-	isCoupled, isRecorded bool
+	findings    infer.Findings
+	componentID uint64
+	// crossTime is infer.KeyPreparer.CrossTimes on the clock of crossHost, unless that is nil.
+	crossHost *followedHost
+	crossTime int64
+	// isCompacted means that the component has been too large to keep whole.
+	isCompacted bool
 }
 
-// isCompactable reports whether each key of the address can be ordered from its last write on.
-func (c *conclusion) isCompactable() bool { return c.findings == 0 && !c.isCoupled }
-
-func (s *historyShard) addOperation(operation *infer.Operation) *keyHistory {
-	key := s.byKey[operation.Key]
+func (t *keyTable) addOperation(operation *infer.Operation) {
+	key := t.byKey[operation.Key]
 	if key == nil {
-		if key = new(keyHistory); s.byKey == nil {
-			s.byKey = map[uint64]*keyHistory{}
+		if t.byKey == nil {
+			t.byKey = map[uint64]*keyHistory{}
 		}
-		s.byKey[operation.Key] = key
+		key = new(keyHistory)
+		t.byKey[operation.Key] = key
 	}
 	if !key.isActive {
-		key.isActive, s.active = true, append(s.active, key)
+		key.isActive, t.active = true, append(t.active, key)
 	}
-	key.operations, s.operationCount = append(key.operations, *operation), s.operationCount+1
-	return key
+	key.operations, t.operationCount = append(key.operations, *operation), t.operationCount+1
 }
 
 func visitPartition(partition int, visit func(*infer.Operation), sources ...*spill.Partitions[infer.Operation]) {
@@ -82,287 +88,207 @@ func visitPartition(partition int, visit func(*infer.Operation), sources ...*spi
 	}
 }
 
-// addOperations takes what a step has scanned.
-func (h *history) addOperations(scan *builder, processes []*followedProcess) {
-	parallel.RunForEach(historyShardCount, func(shard int) {
-		visitPartition(shard, func(operation *infer.Operation) {
-			h.proofs.addOperation(scan, operation)
-			if key := h.keys[shard].addOperation(operation); key.hasDropped && operation.Start < processes[operation.Process].host.settledTime {
-				key.operations[len(key.operations)-1].ForgetObservation()
-			}
-		}, scan.keys.writes, scan.keys.reads)
-		visitPartition(shard, func(operation *infer.Operation) { h.sharedFiles[shard].addOperation(operation) }, scan.sharedFiles.writes, scan.sharedFiles.reads)
-		visitPartition(shard, func(operation *infer.Operation) { h.lookups[shard].addOperation(operation) }, scan.lookups)
-		visitPartition(shard, func(operation *infer.Operation) { h.tokens[shard] = append(h.tokens[shard], *operation) }, scan.tokens.writes, scan.tokens.reads)
-		visitPartition(shard, func(operation *infer.Operation) {
-			h.opaqueRequests[shard] = append(h.opaqueRequests[shard], *operation)
-		}, scan.opaqueRequests)
-		for batch := range scan.contacts.AllBatches(shard, 0, 1) {
-			h.contacts[shard] = append(h.contacts[shard], batch...)
+func appendPartition[T any](records []T, partition int, sources ...*spill.Partitions[T]) []T {
+	for _, source := range sources {
+		for batch := range source.AllBatches(partition, 0, 1) {
+			records = append(records, batch...)
 		}
-		for batch := range scan.peerTransfers.AllBatches(shard, 0, 1) {
-			h.transfers[shard] = append(h.transfers[shard], batch...)
+	}
+	return records
+}
+
+// addPartition takes what a builder with historyShardCount partitions has scanned.
+func (s *historyShard) addPartition(scan *builder, partition int) {
+	visitPartition(partition, s.keys.addOperation, scan.keys.writes, scan.keys.reads)
+	visitPartition(partition, s.sharedFiles.addOperation, scan.sharedFiles.writes, scan.sharedFiles.reads)
+	s.lookups, s.opaqueRequests = appendPartition(s.lookups, partition, scan.lookups),
+		appendPartition(s.opaqueRequests, partition, scan.opaqueRequests)
+	s.tokens = appendPartition(s.tokens, partition, scan.tokens.writes, scan.tokens.reads)
+	s.transfers = appendPartition(s.transfers, partition, scan.peerTransfers)
+	s.contacts = appendPartition(s.contacts, partition, scan.contacts)
+}
+
+// addOperations takes what a step has scanned.
+func (h *history) addOperations(scan *builder) {
+	parallel.RunForEach(historyShardCount, func(shard int) {
+		if h.proofs.filter != nil {
+			visitPartition(shard, func(operation *infer.Operation) { h.proofs.addOperation(scan, operation) }, scan.keys.writes)
+		}
+		h.shards[shard].addPartition(scan, shard)
+	})
+}
+
+// getKeyPast implements infer.Context.GetKeyPast.
+func (h *history) getKeyPast(hash uint64) *infer.KeyPast {
+	return &cmp.Or(h.shards[getPartitionKey(hash)%historyShardCount].keys.byKey[hash], &keyHistory{}).past
+}
+
+// markProcesses sets the elements of isNeeded of the processes of the operations that a period loads. open has the open requests.
+func (h *history) markProcesses(open *[historyShardCount]historyShard, isNeeded []atomic.Bool) {
+	markProcess := func(number uint32) {
+		if !isNeeded[number].Load() {
+			isNeeded[number].Store(true)
+		}
+	}
+	parallel.RunForEach(historyShardCount, func(index int) {
+		shard := &h.shards[index]
+		lists := [][]infer.Operation{shard.lookups, shard.opaqueRequests, shard.tokens}
+		for _, key := range slices.Concat(shard.keys.active, shard.sharedFiles.active) {
+			lists = append(lists, key.operations)
+		}
+		for hash := range open[index].keys.byKey {
+			if key := shard.keys.byKey[hash]; key != nil && !key.isActive {
+				lists = append(lists, key.operations)
+			}
+		}
+		for _, operations := range lists {
+			for position := range operations {
+				markProcess(operations[position].Process)
+			}
+		}
+		for position := range shard.transfers {
+			markProcess(shard.transfers[position].Process)
+		}
+		for position := range shard.contacts {
+			markProcess(shard.contacts[position].Process)
 		}
 	})
 }
 
-// newClockCursors returns the clock of each process by its number in the log. The processes of a host share a cursor.
-func (p *period) newClockCursors() []*infer.ClockCursor {
-	byHost, cursors := make([]infer.ClockCursor, len(p.clocks)), make([]*infer.ClockCursor, len(p.numbers))
-	for index, number := range p.numbers {
-		clock := p.getClock(uint32(index))
-		byHost[clock.Host].HostClock, cursors[number] = clock, &byHost[clock.Host]
-	}
-	return cursors
+// hostClocks returns the clock of a process by its number in the log. Each goroutine needs its own.
+type hostClocks struct {
+	hosts   []uint16 // by process
+	cursors []infer.ClockCursor
 }
 
-// listChangedNames returns the keys of the names that any process has changed, through which a new lookup may lead.
-func (p *period) listChangedNames() map[uint64]bool {
-	isChanged := map[uint64]bool{}
-	for _, process := range p.owner.processes {
-		for key := range process.scan.changedNames {
-			isChanged[key] = true
-		}
+func (p *period) newHostClocks() hostClocks {
+	clocks := hostClocks{p.hosts, make([]infer.ClockCursor, len(p.clocks))}
+	for _, clock := range p.clocks {
+		clocks.cursors[clock.Host].HostClock = clock
 	}
-	return isChanged
+	return clocks
 }
+
+func (c hostClocks) getClock(number uint32) *infer.ClockCursor { return &c.cursors[c.hosts[number]] }
 
 // historyLoader fills the partitions of one worker.
 type historyLoader struct {
 	*period
-	clocks    []*infer.ClockCursor
+	worker   *worker
+	clocks   hostClocks
+	preparer infer.KeyPreparer
+	// frontier is the common time after which a request may have observed a write that has not been scanned.
+	frontier  int64
 	converted []infer.Operation
+	spanning  []infer.Node
 }
 
-func (l *historyLoader) convertOperations(operations []infer.Operation) []infer.Operation {
-	l.converted = append(l.converted[:0], operations...)
+// convertOperations returns copies on the common clock, with the processes of the period. They are valid until the next call.
+func (l *historyLoader) convertOperations(operations, openOperations []infer.Operation) []infer.Operation {
+	l.converted = append(append(l.converted[:0], operations...), openOperations...)
 	for index := range l.converted {
 		operation := &l.converted[index]
-		operation.ConvertTimes(l.clocks[operation.Process])
+		operation.ConvertTimes(l.clocks.getClock(operation.Process))
 		operation.Process = l.indexes[operation.Process]
 	}
 	return l.converted
 }
 
-func (l *historyLoader) loadOperations(w *worker, operations []infer.Operation, target operationPartitions) {
-	for index := range l.convertOperations(operations) {
-		target.addOperation(w, &l.converted[index])
+func (l *historyLoader) loadOperations(operations, openOperations []infer.Operation, target operationPartitions) {
+	for index := range l.convertOperations(operations, openOperations) {
+		if operation := &l.converted[index]; l.isLast || operation.Start <= l.frontier {
+			target.addOperation(l.worker, operation)
+		}
 	}
 }
+
+// getLastStart returns the common time after which a period other than the last loads no operation of a key. The clock errors
+// are below Margin/8, so an operation that ends by the frontier cannot have observed one.
+func (p *period) getLastStart() int64 { return p.stepEndTime + int64(p.owner.limits.Margin/2) }
 
 // loadKey leaves out the values whose writes may lie beyond what has been scanned.
-func (l *historyLoader) loadKey(w *worker, key *keyHistory, dropped *infer.DroppedValues, frontier int64) (hasSeveralComponents bool) {
-	operations := l.convertOperations(key.operations)
-	if key.hasDropped {
-		dropped.MarkRepeated(operations)
+func (l *historyLoader) loadKey(key *keyHistory, openOperations []infer.Operation) {
+	operations, droppedTime := l.convertOperations(key.operations, openOperations), int64(math.MinInt64)
+	if key.past.HasDropped {
+		droppedTime, _ = l.clocks.getClock(key.past.Process).ConvertTime(key.past.Time)
 	}
+	l.preparer.PrepareKey(operations, &key.past, droppedTime)
 	if l.isLast {
-		infer.ForgetUnexplained(operations, frontier)
+		infer.ForgetUnexplained(operations, l.frontier)
 	}
-	first := l.addresses.addresses[operations[0].Address].channel
+	lastStart := l.getLastStart()
 	for index := range operations {
 		operation := &operations[index]
-		if !l.isLast && operation.End > frontier && operation.Start > l.endTime {
+		isOpen, endsLate := index >= len(key.operations), operation.End > l.frontier && operation.End != infer.NoEnd
+		if !l.isLast && endsLate {
 			operation.ForgetObservation()
 		}
-		if channel := l.addresses.addresses[operation.Address].channel; channel != first && !channel.IsFile {
-			hasSeveralComponents = true
+		if !l.isLast && (endsLate || isOpen && operation.End == infer.NoEnd) && operation.Start < l.frontier-l.getMaxShift() {
+			operation.DeferEffect()
+			l.spanning = append(l.spanning, operation.Node)
 		}
-		l.keys.addOperation(w, operation)
+		if operation.IsDistant() && !l.hasDistant[operation.Address].Load() {
+			l.hasDistant[operation.Address].Store(true)
+		}
+		if l.isLast || operation.Start <= lastStart {
+			l.keys.addOperation(l.worker, operation)
+		}
 	}
-	return hasSeveralComponents
 }
 
-// loadHistory stands for the scan of the period.
-func (p *period) loadHistory(ctx context.Context) error {
-	h, loaders, isChanged := &p.owner.history, make([]historyLoader, len(p.workers)), p.listChangedNames()
-	frontier := p.endTime + int64(p.owner.limits.Margin/2)
-	if p.isLast {
-		frontier = p.findFrontier()
+func (l *historyLoader) loadShard(shard, open *historyShard) {
+	l.preparer.Dropped = &shard.dropped
+	for _, key := range shard.keys.active {
+		if open.keys.byKey[key.operations[0].Key] == nil {
+			l.loadKey(key, nil)
+		}
 	}
-	var isContested atomic.Bool
+	for hash, key := range open.keys.byKey {
+		l.loadKey(cmp.Or(shard.keys.byKey[hash], &keyHistory{}), key.operations)
+	}
+	for _, key := range shard.sharedFiles.active {
+		l.loadOperations(key.operations, nil, l.sharedFiles)
+	}
+	if len(l.owner.history.paths.changedNames) > 0 {
+		l.loadOperations(shard.lookups, nil, operationPartitions{l.lookups, l.lookups})
+	}
+	l.loadOperations(shard.tokens, open.tokens, l.tokens)
+	for index := range l.convertOperations(shard.opaqueRequests, open.opaqueRequests) {
+		request := &l.converted[index]
+		l.opaqueRequests.Append(l.worker.index, uint32(l.addresses.addresses[request.Address].channel.ID), request)
+	}
+	for _, transfer := range slices.Concat(shard.transfers, open.transfers) {
+		transfer.ConvertTime(l.clocks.getClock(transfer.Process))
+		transfer.Process = l.indexes[transfer.Process]
+		*l.peerTransfers.AddRecord(l.worker.index, uint32(transfer.Group)) = transfer
+	}
+}
+
+func (p *period) listCrossTimes() []int64 {
+	crossTimes := slices.Repeat([]int64{math.MinInt64}, len(p.addresses.addresses))
+	for index, current := range p.addresses.addresses {
+		if earlier := p.owner.history.conclusions[current.id]; earlier.crossHost != nil {
+			crossTimes[index], _ = p.clocks[earlier.crossHost.bootID].ConvertTime(earlier.crossTime)
+		}
+	}
+	return crossTimes
+}
+
+// loadHistory fills the partitions of the period.
+func (p *period) loadHistory(ctx context.Context) error {
+	p.hasDistant = make([]atomic.Bool, len(p.addresses.addresses))
+	frontier := p.findFrontier()
+	preparer := infer.KeyPreparer{CrossTimes: p.listCrossTimes(), GetPlacement: p.getPlacement, MinSpan: int64(p.owner.limits.Margin / 4)}
+	loaders := make([]historyLoader, len(p.workers))
+	for index := range loaders {
+		loaders[index] = historyLoader{period: p, worker: &p.workers[index], clocks: p.newHostClocks(), preparer: preparer,
+			frontier: frontier}
+	}
 	err := p.runParallel(ctx, historyShardCount, func(w *worker, shard int) error {
-		loader := &loaders[w.index]
-		if loader.period == nil {
-			loader.period, loader.clocks = p, p.newClockCursors()
-		}
-		for _, key := range h.keys[shard].active {
-			if loader.loadKey(w, key, &h.dropped[shard], frontier) && key.hasDropped {
-				isContested.Store(true)
-			}
-		}
-		for _, key := range h.sharedFiles[shard].active {
-			loader.loadOperations(w, key.operations, p.sharedFiles)
-		}
-		for _, key := range h.lookups[shard].byKey {
-			if len(isChanged) > 0 {
-				loader.loadOperations(w, key.operations, operationPartitions{p.lookups, p.lookups})
-			}
-		}
-		loader.loadOperations(w, h.tokens[shard], p.tokens)
-		loader.loadContacts(w, shard, h.contacts[shard])
-		loader.loadTransfers(w, h.transfers[shard])
-		for index := range loader.convertOperations(h.opaqueRequests[shard]) {
-			request := &loader.converted[index]
-			p.opaqueRequests.Append(w.index, uint32(p.addresses.addresses[request.Address].channel.ID), request)
-		}
+		loaders[w.index].loadShard(&p.owner.history.shards[shard], &p.openShards[shard])
+		loaders[w.index].loadContacts(shard, p.owner.history.shards[shard].contacts, p.openShards[shard].contacts)
 		return nil
 	})
-	if err == nil && isContested.Load() {
-		return newWholeRunError("a key whose earlier writes are gone is used at a second address")
-	} else if err != nil {
-		return err
-	}
-	return p.flushScan(ctx)
-}
-
-// noteConclusions is called at the end of inference.
-func (p *period) noteConclusions(state *inference, survey *infer.Survey, isCoupled func(componentID uint64) bool) {
-	for index, findings := range survey.ListFindings() {
-		componentID, channel := state.context.Addresses[index].ComponentID, p.addresses.addresses[index].channel
-		current := conclusion{findings, componentID, isCoupled(componentID), state.isRecorded[channel]}
-		if channel.IsFile { // the requests to a file system are on one host, so their times decide
-			current.findings = 0
-		}
-		if current.isRecorded {
-			current = conclusion{isRecorded: true}
-		}
-		p.conclusions = append(p.conclusions, current)
-	}
-}
-
-// checkConclusions fails if the period has evidence that earlier periods would have needed.
-func (p *period) checkConclusions() error {
-	for index, previous := range p.owner.history.conclusions {
-		current := &p.conclusions[index]
-		if previous.componentID == 0 && !previous.isRecorded { // it had no request yet
-			continue
-		}
-		if !previous.isCompactable() { // its whole history was loaded, so a change has been judged
-			previous.findings |= infer.FindingChange
-		}
-		if p.addresses.addresses[index].channel.IsFile { // as after a first rename; the times decide in either case
-			previous.isCoupled = true
-		}
-		if current.findings&^previous.findings != 0 || current.isCoupled && !previous.isCoupled || current.componentID != previous.componentID {
-			return newWholeRunError("later requests to %s show more of it (%+v after %+v)", p.addresses.addresses[index].channel.Name, *current, previous)
-		}
-	}
-	return nil
-}
-
-// compactShard applies compact to the active keys. It reports whether a key must stay active, and how many operations it keeps only because it cannot drop them.
-func (s *historyShard) compactShard(isSettled func(infer.Operation) bool, compact func(*keyHistory) (staysActive bool, repeatedCount int)) (totalCount int) {
-	s.active = slices.DeleteFunc(s.active, func(key *keyHistory) bool {
-		s.operationCount -= len(key.operations)
-		staysActive, repeatedCount := compact(key)
-		if s.operationCount, totalCount = s.operationCount+len(key.operations), totalCount+repeatedCount; cap(key.operations) > 4*len(key.operations) {
-			key.operations = slices.Clone(key.operations)
-		}
-		key.isActive = staysActive || slices.ContainsFunc(key.operations, func(operation infer.Operation) bool { return !isSettled(operation) })
-		return !key.isActive
-	})
-	return totalCount
-}
-
-func (p *period) compactHistory(settledTime int64) error {
-	h, isChanged := &p.owner.history, p.listChangedNames()
-	h.conclusions = p.conclusions
-	isCompactable := make([]bool, len(p.conclusions))
-	for index := range p.conclusions {
-		isCompactable[index] = p.conclusions[index].isCompactable()
-	}
-	isSettled := func(operation infer.Operation) bool {
-		settledTime := p.owner.processes[operation.Process].host.settledTime
-		return operation.End < settledTime || operation.End == infer.NoEnd && operation.Start < settledTime
-	}
-	isServed := func(operation infer.Operation) bool { return p.conclusions[operation.Address].isRecorded }
-	var repeatedCount, keptCount atomic.Int64
-	parallel.RunForEach(historyShardCount, func(shard int) {
-		clocks := p.newClockCursors()
-		compactor := infer.Compactor{
-			GetClock: func(process uint32) *infer.ClockCursor { return clocks[process] }, IsCompactable: isCompactable, SettledTime: settledTime, Dropped: &h.dropped[shard],
-		}
-		count := h.keys[shard].compactShard(isSettled, func(key *keyHistory) (bool, int) {
-			if key.operations = slices.DeleteFunc(key.operations, isServed); len(key.operations) == 0 {
-				return false, 0
-			}
-			staysActive, repeatedCount := p.compactKey(&compactor, key)
-			if slices.ContainsFunc(key.operations, func(operation infer.Operation) bool { return !p.addresses.addresses[operation.Address].channel.IsFile }) {
-				return staysActive, repeatedCount
-			}
-			key.operations = trimFileHistory(key.operations, isSettled)
-			return false, 0
-		})
-		count += h.sharedFiles[shard].compactShard(isSettled, func(key *keyHistory) (bool, int) {
-			if key.operations = trimFileHistory(compactor.CompactShared(key.operations), isSettled); isChanged[key.operations[0].Key] {
-				return true, len(key.operations)
-			}
-			return false, 0
-		})
-		h.lookups[shard].compactShard(isSettled, func(key *keyHistory) (bool, int) {
-			key.operations = trimFileHistory(compactor.CompactShared(key.operations), isSettled)
-			return false, 0
-		})
-		if len(isChanged) > 0 {
-			count += h.lookups[shard].operationCount
-		}
-		h.tokens[shard], h.opaqueRequests[shard] = slices.DeleteFunc(h.tokens[shard], isServed), slices.DeleteFunc(h.opaqueRequests[shard], isServed)
-		h.transfers[shard], h.contacts[shard] = p.compactTransfers(h.transfers[shard]), p.compactContacts(h.contacts[shard])
-		repeatedCount.Add(int64(count + len(h.tokens[shard]) + len(h.opaqueRequests[shard])))
-		keptCount.Add(int64(h.keys[shard].operationCount + h.sharedFiles[shard].operationCount + h.lookups[shard].operationCount))
-	})
-	if count := repeatedCount.Load(); count > maxRepeatedCount || keptCount.Load() > maxHistoryCount {
-		return newWholeRunError("%d operations must be kept, and %d of them be ordered again in each period", keptCount.Load(), count)
-	}
-	return nil
-}
-
-// compactKey keeps the whole history of a key that several servers have, since their values show whether they are one.
-func (p *period) compactKey(compactor *infer.Compactor, key *keyHistory) (staysActive bool, repeatedCount int) {
-	first := p.addresses.addresses[key.operations[0].Address].channel
-	for index := range key.operations {
-		address := key.operations[index].Address
-		if channel := p.addresses.addresses[address].channel; !compactor.IsCompactable[address] || channel != first && !channel.IsFile {
-			return !compactor.IsCompactable[address], len(key.operations)
-		}
-	}
-	operations, isComplete, hasDropped := compactor.CompactKey(key.operations)
-	if key.operations, key.hasDropped = operations, key.hasDropped || hasDropped; !isComplete {
-		return false, len(operations)
-	}
-	return false, 0
-}
-
-// trimFileHistory keeps, for each host, the latest settled operations on one path or inode and the mutation before them. Every process
-// reads the same libraries. The times decide the order of files, and a boundary implies each edge from an earlier operation.
-func trimFileHistory(operations []infer.Operation, isSettled func(infer.Operation) bool) []infer.Operation {
-	const keptCount = 32
-	if len(operations) <= 2*keptCount {
-		return operations
-	}
-	indexes, isDropped := make([]int, len(operations)), make([]bool, len(operations))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortFunc(indexes, func(firstIndex, secondIndex int) int {
-		first, second := &operations[firstIndex], &operations[secondIndex]
-		return cmp.Or(cmp.Compare(first.End, second.End), cmp.Compare(first.Process, second.Process), cmp.Compare(first.Effect, second.Effect), cmp.Compare(firstIndex, secondIndex))
-	})
-	settledCounts, isComplete := map[uint32]int{}, map[uint32]bool{} // by address
-	for _, index := range slices.Backward(indexes) {
-		if operation := &operations[index]; isSettled(*operation) {
-			address := operation.Address
-			settledCounts[address]++
-			isDropped[index] = settledCounts[address] > keptCount && (isComplete[address] || !operation.IsMutation())
-			isComplete[address] = isComplete[address] || settledCounts[address] > keptCount && operation.IsMutation()
-		}
-	}
-	kept := operations[:0]
-	for index := range operations {
-		if !isDropped[index] {
-			kept = append(kept, operations[index])
-		}
-	}
-	return kept
+	p.markSpanning(loaders)
+	return cmp.Or(err, p.flushScan(ctx))
 }

@@ -29,8 +29,10 @@ func (p operationPartitions) addOperation(w *worker, operation *infer.Operation)
 	if operation.IsMutation() {
 		target = p.writes
 	}
-	target.Append(w.index, uint32(operation.Key>>16), operation)
+	target.Append(w.index, getPartitionKey(operation.Key), operation)
 }
+
+func getPartitionKey(hash uint64) uint32 { return uint32(hash >> 16) }
 
 // inference is the state of the infer stage.
 type inference struct {
@@ -50,8 +52,9 @@ func (b *builder) inferEdges(ctx context.Context) error {
 		return err
 	}
 	state := &inference{builder: b, isRecorded: b.classifyChannels()}
-	state.context = &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps(), GetFootprint: b.labels.getFootprint, HashesProofs: b.period != nil}
-	state.context.GetPlacement = func(process uint32, index int64) infer.Placement { return b.scans[process].placements[index] }
+	state.context = &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps(), GetFootprint: b.labels.getFootprint,
+		GetPlacement: b.getPlacement}
+	state.context.GetKeyPast = b.period.owner.history.getKeyPast
 	for index := range b.scans {
 		state.context.Releases, b.scans[index].releases = append(state.context.Releases, b.scans[index].releases...), nil
 	}
@@ -91,6 +94,9 @@ func (b *builder) inferEdges(ctx context.Context) error {
 			}
 		}
 	}
+	if !b.period.isCut {
+		b.period.cutPeriod()
+	}
 	err := b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.workers[writer].orderer = nil
 		b.edges.Flush(writer)
@@ -99,6 +105,33 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	})
 	spill.FreeBuffers(b.tokens.reads, b.tokens.writes)
 	return cmp.Or(err, b.scanStore.Close())
+}
+
+// getPlacement implements infer.Context.GetPlacement.
+func (b *builder) getPlacement(process uint32, index int64) infer.Placement {
+	return b.scans[process].placements[int(index)-b.scans[process].placementBase]
+}
+
+// newDistantPass returns the pass that links the operations which no one search has.
+func (i *inference) newDistantPass(coupled map[uint64]int, divisions []infer.Division) *pass {
+	windows, hasDistant := map[uint64]*infer.Division{}, map[uint64]bool{}
+	for componentID, number := range coupled {
+		if divisions[number].HasWindows() {
+			windows[componentID] = &divisions[number]
+		}
+	}
+	for index, address := range i.context.Addresses {
+		hasDistant[address.ComponentID] = hasDistant[address.ComponentID] || i.period.hasDistant[index].Load()
+	}
+	return &pass{
+		partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true, includesDistant: true,
+		routes: i.listRoutes(func(address *infer.Address) route {
+			return route{address.ComponentID, windows[address.ComponentID] != nil || hasDistant[address.ComponentID]}
+		}),
+		order: func(orderer *infer.Orderer, group []infer.Operation) {
+			orderer.OrderAcrossWindows(group, windows[i.context.Addresses[group[0].Address].ComponentID])
+		},
+	}
 }
 
 // listRoutes selects addresses of hidden components.
@@ -170,15 +203,7 @@ func (i *inference) orderOperations(ctx context.Context) error {
 		i.context.ApplyReview(review)
 	}
 	for _, current := range []*pass{
-		{
-			partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true,
-			routes: i.listRoutes(func(address *infer.Address) route {
-				return route{address.ComponentID, isCoupled(address.ComponentID) && divisions[coupled[address.ComponentID]].HasWindows()}
-			}),
-			order: func(orderer *infer.Orderer, group []infer.Operation) {
-				orderer.OrderAcrossWindows(group, &divisions[coupled[i.context.Addresses[group[0].Address].ComponentID]])
-			},
-		},
+		i.newDistantPass(coupled, divisions),
 		{partitions: i.keys, routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
 		{
 			partitions: components, parts: parts, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), emitsTokens: true,
@@ -198,9 +223,7 @@ func (i *inference) orderOperations(ctx context.Context) error {
 			return err
 		}
 	}
-	if i.period != nil {
-		i.period.noteConclusions(i, survey, isCoupled)
-	}
+	i.period.noteResults(i, isCoupled)
 	return nil
 }
 
@@ -215,7 +238,7 @@ func (i *inference) visitOperations(ctx context.Context, visit func(*worker, *in
 		for _, source := range sources {
 			for batch := range source.AllBatches(partition, 0, 1) {
 				for index := range batch {
-					if routes[batch[index].Address].isSelected {
+					if routes[batch[index].Address].isSelected && !batch[index].IsDistant() {
 						visit(w, &batch[index])
 					}
 				}
@@ -316,7 +339,13 @@ func (b *builder) addConfiguredEdges() error {
 		}
 		from, fromErr := b.parseAccess(configured.From)
 		to, toErr := b.parseAccess(configured.To)
-		if err := cmp.Or(fromErr, toErr); err != nil {
+		err := cmp.Or(fromErr, toErr)
+		if err != nil && !b.period.isLast { // a later step may scan the access
+			b.period.hasBackwardEdge = b.period.hasBackwardEdge ||
+				toErr == nil && b.period.extents[to.Process].locateEntry(to.Access) == inPeriod
+			continue
+		}
+		if err != nil {
 			return fmt.Errorf("%s: edge %d: %w", infer.ConfigFileName, index+1, err)
 		}
 		if from.Process == to.Process {

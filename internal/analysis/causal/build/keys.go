@@ -84,6 +84,8 @@ type pass struct {
 	isSurvey bool
 	// emitsTokens makes tokens of the reads outside those groups, whose values may have arrived through another component.
 	emitsTokens bool
+	// includesDistant selects the operations that no search may have too; see infer.Operation.IsDistant.
+	includesDistant bool
 	// parts is indexed by partition, or is nil if the groups are no components.
 	parts []infer.Part
 }
@@ -95,7 +97,7 @@ type route struct {
 
 func (p *pass) getGroup(operation *infer.Operation) (group uint64, isSelected bool) {
 	selected := &p.routes[operation.Address]
-	return operation.Key&p.keyMask + selected.salt, selected.isSelected
+	return operation.Key&p.keyMask + selected.salt, selected.isSelected && (p.includesDistant || !operation.IsDistant())
 }
 
 func (i *inference) runPass(ctx context.Context, current *pass) error {

@@ -2,8 +2,11 @@ package build
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -17,19 +20,21 @@ import (
 	"reprise/internal/base/spill"
 )
 
-// labelTable maps hashes to labels, and numbers those that edges use from 1. It is safe for concurrent use.
+// labelTable maps hashes to labels. It is safe for concurrent use.
 type labelTable struct {
 	shards [64]struct {
-		mutex  sync.Mutex
-		labels map[uint64]*numberedLabel
+		mutex  sync.Mutex `snapshot:"-"`
+		labels map[uint64]*labelEntry
 		_      cpu.CacheLinePad
 	}
-	usedCount atomic.Uint32
+	// keptCount is the number of keys that dropUnusedLabels has left.
+	keptCount int
 }
 
-type numberedLabel struct {
+type labelEntry struct {
 	indexfile.Label
-	number uint32
+	// isLocal marks a key of a file system or a kernel.
+	isLocal bool
 	// refuted is the result of infer.Config.ListRefuted, if isMatched.
 	refuted   infer.Assumptions
 	isMatched bool
@@ -67,7 +72,7 @@ func (t *labelTable) addFootprint(hash uint64, channel *traffic.Channel, source 
 			return !slices.ContainsFunc(terms, func(term []byte) bool { return string(term) == constraint.String() })
 		})
 	}
-	entry.Label = indexfile.Label{Channel: channel.Name, Key: source.FormatTarget()}
+	entry.Label, entry.isLocal = indexfile.Label{Channel: channel.Name, Key: source.FormatTarget()}, channel.IsFile
 	entry.namespaceSize, entry.keySize, entry.fieldSize = int32(len(source.Namespace)), int32(len(source.Key)), int32(len(source.Field))
 }
 
@@ -98,15 +103,15 @@ func (c hashCache) addHash(hash uint64) bool {
 }
 
 // lockLabel returns the entry of hash, which it creates with newLabel, and the locked mutex that guards it.
-func (t *labelTable) lockLabel(hash uint64, newLabel func() indexfile.Label) (*numberedLabel, *sync.Mutex) {
+func (t *labelTable) lockLabel(hash uint64, newLabel func() indexfile.Label) (*labelEntry, *sync.Mutex) {
 	shard := &t.shards[hash%uint64(len(t.shards))]
 	shard.mutex.Lock()
 	entry := shard.labels[hash]
 	if entry == nil {
 		if shard.labels == nil {
-			shard.labels = map[uint64]*numberedLabel{}
+			shard.labels = map[uint64]*labelEntry{}
 		}
-		entry = &numberedLabel{Label: newLabel()}
+		entry = &labelEntry{Label: newLabel()}
 		shard.labels[hash] = entry
 	}
 	return entry, &shard.mutex
@@ -148,26 +153,80 @@ func (t *labelTable) newRefutationFinder(config *infer.Config) func(hash uint64)
 	}
 }
 
-func (t *labelTable) numberLabel(hash uint64) uint32 {
-	entry, mutex := t.lockLabel(hash, newEmptyLabel)
-	defer mutex.Unlock()
-	if entry.number == 0 {
-		entry.number = t.usedCount.Add(1)
+// labelNumbers numbers hashes from 1. It is safe for concurrent use.
+type labelNumbers struct {
+	shards [64]struct {
+		mutex   sync.Mutex
+		numbers map[uint64]uint32
+		_       cpu.CacheLinePad
 	}
-	return entry.number
+	count atomic.Uint32
 }
 
-// listUsedLabels returns the labels and their hashes by number. No other call may be running.
-func (t *labelTable) listUsedLabels() (labels []indexfile.Label, hashes []uint64) {
-	labels, hashes = make([]indexfile.Label, t.usedCount.Load()+1), make([]uint64, t.usedCount.Load()+1)
-	for index := range t.shards {
-		for hash, entry := range t.shards[index].labels {
-			if entry.number != 0 {
-				labels[entry.number], hashes[entry.number] = entry.Label, hash
+func (n *labelNumbers) numberLabel(hash uint64) uint32 {
+	shard := &n.shards[hash%uint64(len(n.shards))]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	number := shard.numbers[hash]
+	if number == 0 {
+		if shard.numbers == nil {
+			shard.numbers = map[uint64]uint32{}
+		}
+		number = n.count.Add(1)
+		shard.numbers[hash] = number
+	}
+	return number
+}
+
+// sortEdgeLabels returns the entries of the labels of the edges by text, and the index there of each number.
+// Unlike the numbers, those indexes are the same in every build.
+func (b *builder) sortEdgeLabels() (entries []*labelEntry, indexes []uint32, hashes []uint64) {
+	count := b.edgeLabels.count.Load()
+	byNumber, numbers := make([]*labelEntry, count+1), make([]uint32, 0, count)
+	indexes, hashes = make([]uint32, count+1), make([]uint64, count+1)
+	for shard := range b.edgeLabels.shards {
+		for hash, number := range b.edgeLabels.shards[shard].numbers {
+			entry, mutex := b.labels.lockLabel(hash, newEmptyLabel)
+			mutex.Unlock()
+			byNumber[number], hashes[number], numbers = entry, hash, append(numbers, number)
+		}
+	}
+	slices.SortFunc(numbers, func(first, second uint32) int {
+		a, b := byNumber[first], byNumber[second]
+		return cmp.Or(strings.Compare(a.Channel, b.Channel), strings.Compare(a.Key, b.Key), cmp.Compare(hashes[first], hashes[second]))
+	})
+	for index, number := range numbers {
+		entries, indexes[number] = append(entries, byNumber[number]), uint32(index)
+	}
+	return entries, indexes, hashes
+}
+
+// dropUnusedLabels removes the keys that no operation of h has, once those are the majority of many.
+func (b *builder) dropUnusedLabels(h *history) {
+	const minLabelCount = 64 << 10
+	labelCount := 0
+	for index := range b.labels.shards {
+		labelCount += len(b.labels.shards[index].labels)
+	}
+	if labelCount < max(2*b.labels.keptCount, minLabelCount) {
+		return
+	}
+	isUsed := map[uint64]bool{}
+	for index := range h.shards {
+		for _, key := range h.shards[index].keys.byKey {
+			for position := range key.operations {
+				operation := &key.operations[position]
+				isUsed[operation.GetLabel(b.addresses.addresses[operation.Address].channel.ID)] = true
 			}
 		}
 	}
-	return labels, hashes
+	for index := range b.labels.shards {
+		maps.DeleteFunc(b.labels.shards[index].labels, func(hash uint64, entry *labelEntry) bool {
+			return entry.Key != "" && !isUsed[hash]
+		})
+	}
+	b.labels.keptCount = len(isUsed)
+	clear(b.knownLabels)
 }
 
 // labelBatch holds the targets of recent operations. They are looked up in builder.knownLabels

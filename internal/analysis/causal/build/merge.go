@@ -7,21 +7,21 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/causal/indexfile"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/growing"
 )
 
-// periodMetadata describes the blocks of one period. They name a process by its position
-// among those that had started, and count its accesses from periodProcess.StartCount.
 // mergedIndex is the metadata of the complete periods, with the processes numbered as in the log.
 type mergedIndex struct {
 	periods    []indexfile.PeriodMetadata
-	processes  []indexfile.ProcessMetadata // without EdgeCounts
-	edgeCounts []map[uint32]indexfile.EdgeCount
+	processes  []indexfile.ProcessMetadata
 	rejections []indexfile.Rejection
 	order      indexfile.FlatSlice[indexfile.BlockLocation]
-	// numbers are the processes of the last period by position, of which there are processCount.
-	numbers      []uint32
-	processCount int
+	amendments []indexfile.Amendment
+	isLocalKey map[string]bool
+	// numbers are the processes that had started by the last period, in the order of the recording.
+	numbers []uint32
 }
 
 // checkOrder fails if the recording has reordered the processes of earlier periods, on whose order ties depend.
@@ -36,9 +36,21 @@ func (m *mergedIndex) checkOrder(log *growing.Log) error {
 
 // addPeriod only appends to slices, and so leaves a shallow copy of them intact.
 func (m *mergedIndex) addPeriod(added *period) {
-	m.numbers, m.processCount = added.numbers, len(added.numbers)
-	m.processes = append(m.processes, make([]indexfile.ProcessMetadata, len(added.numbers)-len(m.processes))...)
-	m.edgeCounts = append(m.edgeCounts, make([]map[uint32]indexfile.EdgeCount, len(added.numbers)-len(m.edgeCounts))...)
+	log := &added.owner.log
+	m.numbers = nil
+	for index := range log.Log.ListProcesses() {
+		if number := log.GetNumber(index); number >= 0 {
+			m.numbers = append(m.numbers, uint32(number))
+		}
+	}
+	m.processes = append(m.processes, make([]indexfile.ProcessMetadata, len(m.numbers)-len(m.processes))...)
+	m.addAmendments(added)
+	if m.isLocalKey == nil {
+		m.isLocalKey = map[string]bool{}
+	}
+	for _, key := range added.localKeys {
+		m.isLocalKey[key] = true
+	}
 	for _, rejected := range added.metadata.Rejections {
 		for index, id := range rejected.Cycle {
 			number := added.numbers[id.Process]
@@ -48,7 +60,8 @@ func (m *mergedIndex) addPeriod(added *period) {
 		m.rejections = append(m.rejections, rejected)
 	}
 	m.order = append(m.order, added.metadata.Order...)
-	stored := indexfile.PeriodMetadata{BlockCount: len(m.order), SlotCount: added.metadata.SlotCount}
+	stored := added.stored
+	stored.BlockCount = len(m.order)
 	for position, number := range added.numbers {
 		own := &added.extents[position]
 		row := indexfile.PeriodProcess{Position: uint32(position), Index: number, StartCount: own.start.enteredCount, EndCount: own.end.enteredCount}
@@ -57,12 +70,26 @@ func (m *mergedIndex) addPeriod(added *period) {
 				row.FirstPhase = uint32(indexfile.PhaseExit)
 			}
 		}
-		if len(own.marks) > 0 || own.isNamed.Load() {
+		if process := &added.metadata.Processes[position]; len(own.marks)+len(process.Sections)+len(process.ResumePoints) > 0 ||
+			own.isNamed.Load() {
 			stored.Processes = append(stored.Processes, row)
 		}
 		m.addProcess(number, &added.metadata.Processes[position], row.StartCount, added.numbers)
 	}
 	m.periods = append(m.periods, stored)
+}
+
+// addAmendments notes what the next period is the first to find.
+func (m *mergedIndex) addAmendments(added *period) {
+	for index, result := range added.results {
+		current := added.addresses.addresses[index]
+		if found := result.Findings &^ added.owner.history.conclusions[current.id].findings; found != 0 && len(m.periods) > 0 {
+			m.amendments = append(m.amendments, indexfile.Amendment{Channel: current.channel.Name, Period: len(m.periods), Findings: found})
+		}
+	}
+	if added.isLast && hasLostProcess(added.owner.log.Log) {
+		m.amendments = append(m.amendments, indexfile.Amendment{Period: len(m.periods), Findings: infer.FindingLostProcess})
+	}
 }
 
 // getNextOrdinal returns the ordinal of the first edge of a further block. The last block of a period may be short.
@@ -72,7 +99,18 @@ func getNextOrdinal(m *indexfile.ProcessMetadata) uint32 {
 
 func (m *mergedIndex) addProcess(number uint32, added *indexfile.ProcessMetadata, base uint32, numbers []uint32) {
 	process := &m.processes[number]
-	process.Span, process.HasStaleReadEdges = added.Span, process.HasStaleReadEdges || added.HasStaleReadEdges
+	process.Span, process.HasRefutedEdges = added.Span, process.HasRefutedEdges || added.HasRefutedEdges
+	for _, source := range added.BackwardSources {
+		process.BackwardSources = append(process.BackwardSources, numbers[source])
+	}
+	for _, stored := range added.Sections {
+		stored.Period = uint32(len(m.periods))
+		process.Sections = append(process.Sections, stored)
+	}
+	for _, stored := range added.ResumePoints {
+		stored.Period = uint32(len(m.periods))
+		process.ResumePoints = append(process.ResumePoints, stored)
+	}
 	for _, moved := range added.MovedGates {
 		switch moved.Ordinal += getNextOrdinal(process); moved.Access {
 		case 0:
@@ -87,37 +125,56 @@ func (m *mergedIndex) addProcess(number uint32, added *indexfile.ProcessMetadata
 		block.FirstAccess, block.LastAccess = block.FirstAccess+base, block.LastAccess+base
 		process.EdgeBlocks, process.BlockPeriods = append(process.EdgeBlocks, block), append(process.BlockPeriods, uint32(len(m.periods)))
 	}
-	if m.edgeCounts[number] == nil && len(added.EdgeCounts) > 0 {
-		m.edgeCounts[number] = map[uint32]indexfile.EdgeCount{}
+	if len(added.EdgeCounts) > 0 {
+		counts := slices.Concat(process.EdgeCounts, added.EdgeCounts)
+		for index := len(process.EdgeCounts); index < len(counts); index++ {
+			counts[index].From = numbers[counts[index].From]
+		}
+		process.EdgeCounts = sumEdgeCounts(counts)
 	}
-	for _, count := range added.EdgeCounts {
-		total := m.edgeCounts[number][numbers[count.From]]
-		m.edgeCounts[number][numbers[count.From]] = indexfile.EdgeCount{Recorded: total.Recorded + count.Recorded, Inferred: total.Inferred + count.Inferred}
+}
+
+// sumEdgeCounts sorts counts, and returns one for each source.
+func sumEdgeCounts(counts []indexfile.EdgeCount) (sums []indexfile.EdgeCount) {
+	slices.SortFunc(counts, func(first, second indexfile.EdgeCount) int { return cmp.Compare(first.From, second.From) })
+	for _, count := range counts {
+		if last := len(sums) - 1; last >= 0 && sums[last].From == count.From {
+			sums[last].Recorded, sums[last].Inferred = sums[last].Recorded+count.Recorded, sums[last].Inferred+count.Inferred
+		} else {
+			sums = append(sums, count)
+		}
 	}
+	return sums
 }
 
 // buildMetadata returns the metadata of the complete periods and last, with the processes numbered as in the recording.
 func (m *mergedIndex) buildMetadata(last *period) (root *indexfile.Metadata, err error) {
 	all, log := *m, &last.owner.log
-	all.processes, all.edgeCounts = slices.Clone(m.processes), slices.Clone(m.edgeCounts)
-	for number := range all.edgeCounts {
-		all.edgeCounts[number] = maps.Clone(all.edgeCounts[number])
-	}
+	all.processes, all.isLocalKey = slices.Clone(m.processes), maps.Clone(m.isLocalKey)
 	all.addPeriod(last)
 	getIndex := func(number uint32) uint32 { return uint32(log.GetIndex(int(number))) }
-	root = &indexfile.Metadata{Processes: make([]indexfile.ProcessMetadata, len(log.Log.ListProcesses())), Components: last.metadata.Components, Order: all.order}
-	for number, process := range all.processes {
-		for from, count := range all.edgeCounts[number] {
-			process.EdgeCounts = append(process.EdgeCounts, indexfile.EdgeCount{From: getIndex(from), Recorded: count.Recorded, Inferred: count.Inferred})
+	convertNumbers := func(numbers []int) {
+		for index, number := range numbers {
+			numbers[index] = log.GetIndex(number)
 		}
-		slices.SortFunc(process.EdgeCounts, func(first, second indexfile.EdgeCount) int { return cmp.Compare(first.From, second.From) })
-		root.Processes[getIndex(uint32(number))] = process
+		slices.Sort(numbers)
+	}
+	root = &indexfile.Metadata{
+		Processes: make([]indexfile.ProcessMetadata, len(log.Log.ListProcesses())), Components: last.metadata.Components, Order: all.order,
+		Amendments: all.amendments, Traffic: last.resolver.GetFindings(),
+	}
+	for number, process := range all.processes {
+		process.OpenRequests = last.owner.processes[number].open.numbers
+		if probed := last.probes[number]; probed != nil {
+			process.OpenRequests = probed.finalNumbers
+		}
+		root.Processes[getIndex(uint32(number))] = renumberSources(process, getIndex)
+		root.ProcessIndexes = append(root.ProcessIndexes, getIndex(uint32(number)))
 	}
 	for _, component := range root.Components {
-		for index, position := range component.Processes {
-			component.Processes[index] = int(getIndex(last.numbers[position]))
-		}
+		convertNumbers(component.Processes)
 	}
+	convertNumbers(root.Traffic.SharingScripts)
 	for _, rejected := range all.rejections {
 		rejected.Cycle, rejected.From = slices.Clone(rejected.Cycle), getIndex(rejected.From)
 		for index := range rejected.Cycle {
@@ -133,7 +190,22 @@ func (m *mergedIndex) buildMetadata(last *period) (root *indexfile.Metadata, err
 		root.Periods = append(root.Periods, stored)
 	}
 	root.WithdrawnProofs = last.owner.history.proofs.listWithdrawn()
-	labels, _ := last.owner.scan.labels.listUsedLabels()
-	root.Labels, err = last.file.WriteValue(labels)
+	if len(m.periods) > 0 {
+		root.ResumeSchema = traffic.HashResumeSchema()
+	}
+	root.LocalKeys, err = last.file.WriteValue(slices.Sorted(maps.Keys(all.isLocalKey)))
 	return root, err
+}
+
+// renumberSources returns a copy in which getIndex has replaced the sources of edges.
+func renumberSources(process indexfile.ProcessMetadata, getIndex func(number uint32) uint32) indexfile.ProcessMetadata {
+	process.EdgeCounts, process.BackwardSources = slices.Clone(process.EdgeCounts), slices.Clone(process.BackwardSources)
+	for index := range process.EdgeCounts {
+		process.EdgeCounts[index].From = getIndex(process.EdgeCounts[index].From)
+	}
+	slices.SortFunc(process.EdgeCounts, func(first, second indexfile.EdgeCount) int { return cmp.Compare(first.From, second.From) })
+	for index, number := range process.BackwardSources {
+		process.BackwardSources[index] = getIndex(number)
+	}
+	return process
 }

@@ -3,14 +3,18 @@ package build
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
-	"reprise/internal/model/growing"
 )
 
 // period is a build of the stages after the scan, on copies of the state. Only compactState changes that.
@@ -18,22 +22,51 @@ type period struct {
 	*builder
 	owner  *PeriodBuilder
 	isLast bool
-	// numbers has the number in the log of each process, in the order of the recording. indexes is its inverse.
+	// numbers has the number in the log of each process that the period needs, in the order of the recording. indexes is its inverse.
 	numbers, indexes []uint32
-	extents          []extent
-	// boundaries has the end of the period on each host, and endTime on the common clock.
+	// hosts has the infer.HostClock.Host of each process, and probes the probe of each running one. Both are indexed by number.
+	hosts  []uint16
+	probes []*probe
+	// openShards has the operations of the open requests.
+	openShards [historyShardCount]historyShard
+	extents    []extent
+	isSpanning map[followedAccess]bool
+	// boundaries has the end of the period on each host, and endTime on the common clock. They are final if isCut.
 	boundaries map[string]int64
 	endTime    int64
-	// conclusions is indexed by address.
-	conclusions []conclusion
+	isCut      bool
+	// stepEndTime is the first value of endTime.
+	stepEndTime int64
+	// hasBackwardEdge means that an edge would have to be rejected if the period ended there. It may be gone one step later.
+	hasBackwardEdge bool
+	// hasDistant and results are indexed by address.
+	hasDistant []atomic.Bool
+	results    []addressResult
+	// isClonedID is history.isClonedID with what the period has found.
+	isClonedID map[string]bool
 
-	overtakings                  overtakings
-	hasBackwardEdge, hasLateEdge atomic.Bool
-	// obstacle says why the period cannot end at its boundary. It may be gone one step later.
-	obstacle error
+	stored    indexfile.PeriodMetadata
+	localKeys []string
 }
 
-// periodLog has the started processes, and the clock samples up to the horizon. Its events are not read.
+// addressResult is what inference has found of an address.
+type addressResult struct {
+	*infer.Address
+	isCoupled, isRecorded bool
+}
+
+// noteResults is called at the end of inference.
+func (p *period) noteResults(state *inference, isCoupled func(componentID uint64) bool) {
+	for index, described := range state.context.Addresses {
+		channel := p.addresses.addresses[index].channel
+		if channel.IsFile { // the requests to a file system are on one host, so their times decide
+			described.Findings = 0
+		}
+		p.results = append(p.results, addressResult{described, isCoupled(described.ComponentID), state.isRecorded[channel]})
+	}
+}
+
+// periodLog has the processes of a period, and the clock samples up to the horizon. Its events are not read.
 type periodLog struct {
 	event.Log
 	processes []event.Process
@@ -44,36 +77,91 @@ func (l *periodLog) ListProcesses() []event.Process { return l.processes }
 
 func (l *periodLog) ListClockSamples(bootID string) []event.ClockSample { return l.samples[bootID] }
 
-// newPeriod moves the boundary by shift nanoseconds from the end of the step.
-func (p *PeriodBuilder) newPeriod(isLast bool, shift int64) *period {
-	current := &period{owner: p, isLast: isLast, indexes: make([]uint32, len(p.processes)), extents: make([]extent, len(p.processes)), endTime: infer.NoEnd}
-	log := &periodLog{Log: &p.log, samples: map[string][]event.ClockSample{}}
-	for index := range p.log.Log.ListProcesses() {
-		if number := p.log.GetNumber(index); number >= 0 {
-			process := p.log.ListProcesses()[number]
-			if process.EventCount = uint64(len(p.processes[number].marks)); process.Parent != event.NoParent {
-				process.Parent = int(current.indexes[process.Parent])
-			}
-			current.indexes[number], current.numbers, log.processes = uint32(len(current.numbers)), append(current.numbers, uint32(number)), append(log.processes, process)
-		}
+// newPeriod returns the period that ends with the current step.
+func (p *PeriodBuilder) newPeriod(isLast bool) *period {
+	current := &period{owner: p, isLast: isLast, isCut: isLast, indexes: make([]uint32, len(p.processes)), endTime: infer.NoEnd}
+	addresses := &addressTable{}
+	for _, scanned := range p.scan.addresses.addresses {
+		addresses.internAddress(scanned.id, scanned.channel)
 	}
+	current.probeProcesses(addresses)
+	log := current.selectProcesses()
 	for bootID, host := range p.schedule.hosts {
 		samples := p.log.ListClockSamples(bootID)
 		if log.samples[bootID] = samples; !isLast { // a host that has just started keeps its first sample
 			log.samples[bootID] = samples[:max(countSamples(samples, p.getSampleHorizon(host.boundary)), min(len(samples), 1))]
 		}
 	}
-	current.builder = newBuilder(log, p.options, p.scan.resolver, p.file, infer.NewRecentHostClocks(log))
-	current.period, current.labels, current.kernelState = current, p.scan.labels, p.scan.kernelState
-	current.sampleInterval = current.getSampleInterval()
-	for _, scanned := range p.scan.addresses.addresses {
-		current.addresses.internAddress(scanned.id, scanned.channel)
+	newClocks := infer.NewRecentHostClocks
+	if isLast && len(p.merged.periods) == 0 {
+		newClocks = infer.NewHostClocks
 	}
-	if !isLast {
-		current.boundaries, current.endTime = p.alignBoundaries(current.clocks, shift)
+	current.builder = newBuilder(log, p.options, p.scan.resolver, p.file, newClocks(log))
+	current.period, current.labels, current.addresses, current.kernelState = current, p.scan.labels, addresses, p.scan.kernelState
+	current.extents = make([]extent, len(current.numbers))
+	for _, process := range p.processes {
+		current.hosts = append(current.hosts, current.clocks[process.host.bootID].Host)
+	}
+	if isLast {
+		infer.MarkUnconfirmedEnds(current.clocks, log)
+	} else {
+		current.boundaries, current.endTime = p.alignBoundaries(current.clocks)
+		current.stepEndTime = current.endTime
 	}
 	return current
 }
+
+// markNeeded returns, by number, whether the period needs a process. It leaves out the children that have ended and that nothing names.
+func (p *period) markNeeded() []bool {
+	processes := p.owner.log.ListProcesses()
+	isNamed, isNeeded := make([]atomic.Bool, len(p.owner.processes)), make([]bool, len(p.owner.processes))
+	p.owner.history.markProcesses(&p.openShards, isNamed)
+	p.owner.scan.kernelState.MarkNeeded(isNeeded)
+	for number := range p.owner.processes {
+		for _, edge := range p.getScan(uint32(number)).replyEdges {
+			isNeeded[edge.To.Process] = true
+		}
+	}
+	hasConfiguredEdge := len(p.owner.options.Config.Edges) > 0
+	for number, process := range slices.Backward(p.owner.processes) {
+		isNeeded[number] = isNeeded[number] || process.scan != nil || isNamed[number].Load() || hasConfiguredEdge
+		if parent := processes[number].Parent; isNeeded[number] && parent != event.NoParent {
+			isNeeded[parent] = true
+		}
+	}
+	return isNeeded
+}
+
+// selectProcesses sets numbers and indexes, and returns a log without samples.
+func (p *period) selectProcesses() *periodLog {
+	whole, isNeeded := &p.owner.log, p.markNeeded()
+	log := &periodLog{Log: whole, samples: map[string][]event.ClockSample{}}
+	for index := range whole.Log.ListProcesses() {
+		number := whole.GetNumber(index)
+		if number < 0 || !isNeeded[number] {
+			continue
+		}
+		process := whole.ListProcesses()[number]
+		process.EventCount = uint64(len(p.owner.processes[number].marks))
+		if process.Parent != event.NoParent {
+			process.Parent = int(p.indexes[process.Parent])
+		}
+		p.indexes[number], p.numbers, log.processes = uint32(len(p.numbers)), append(p.numbers, uint32(number)),
+			append(log.processes, process)
+	}
+	return log
+}
+
+// getScan returns the scan of the process with that number, including its open requests.
+func (p *period) getScan(number uint32) *processScan {
+	if probed := p.probes[number]; probed != nil {
+		return probed.processScan
+	}
+	return cmp.Or(p.owner.processes[number].scan, &retiredScan)
+}
+
+// retiredScan is never changed.
+var retiredScan processScan
 
 func (p *period) getFollowed(index int) *followedProcess { return p.owner.processes[p.numbers[index]] }
 
@@ -84,52 +172,29 @@ func (p *period) getBoundary(host *followedHost) int64 {
 	return p.boundaries[host.bootID]
 }
 
-func (p *period) hasBlockedSend() bool {
-	return slices.ContainsFunc(p.owner.processes, func(process *followedProcess) bool { return process.hasBlockedSend(p.getBoundary(process.host)) })
-}
-
-// hasOpenRequest reports whether a request of the period may be decoded only later, when its edges could no longer be enforced.
-func (p *period) hasOpenRequest() bool {
-	for number, sendTime := range p.kernelState.AllUnansweredSends() {
-		endTime := p.getBoundary(p.owner.processes[number].host)
-		if sendTime < endTime && sendTime > endTime-maxRetryCount*int64(p.owner.limits.Step) {
-			return true
-		}
-	}
-	return false
-}
-
-// inferPeriod finds the edges, and sets obstacle.
+// inferPeriod finds the edges and the final boundary.
 func (p *period) inferPeriod(ctx context.Context) error {
 	parallel.RunForEach(len(p.processes), p.loadProcess)
-	if err := cmp.Or(p.loadGaps(), p.checkClocks()); err != nil {
-		return err
-	}
-	if p.isLast {
-		infer.MarkUnconfirmedEnds(p.clocks, p.log)
+	if p.isLast && hasLostProcess(p.owner.log.Log) && len(p.scans) > 0 {
+		p.scans[0].gaps = append(p.scans[0].gaps, infer.Interval{Start: -infer.NoEnd, End: infer.NoEnd})
 	}
 	if err := p.loadHistory(ctx); err != nil {
 		return err
 	}
-	if err := p.runStages(ctx, stage{"match", p.matchRecordedEdges}, stage{"infer", p.inferEdges}); err != nil {
-		return err
-	}
-	if err := p.kernelPass.CheckEvidence(); err != nil {
-		return newWholeRunError("%v", err)
-	}
-	switch {
-	case p.hasLateEdge.Load():
-		return newWholeRunError("an edge ends in an earlier period")
-	case p.hasBackwardEdge.Load():
-		p.obstacle = newWholeRunError("an edge leads backward across each of %d boundaries", maxRetryCount+1)
-	default:
-		p.obstacle = p.checkConclusions()
-	}
-	return nil
+	return p.runStages(ctx, stage{"match", p.matchRecordedEdges}, stage{"infer", p.inferEdges})
 }
 
-// checkClocks fails unless the boundary is one instant for all processes that have events near it.
-func (p *period) checkClocks() error {
+// hasLostProcess reports whether a process has ended without a saved event, so that anything may have happened at any time.
+func hasLostProcess(log event.Log) bool {
+	return slices.ContainsFunc(log.ListProcesses(), func(process event.Process) bool {
+		return process.AccessCount == 0 && slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool {
+			return gap.Kind != event.GapUnverified && gap.Kind != event.GapStillRunning && gap.AccessCount != 0
+		})
+	})
+}
+
+// areClocksKnown reports whether the boundary is one instant for all processes that have events near it.
+func (p *period) areClocksKnown() bool {
 	for index := range p.processes {
 		process := p.getFollowed(index)
 		if len(process.marks) == 0 || len(p.clocks) == 1 {
@@ -138,26 +203,38 @@ func (p *period) checkClocks() error {
 		converted, clockError := p.getClock(uint32(index)).ConvertTime(min(p.getBoundary(process.host), process.span.LastTime+1))
 		isAtBoundary := p.getBoundary(process.host) <= process.span.LastTime
 		if limit := int64(p.owner.limits.Margin / 8); clockError == infer.UnknownError || isAtBoundary && max(converted-p.endTime, p.endTime-converted, int64(clockError)) > limit {
-			return newWholeRunError("the clock of host %s is not known to within %d ns", p.processes[index].Script.Host, limit)
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
-// loadProcess sets the extent and the scan of a process, apart from its endpoints.
+// loadProcess sets the scan of a process, and its extent up to the earliest boundary.
 func (p *period) loadProcess(index int) {
 	process, own, scan := p.getFollowed(index), &p.extents[index], &p.scans[index]
-	own.marks, own.start = process.marks[:process.countMarks(p.getBoundary(process.host))], process.previous
-	if len(own.marks) > 0 && !own.marks[0].isExit { // the accesses between are in a gap
-		own.start.enteredCount = own.marks[0].access - 1
+	own.marks, own.start = process.marks[:countMarks(process.marks, p.getBoundary(process.host)-p.getMaxShift())], process.previous
+	if len(process.marks) > 0 && !process.marks[0].isExit { // the accesses between are in a gap
+		own.start.enteredCount = process.marks[0].access - 1
 	}
-	own.end, own.oldRequestCount, own.effects, own.effectBase = own.start.advance(own.marks), process.ownedRequestCount, process.effects, process.effectBase
+	own.end, own.effects, own.effectBase = own.start.advance(own.marks), process.effects, process.effectBase
+	own.nearby = p.findNearbyEvents(process, own)
+	if probed := p.probes[p.numbers[index]]; probed != nil {
+		own.effects = append(own.effects, probed.openEffects...)
+	}
+	for _, late := range process.lateExits {
+		if late.position == noPosition {
+			own.unfinished = append(own.unfinished, late.access)
+		} else if len(own.unfinished) > 0 {
+			own.unfinished = slices.DeleteFunc(own.unfinished, func(accessNumber uint32) bool { return accessNumber == late.access })
+		}
+	}
 
-	original, clock := process.scan, infer.ClockCursor{HostClock: p.getClock(uint32(index))}
-	own.nearby = p.findNearbyEvents(process, &clock)
+	original, clock := p.getScan(p.numbers[index]), infer.ClockCursor{HostClock: p.getClock(uint32(index))}
 	p.metadata.Processes[index].Span = process.span
-	scan.lastAccess, scan.fileScan = original.lastAccess, original.fileScan
-	scan.usages, scan.addressUsages = process.copyUsages()
+	scan.lastAccess, scan.gaps = cmp.Or(process.scan, original).lastAccess, p.convertGaps(process, original.gaps, &clock)
+	scan.lastAccess = max(scan.lastAccess, own.end.enteredCount)
+	scan.usages, scan.addressUsages, scan.replyEdges, scan.placementBase = original.usages, original.addressUsages,
+		original.replyEdges, original.placementBase
 	for _, placement := range original.placements {
 		scan.placements = append(scan.placements, placement.ConvertTimes(&clock, uint32(index)))
 	}
@@ -166,45 +243,43 @@ func (p *period) loadProcess(index int) {
 	}
 }
 
-// loadGaps converts the gaps. In the last period the rest of each running process is one too.
-func (p *period) loadGaps() error {
-	for index := range p.processes {
-		process := p.getFollowed(index)
-		gaps := slices.Clone(process.scan.gaps)
-		if p.isLast && process.scanner != nil {
-			gaps = append(gaps, infer.Interval{Start: process.span.LastTime, End: infer.NoEnd})
-		}
-		for position := range gaps {
-			for _, limit := range []*int64{&gaps[position].Start, &gaps[position].End} {
-				if *limit != infer.NoEnd && *limit != -infer.NoEnd {
-					*limit, _ = p.getClock(uint32(index)).ConvertTime(*limit)
-				}
-			}
-			if gaps[position].Start == -infer.NoEnd && int(p.numbers[index]) >= p.owner.merged.processCount && len(p.owner.merged.periods) > 0 {
-				return newWholeRunError("process %s starts with a gap", p.processes[index].Name)
+// convertGaps returns the gaps of a process on the common clock. In the last period the rest of a running process is one too.
+func (p *period) convertGaps(process *followedProcess, gaps []infer.Interval, clock *infer.ClockCursor) []infer.Interval {
+	gaps = slices.Clone(gaps)
+	if p.isLast && !process.hasEnded {
+		gaps = append(gaps, infer.Interval{Start: process.span.LastTime, End: infer.NoEnd})
+	}
+	for position := range gaps {
+		for _, limit := range []*int64{&gaps[position].Start, &gaps[position].End} {
+			if *limit != infer.NoEnd && *limit != -infer.NoEnd {
+				*limit, _ = clock.ConvertTime(*limit)
 			}
 		}
-		p.scans[index].gaps = gaps
 	}
-	if p.owner.assumptions.hasMissingProcess && len(p.scans) > 0 {
-		p.scans[0].gaps = append(p.scans[0].gaps, infer.Interval{Start: -infer.NoEnd, End: infer.NoEnd})
-	}
-	return nil
+	return gaps
 }
 
-// findFrontier returns the common time after which the last period may lack a write that some request has observed.
+// findLastTime returns the time of its host up to which the events of a running process have been saved.
+func (p *PeriodBuilder) findLastTime(process *followedProcess) int64 {
+	if samples := p.log.ListClockSamples(process.host.bootID); len(samples) > 0 {
+		return max(process.span.LastTime, samples[len(samples)-1].Monotonic)
+	}
+	return process.span.LastTime
+}
+
+// findFrontier returns the common time after which the period may lack a write that some request has observed.
 func (p *period) findFrontier() int64 {
+	if !p.isLast {
+		return p.endTime + int64(p.owner.limits.Margin/4)
+	}
 	lastTimes := map[string]int64{}
-	for index := range p.processes {
-		if bootID := p.processes[index].Script.BootID; growing.IsRunning(&p.processes[index]) {
-			lastTimes[bootID] = max(lastTimes[bootID], p.getFollowed(index).span.LastTime)
+	for _, process := range p.owner.processes {
+		if !process.hasEnded {
+			lastTimes[process.host.bootID] = max(lastTimes[process.host.bootID], p.owner.findLastTime(process))
 		}
 	}
 	frontier := int64(infer.NoEnd)
 	for bootID, lastTime := range lastTimes {
-		if samples := p.log.ListClockSamples(bootID); len(samples) > 0 {
-			lastTime = max(lastTime, samples[len(samples)-1].Monotonic)
-		}
 		converted, _ := p.clocks[bootID].ConvertTime(lastTime - int64(p.owner.limits.Margin/2))
 		frontier = min(frontier, converted)
 	}
@@ -215,10 +290,33 @@ func (p *period) findFrontier() int64 {
 func (p *period) writePeriod(ctx context.Context) error {
 	for index := range p.extents {
 		if own := &p.extents[index]; own.end.enteredCount-own.start.enteredCount > maxAccessNumber {
-			return newWholeRunError("process %s has more than %d accesses in one period", p.processes[index].Name, maxAccessNumber)
+			return fmt.Errorf("process %s: a count of %d accesses in one period exceeds the limit of %d",
+				p.processes[index].Name, own.end.enteredCount-own.start.enteredCount, maxAccessNumber)
 		}
 	}
-	return p.runStages(ctx, stage{"compile", p.compilePrograms}, stage{"sweep", p.sweepGraph})
+	var tasks errgroup.Group
+	tasks.Go(func() error {
+		if err := p.writeKeyIndex(); err != nil || p.isLast {
+			return err
+		}
+		return p.writeResumePoints()
+	})
+	if err := errors.Join(p.runStages(ctx, stage{"compile", p.compilePrograms}), tasks.Wait()); err != nil {
+		return err
+	}
+	return p.runStages(ctx, stage{"sweep", p.sweepGraph})
+}
+
+func (p *period) writeLabels(entries []*labelEntry) (err error) {
+	labels := make([]indexfile.Label, len(entries))
+	for index, entry := range entries {
+		labels[index] = entry.Label
+		if entry.isLocal {
+			p.localKeys = append(p.localKeys, entry.Key)
+		}
+	}
+	p.stored.Labels, err = p.file.WriteValue(labels)
+	return err
 }
 
 // rebaseProcess replaces the scan of a process with what compilation needs.
@@ -243,7 +341,7 @@ func (p *period) rebaseProcess(index int) {
 	}
 	// The Exit of an access that is pending at the end lies after every step of the period.
 	for _, pending := range own.end.pending {
-		if !p.isLast || process.scanner != nil {
+		if (!p.isLast || !process.hasEnded) && !slices.Contains(own.unfinished, pending) {
 			scan.lateExits.Append(p.edgeStore, lateExit{newPosition(scan.lastAccess+1, 0), pending - base})
 		}
 	}
@@ -255,30 +353,4 @@ func (p *period) rebaseProcess(index int) {
 	}
 	scan.effects.Flush(p.edgeStore)
 	scan.lateExits.Flush(p.edgeStore)
-}
-
-// compactState drops what the period has consumed, and what cannot matter to a later one.
-func (p *period) compactState() error {
-	margin := int64(p.owner.limits.Margin / 4)
-	for bootID, host := range p.owner.schedule.hosts {
-		host.settledTime = p.boundaries[bootID] - margin
-	}
-	settledTimes := make([]int64, len(p.processes))
-	parallel.RunForEach(len(p.processes), func(index int) {
-		process, own := p.getFollowed(index), &p.extents[index]
-		settledTimes[index] = process.host.settledTime
-		process.marks, process.previous, process.ownedRequestCount = slices.Clone(process.marks[len(own.marks):]), own.end, process.requestCount
-		count := slices.IndexFunc(process.effects, func(record effectRecord) bool {
-			return record.sendAccess > own.end.enteredCount || record.replyAccess != 0 && !own.end.hasExited(record.replyAccess)
-		})
-		if count < 0 {
-			count = len(process.effects)
-		}
-		process.effects, process.effectBase = slices.Clone(process.effects[count:]), process.effectBase+uint32(count)
-		process.lateExits = slices.DeleteFunc(process.lateExits, func(late lateExit) bool { return own.end.hasExited(late.access) })
-	})
-	if count := p.kernelPass.Carry(settledTimes); count > maxRepeatedCount {
-		return newWholeRunError("%d transfers on pipes and sockets must be matched again in each period", count)
-	}
-	return p.compactHistory(p.endTime - margin)
 }

@@ -5,15 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"runtime"
 	"slices"
-	"sort"
 
 	"reprise/internal/analysis/causal/indexfile"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/kernel"
-	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
@@ -28,6 +26,16 @@ type followedProcess struct {
 	scanner *scanner
 	scan    *processScan
 	span    indexfile.Span
+	// hasEnded means that all events have been scanned. The scanner remains while others may receive the replies to its requests.
+	// scan is nil once the process has been retired.
+	hasEnded bool
+	// hasLateRequest means that a request belongs to an earlier step.
+	hasLateRequest bool
+	section        section
+	open           openRequests
+	positions      []savedPosition
+	// lastResumePoint is the last that has a decoder, or nil.
+	lastResumePoint *traffic.ResumePoint
 
 	// marks are the entries and exits after the last period.
 	marks []mark
@@ -49,40 +57,62 @@ type mark struct {
 }
 
 // countMarks returns the number of marks before the first that is not before endTime. Threads can make times go back.
-func (f *followedProcess) countMarks(endTime int64) int {
-	if count := slices.IndexFunc(f.marks, func(current mark) bool { return current.time >= endTime }); count >= 0 {
+func countMarks(marks []mark, endTime int64) int {
+	if count := slices.IndexFunc(marks, func(current mark) bool { return current.time >= endTime }); count >= 0 {
 		return count
 	}
-	return len(f.marks)
+	return len(marks)
 }
 
-func (p *PeriodBuilder) newScanBuilder(hasSeveralHosts bool) *builder {
-	const cachedLabelCount = 8 << 20
-	b := &builder{
-		log: &p.log, options: p.options, source: access.NewSource(&p.log), labels: &labelTable{}, knownLabels: newHashCache(cachedLabelCount),
-		workers: newWorkers(min(runtime.GOMAXPROCS(0), maxWorkerCount)), maxAccessNumber: math.MaxUint32 - 1, kernelState: &kernel.State{},
+func (p *PeriodBuilder) newScanBuilder() *builder {
+	operationCount := uint64(8 << 20)
+	if p.isShort {
+		operationCount = countEvents(p.log.Log)
 	}
-	b.resolver = traffic.NewGrowingResolver(b.source, p.services, hasSeveralHosts)
+	b := &builder{
+		log: &p.log, options: p.options, source: access.NewSource(&p.log), labels: &labelTable{}, knownLabels: newHashCache(operationCount),
+		addresses: &addressTable{}, workers: newWorkers(min(runtime.GOMAXPROCS(0), maxWorkerCount)), kernelState: &kernel.State{},
+	}
+	b.source.FindPosition = p.findPosition
+	b.resolver = traffic.NewGrowingResolver(b.source, p.services, p.hasSeveralHosts, !p.isShort)
 	return b
 }
 
-// scanStep reads every started process up to its horizon.
-func (p *PeriodBuilder) scanStep(ctx context.Context) (err error) {
+func countEvents(log event.Log) (eventCount uint64) {
+	for _, process := range log.ListProcesses() {
+		eventCount += process.EventCount
+	}
+	return eventCount
+}
+
+// prepareStep takes in the processes that have started, and lets every reader continue up to its horizon.
+func (p *PeriodBuilder) prepareStep(ctx context.Context) error {
 	b := p.scan
 	b.processes = p.log.ListProcesses()
-	if len(b.processes) > maxProcessCount {
-		return newWholeRunError("it has %d processes", len(b.processes))
-	}
 	b.source.AddProcesses()
-	b.resolver.AddProcesses()
 	for number := len(p.processes); number < len(b.processes); number++ {
 		host := p.schedule.hosts[b.processes[number].Script.BootID]
 		p.processes = append(p.processes, &followedProcess{host: host, events: p.log.GetReader(number)})
 	}
+	for _, process := range p.processes {
+		process.events.SetContext(ctx)
+		process.events.Horizon, process.events.Floor = p.getHorizon(process.host.boundary), process.host.floor
+	}
+	b.kernelState.BeginStep(b.newKernelStage())
+	if p.isInterrupted {
+		return b.resolver.ExtendLog(ctx, func(number int) int64 { return p.processes[number].span.LastTime })
+	}
+	return b.resolver.ExtendLog(ctx, nil)
+}
+
+// scanStep reads every started process up to its horizon.
+func (p *PeriodBuilder) scanStep(ctx context.Context) (err error) {
+	if err := p.prepareStep(ctx); err != nil {
+		return err
+	}
+	b := p.scan
 	b.createStores(math.MaxInt64, historyShardCount, 1)
 	defer func() { err = cmp.Or(err, b.freeStores()) }()
-	b.kernelState.BeginStep(b.newKernelStage())
-	defer b.kernelState.Free()
 	markCount := p.countAllMarks()
 	err = b.runParallel(ctx, len(p.processes), func(w *worker, number int) error {
 		if err := p.scanProcess(ctx, w, number); err != nil {
@@ -93,32 +123,14 @@ func (p *PeriodBuilder) scanStep(ctx context.Context) (err error) {
 	if err = cmp.Or(err, b.flushScan(ctx)); err != nil {
 		return err
 	}
-	if b.resolver.HasMissedScript() {
-		return newWholeRunError("a Redis script is called before its text is known")
+	p.schedule.markCount += p.countAllMarks() - markCount
+	p.history.addOperations(b)
+	for _, process := range p.processes {
+		if process.scan != nil {
+			p.history.paths.takePaths(&process.scan.fileScan)
+		}
 	}
-	p.schedule.hasEvents = p.schedule.hasEvents || p.countAllMarks() > markCount
-	p.history.addOperations(b, p.processes)
-	b.kernelState.Retain()
-	p.mergeFileScans()
 	return nil
-}
-
-// mergeFileScans moves the paths of the processes that have ended to the first such process of their host, since most of them repeat.
-func (p *PeriodBuilder) mergeFileScans() {
-	byHost := map[string]*fileScan{}
-	for number, process := range p.processes {
-		if process.scanner != nil || process.scan.lookupPaths == nil {
-			continue
-		}
-		host := p.scan.processes[number].Script.Host
-		if first := byHost[host]; first == nil {
-			byHost[host] = &process.scan.fileScan
-		} else {
-			maps.Copy(first.lookupPaths, process.scan.lookupPaths)
-			maps.Copy(first.changedNames, process.scan.changedNames)
-			process.scan.fileScan = fileScan{}
-		}
-	}
 }
 
 func (p *PeriodBuilder) countAllMarks() (count int) {
@@ -128,99 +140,54 @@ func (p *PeriodBuilder) countAllMarks() (count int) {
 	return count
 }
 
-func (p *PeriodBuilder) scanProcess(ctx context.Context, w *worker, number int) error {
+func (p *PeriodBuilder) startScanner(ctx context.Context, number int) error {
 	process := p.processes[number]
-	process.events.SetContext(ctx)
-	process.events.Horizon, process.events.Floor = p.getHorizon(process.host.boundary), process.host.floor
-	if process.scan == nil {
-		reader, err := p.scan.source.OpenResumable(ctx, number, process.events)
-		if err != nil {
-			return err
-		}
-		process.scan = &processScan{}
-		process.scanner = p.scan.newScanner(number, process.scan, reader, process)
+	reader, err := p.scan.source.OpenResumable(ctx, number, nil, process.events)
+	if err != nil {
+		return err
+	}
+	process.scan = &processScan{}
+	process.scanner = &scanner{processScan: process.scan, process: uint32(number), followed: process}
+	process.scanner.clock.HostClock = infer.NewLocalClock()
+	p.scan.attachScanner(process.scanner, reader,
+		traffic.NewDecoder(number, p.scan.processes[number].Script, p.scan.resolver, traffic.Handler{}))
+	return nil
+}
+
+func (p *PeriodBuilder) scanProcess(ctx context.Context, w *worker, number int) (err error) {
+	process := p.processes[number]
+	if process.scanner == nil && !process.hasEnded {
+		err = p.startScanner(ctx, number)
 	}
 	s := process.scanner
 	if s == nil {
-		return nil
-	}
-	err := s.scanEvents(ctx, w)
-	if err != nil && !errors.Is(err, growing.ErrPaused) {
 		return err
 	}
-	if process.span, process.requestCount = s.span, s.decoder.GetRequestCount(); err == nil {
+	s.worker = w
+	if !process.hasEnded {
+		err = s.scanEvents(ctx)
+		process.hasEnded = err == nil
+	}
+	if errors.Is(err, growing.ErrPaused) {
+		err = s.kernelScanner.Pause(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if process.hasEnded && !s.decoder.EmitLateRequests() {
 		process.scanner = nil
 	}
-	s.kernelScanner.Retain()
-	return cmp.Or(s.failure, process.takeLists(p.scan))
-}
-
-// addMark takes an Entry or Exit.
-func (s *scanner) addMark(current *event.Event, made *access.Access) {
-	s.followed.marks = append(s.followed.marks, mark{current.Time, uint32(current.Access), current.Kind == event.KindExit})
-	switch host := s.followed.host; {
-	case s.failure != nil:
-	case current.Time < host.boundary && host.floor != math.MinInt64:
-		s.failure = newWholeRunError("the time of access %d goes back by more than the margin", current.Access)
-	case current.Kind == event.KindEntry && traffic.IsSharedUse(made), traffic.PassesConnection(current, made, s.reader.GetTable()):
-		s.failure = newWholeRunError("access %d uses a connection or a lock that processes share", current.Access)
+	if process.hasLateRequest {
+		return fmt.Errorf("a request: %w", growing.ErrChanged)
 	}
-}
-
-// checkFollowedRequest fails if a request belongs to an earlier step.
-func (s *scanner) checkFollowedRequest(request *traffic.Request) {
-	switch reply := &request.Reply.Last; {
-	case s.failure != nil:
-	case s.followed.events.IsLate():
-		s.failure = fmt.Errorf("request %d: %w", request.ID.Number, growing.ErrChanged)
-	case reply.Access != 0 && s.followed.previous.hasExited(uint32(reply.Access)) && !request.Connection.Endpoint.IsDatagram && len(request.Operations) > 0:
-		s.failure = newWholeRunError("request %d is decoded after the period of its reply", request.ID.Number)
-	}
-}
-
-// checkFollowedPoll fails if a period has ended without the accept or the datagram that shows the source of the edge to a poll.
-func (s *scanner) checkFollowedPoll(pollAccess uint32) {
-	if s.followed != nil && s.failure == nil && pollAccess != 0 && s.followed.previous.hasExited(pollAccess) {
-		s.failure = newWholeRunError("what access %d announced is taken after its period", pollAccess)
-	}
+	process.span, process.requestCount = s.span, s.decoder.GetRequestCount()
+	return process.takeLists(p.scan)
 }
 
 // takeLists moves the records of a step out of the step's stores.
 func (f *followedProcess) takeLists(b *builder) error {
 	scan := f.scan
 	f.effects, f.lateExits = scan.effects.MoveRecords(b.edgeStore, f.effects), scan.lateExits.MoveRecords(b.edgeStore, f.lateExits)
-	scan.effectBase, scan.timeSamples = f.effectBase+uint32(len(f.effects)), nil
+	scan.effectBase = f.effectBase + uint32(len(f.effects))
 	return cmp.Or(b.scanStore.GetError(), b.edgeStore.GetError())
-}
-
-// copyUsages returns the usages that the process would have if its connections were closed now.
-func (f *followedProcess) copyUsages() (map[*traffic.Channel]*channelUsage, map[uint64]*addressUsage) {
-	if f.scanner == nil {
-		return f.scan.usages, f.scan.addressUsages
-	}
-	probe := scanner{processScan: &processScan{usages: map[*traffic.Channel]*channelUsage{}, addressUsages: map[uint64]*addressUsage{}}}
-	for channel, usage := range f.scan.usages {
-		probe.usages[channel] = &channelUsage{slices.Clone(usage.endpoints), usage.connectionCount, usage.requestCount, maps.Clone(usage.statistics)}
-	}
-	for id, usage := range f.scan.addressUsages {
-		probe.addressUsages[id] = new(*usage)
-	}
-	f.scanner.decoder.VisitOpenConnections(func(open *traffic.Connection, statistics decode.Statistics) {
-		closed := *open
-		closed.Statistics = statistics
-		if state := f.scanner.connections[open]; state != nil {
-			probe.connections = map[*traffic.Connection]*connectionState{&closed: {usage: probe.addressUsages[state.addressID]}}
-		}
-		probe.addConnection(&closed)
-	})
-	return probe.usages, probe.addressUsages
-}
-
-// hasBlockedSend reports whether a send that was entered before endTime has not exited by the horizon. Its
-// receiver may have its bytes already.
-func (f *followedProcess) hasBlockedSend(endTime int64) bool {
-	return f.scanner != nil && slices.ContainsFunc(f.scanner.reader.ListPending(), func(made *access.Access) bool {
-		isLost := sort.Search(len(f.scan.gaps), func(index int) bool { return f.scan.gaps[index].Start >= made.Entry.Time }) < len(f.scan.gaps)
-		return made.IsSend() && made.Entry.Time < endTime && !isLost
-	})
 }

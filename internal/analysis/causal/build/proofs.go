@@ -29,8 +29,8 @@ const (
 type proofTracker struct {
 	// filter is a Bloom filter of the values and labels of the proofs. A false positive can only withdraw one.
 	filter       []atomic.Uint64
-	allocation   sync.Once
-	mutex        sync.Mutex
+	allocation   sync.Once  `snapshot:"-"`
+	mutex        sync.Mutex `snapshot:"-"`
 	tags, labels map[uint32]bool
 }
 
@@ -51,7 +51,9 @@ func (t *proofTracker) tagEdge(edge *infer.Edge, isLastPeriod bool) {
 	}
 	if !isLastPeriod {
 		t.allocation.Do(func() {
-			t.filter, t.tags, t.labels = make([]atomic.Uint64, proofWordCount), map[uint32]bool{}, map[uint32]bool{}
+			if t.filter == nil {
+				t.filter, t.tags, t.labels = make([]atomic.Uint64, proofWordCount), map[uint32]bool{}, map[uint32]bool{}
+			}
 		})
 		t.addHash(edge.Detail)
 		t.addHash(edge.Label + uint64(edge.Basis))
@@ -68,7 +70,7 @@ func (t *proofTracker) addOperation(scan *builder, operation *infer.Operation) {
 	}
 	withdrawLabel := func(basis infer.Basis) {
 		if label := operation.GetLabel(scan.addresses.addresses[operation.Address].channel.ID); t.hasHash(label + uint64(basis)) {
-			t.addTag(t.labels, indexfile.GetLabelTag(scan.labels.numberLabel(label), basis))
+			t.addTag(t.labels, indexfile.GetLabelTag(scan.labels.getLabel(label), basis))
 		}
 	}
 	if hash, isUnknown := operation.HashWrittenValue(); isUnknown {

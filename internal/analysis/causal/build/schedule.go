@@ -11,11 +11,12 @@ import (
 	"sort"
 
 	"reprise/internal/analysis/infer"
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
 	"reprise/internal/model/growing"
 )
 
-// The steps are a function of the recording's earlier part. Each host's step ends PeriodOptions.Step after its
+// The steps are a function of the recording's earlier part. Each host's step ends stepDuration after its
 // previous one, by its own clock. The end of a period moves those instants so that they agree on the common clock.
 
 // followedHost is a host that has had an event before the current horizon.
@@ -32,17 +33,46 @@ type followedHost struct {
 
 type schedule struct {
 	hosts map[string]*followedHost
-	// firstTimes has the time of the first timed event of each process that has been looked at but not started.
+	// firstTimes has the time of the first timed event of each process that has been read for it and has not started.
 	firstTimes map[event.ProcessKey]int64
 	// readings has what each reference clock read at the start of the current step, and previousReadings at that of the previous one.
 	readings, previousReadings map[string]int64
 	stepCount, emptyStepCount  int
-	// hasEvents means that the current step has read an event.
-	hasEvents bool
+	// stepDuration is that of the current step, and previousDuration that of the previous one.
+	stepDuration, previousDuration int64
+	// markCount is the number of entries and exits that the current step has read.
+	markCount int
+}
+
+// maxTime keeps the sums of times from overflowing.
+const maxTime = int64(1) << 61
+
+// wallClockReference is the key of readings that relates the hosts which share no measured reference.
+const wallClockReference = ""
+
+// newSchedule starts with a short step if the length of the steps adapts, since nothing shows yet how busy the run is.
+func (p *PeriodBuilder) newSchedule() schedule {
+	s := schedule{hosts: map[string]*followedHost{}, firstTimes: map[event.ProcessKey]int64{}, stepDuration: int64(p.limits.Step)}
+	if p.isShort {
+		s.stepDuration = endlessStep
+	} else if p.limits.StepEventCount > 0 {
+		s.stepDuration = int64(p.limits.Margin)
+	}
+	return s
+}
+
+// adaptStepDuration returns the duration of a step that has StepEventCount events at the rate of the current one.
+func (p *PeriodBuilder) adaptStepDuration() int64 {
+	s := &p.schedule
+	if p.limits.StepEventCount == 0 {
+		return s.stepDuration
+	}
+	duration := float64(s.stepDuration) * float64(p.limits.StepEventCount) / float64(max(s.markCount, 1))
+	return int64(min(max(duration, float64(p.limits.Margin)), float64(p.limits.Step), 2*float64(s.stepDuration)))
 }
 
 func (p *PeriodBuilder) getHorizon(boundary int64) int64 {
-	return boundary + int64(p.limits.Step+p.limits.Margin)
+	return boundary + p.schedule.stepDuration + int64(p.limits.Margin)
 }
 
 // getSampleHorizon precedes the horizon, since an agent saves a sample up to a second after the events of its time.
@@ -94,42 +124,71 @@ func readFirstTime(ctx context.Context, log event.Log, processIndex int) (int64,
 	}
 }
 
-// startProcesses adds the processes whose first event lies before the horizon. It reports whether one starts later.
-func (p *PeriodBuilder) startProcesses(ctx context.Context) (hasLater bool, err error) {
-	s, processes := &p.schedule, p.log.Log.ListProcesses()
-	if s.hosts == nil {
-		s.hosts, s.firstTimes = map[string]*followedHost{}, map[event.ProcessKey]int64{}
+// findFirstTimes completes firstTimes. It reads only the processes whose time the log does not know, many at once.
+func (p *PeriodBuilder) findFirstTimes(ctx context.Context) error {
+	const concurrency = 64
+	var unknown []int
+	processes := p.log.Log.ListProcesses()
+	for index := range processes {
+		if p.log.GetNumber(index) < 0 && processes[index].EventCount > 0 && p.getFirstTime(index) == 0 {
+			unknown = append(unknown, index)
+		}
 	}
+	times := make([]int64, len(unknown))
+	err := parallel.RunWithLimit(ctx, len(unknown), concurrency, func(ctx context.Context, task int) (err error) {
+		times[task], err = readFirstTime(ctx, p.log.Log, unknown[task])
+		return err
+	})
+	for task, index := range unknown {
+		if times[task] != 0 {
+			p.schedule.firstTimes[processes[index].Key] = times[task]
+		}
+	}
+	return err
+}
+
+// getFirstTime takes an index in the recording. It returns 0 if the time is unknown, or if the process has no timed event.
+func (p *PeriodBuilder) getFirstTime(index int) int64 {
+	if p.listedFirstTimes != nil && p.listedFirstTimes[index] != 0 {
+		return p.listedFirstTimes[index]
+	}
+	return p.schedule.firstTimes[p.log.Log.ListProcesses()[index].Key]
+}
+
+const noDistance = math.MaxUint64
+
+// startProcesses adds the processes whose first event lies before the horizon. It returns
+// the time from the horizon to the next start, or noDistance.
+func (p *PeriodBuilder) startProcesses(ctx context.Context) (distance uint64, err error) {
+	if err := p.findFirstTimes(ctx); err != nil {
+		return 0, err
+	}
+	distance = noDistance
+	s, processes := &p.schedule, p.log.Log.ListProcesses()
 	for index := range processes {
 		process := &processes[index]
 		if p.log.GetNumber(index) >= 0 || process.EventCount == 0 {
 			continue
 		}
-		firstTime := s.firstTimes[process.Key]
+		firstTime := p.getFirstTime(index)
 		if firstTime == 0 {
-			if firstTime, err = readFirstTime(ctx, p.log.Log, index); err != nil {
-				return false, err
-			} else if firstTime == 0 {
-				continue
-			}
-			s.firstTimes[process.Key] = firstTime
+			continue
 		}
 		host, err := p.findHost(process.Script.BootID, firstTime)
 		switch {
 		case err != nil:
-			return false, fmt.Errorf("process %s: %w", process.Name, err)
-		case host == nil: // no reference relates it yet
+			return 0, fmt.Errorf("process %s: %w", process.Name, err)
 		case firstTime >= p.getHorizon(host.boundary):
-			hasLater = true
+			distance = min(distance, uint64(firstTime-p.getHorizon(host.boundary)))
 		case firstTime < host.floor:
-			return false, fmt.Errorf("the start of process %s: %w", process.Name, growing.ErrChanged)
+			return 0, fmt.Errorf("the start of process %s: %w", process.Name, growing.ErrChanged)
 		default:
 			s.hosts[host.bootID] = host
 			p.log.AddProcess(index)
 			delete(s.firstTimes, process.Key)
 		}
 	}
-	return hasLater, nil
+	return distance, nil
 }
 
 // findHost returns a followed host, or one that would be if it had an event before its horizon.
@@ -144,15 +203,14 @@ func (p *PeriodBuilder) findHost(bootID string, firstTime int64) (*followedHost,
 		s.readings = s.findReadings(&p.log)
 		return host, nil
 	}
-	if boundary, isRelated := findBoundary(samples, s.previousReadings); isRelated && firstTime < p.getHorizon(boundary) {
+	boundary, isRelated := findBoundary(samples, s.previousReadings)
+	if isRelated && firstTime < boundary+s.previousDuration+int64(p.limits.Margin) {
 		return nil, growing.ErrChanged
 	}
-	var isRelated bool
-	if host.boundary, isRelated = findBoundary(samples, s.readings); !isRelated {
-		return nil, nil
-	}
-	if s.stepCount > 0 && firstTime < host.boundary {
-		return nil, newWholeRunError("the clock of its host was not related to the others in time")
+	if boundary, isRelated = findBoundary(samples, s.readings); isRelated {
+		host.boundary = boundary
+	} else if s.stepCount > 0 { // such a host belongs to the first step
+		return nil, growing.ErrChanged
 	}
 	return host, nil
 }
@@ -160,9 +218,12 @@ func (p *PeriodBuilder) findHost(bootID string, firstTime int64) (*followedHost,
 // findBoundary returns the time of a host at which the references had the readings.
 func findBoundary(samples []event.ClockSample, readings map[string]int64) (boundary int64, isRelated bool) {
 	for _, sample := range samples {
-		if reading, isKnown := readings[sample.Reference]; isKnown {
+		if reading, isKnown := readings[sample.Reference]; isKnown && sample.Reference != wallClockReference {
 			return reading - sample.Offset, true
 		}
+	}
+	if reading, isKnown := readings[wallClockReference]; isKnown && len(samples) > 0 {
+		return reading - samples[0].Realtime + samples[0].Monotonic, true
 	}
 	return 0, false
 }
@@ -177,7 +238,10 @@ func (s *schedule) findReadings(log event.Log) map[string]int64 {
 			samples = samples[max(host.sampleCount-usedCount, 0):host.sampleCount]
 		}
 		for _, sample := range samples[:min(len(samples), usedCount)] {
-			if _, isKnown := readings[sample.Reference]; !isKnown && sample.Reference != "" {
+			if _, isKnown := readings[wallClockReference]; !isKnown {
+				readings[wallClockReference] = host.boundary - sample.Monotonic + sample.Realtime
+			}
+			if _, isKnown := readings[sample.Reference]; !isKnown {
 				readings[sample.Reference] = host.boundary + sample.Offset
 			}
 		}
@@ -185,50 +249,53 @@ func (s *schedule) findReadings(log event.Log) map[string]int64 {
 	return readings
 }
 
-// checkStarted fails if the steps have ended without some process that has timed events.
-func (s *schedule) checkStarted(log *growing.Log) error {
-	for index, process := range log.Log.ListProcesses() {
-		if log.GetNumber(index) < 0 && s.firstTimes[process.Key] != 0 {
-			return newWholeRunError("the clock of host %s was not measured against the others", process.Script.Host)
-		}
-	}
-	return nil
-}
-
 // finishStep starts the next step at boundaries, which may be nil.
 func (p *PeriodBuilder) finishStep(boundaries map[string]int64) error {
-	const maxEmptyStepCount = 10_000
 	s := &p.schedule
 	for bootID, host := range s.hosts {
+		if host.boundary > maxTime {
+			return fmt.Errorf("host %s has events after %d ns, so the recording is damaged", bootID, host.boundary)
+		}
 		host.floor, host.sampleFloor = p.getHorizon(host.boundary), p.getSampleHorizon(host.boundary)
 		host.sampleCount = countSamples(p.log.ListClockSamples(bootID), host.sampleFloor)
-		if host.boundary += int64(p.limits.Step); boundaries != nil {
+		if host.boundary += s.stepDuration; boundaries != nil {
 			host.boundary = boundaries[bootID]
 		}
 	}
-	if s.emptyStepCount++; s.hasEvents {
+	if s.emptyStepCount++; s.markCount > 0 {
 		s.emptyStepCount = 0
 	}
-	s.previousReadings, s.readings, s.stepCount, s.hasEvents = s.readings, s.findReadings(&p.log), s.stepCount+1, false
-	if s.emptyStepCount > maxEmptyStepCount {
-		return newWholeRunError("%d steps in a row have no event", s.emptyStepCount)
-	}
+	s.previousDuration, s.stepDuration = s.stepDuration, p.adaptStepDuration()
+	s.previousReadings, s.readings, s.stepCount, s.markCount = s.readings, s.findReadings(&p.log), s.stepCount+1, 0
 	return nil
 }
 
-// alignBoundaries returns the end of the current step on each host, at one instant of the common clock, and that instant,
-// to which it adds shift.
+// skipEmptySteps has the effect of steps without events and periods, and stops some steps before the next event.
+// distance is the time from the previous horizon to that.
+func (s *schedule) skipEmptySteps(distance uint64) {
+	const keptStepCount = 4
+	stepCount := int64(min(distance, uint64(maxTime)) / uint64(s.stepDuration))
+	if s.emptyStepCount < keptStepCount || stepCount <= keptStepCount || s.stepDuration != s.previousDuration {
+		return
+	}
+	for _, host := range s.hosts {
+		host.boundary += (stepCount - keptStepCount) * s.stepDuration
+	}
+}
+
+// alignBoundaries returns the end of the current step on each host, at one instant of the common clock, and that instant.
 // It moves no end by more than a quarter of the margin.
-func (p *PeriodBuilder) alignBoundaries(clocks map[string]*infer.HostClock, shift int64) (boundaries map[string]int64, common int64) {
+func (p *PeriodBuilder) alignBoundaries(clocks map[string]*infer.HostClock) (boundaries map[string]int64, common int64) {
 	bootIDs, leastError, limit := slices.Sorted(maps.Keys(p.schedule.hosts)), int64(math.MaxInt64), int64(p.limits.Margin/4)
 	for _, bootID := range bootIDs {
-		if converted, clockError := clocks[bootID].ConvertTime(p.schedule.hosts[bootID].boundary + int64(p.limits.Step)); int64(clockError) < leastError {
-			common, leastError = converted+shift, int64(clockError)
+		converted, clockError := clocks[bootID].ConvertTime(p.schedule.hosts[bootID].boundary + p.schedule.stepDuration)
+		if int64(clockError) < leastError {
+			common, leastError = converted, int64(clockError)
 		}
 	}
 	boundaries = map[string]int64{}
 	for _, bootID := range bootIDs {
-		earliest := p.schedule.hosts[bootID].boundary + int64(p.limits.Step) - limit
+		earliest := p.schedule.hosts[bootID].boundary + p.schedule.stepDuration - limit
 		boundaries[bootID] = earliest + int64(sort.Search(int(2*limit), func(offset int) bool {
 			converted, _ := clocks[bootID].ConvertTime(earliest + int64(offset))
 			return converted >= common

@@ -17,7 +17,8 @@ import (
 // only make the windows equal in size: a wrong clock cannot make the order wrong.
 
 const (
-	defaultWindowEventCount = 512 << 10
+	// defaultWindowEventCount lets a period of a million events occupy all workers.
+	defaultWindowEventCount = 64 << 10
 	// samplesPerWindow sets how often the scan notes the time of a process.
 	samplesPerWindow = 8192
 	// processesPerWindow bounds the tables that have a row for each process and cut.
@@ -54,9 +55,6 @@ func (c *cut) requireAccess(process, accessNumber uint32) {
 }
 
 func (b *builder) getWindowEventCount() int {
-	if b.period != nil { // it has about a million events, which should still occupy all workers
-		return cmp.Or(b.options.WindowEventCount, defaultWindowEventCount/8)
-	}
 	return cmp.Or(b.options.WindowEventCount, defaultWindowEventCount)
 }
 
@@ -234,7 +232,10 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 		b.metadata.Order = append(b.metadata.Order, *location)
 	}
 	parallel.RunForEach(len(b.metadata.Processes), func(process int) { b.metadata.Processes[process].SortMovedGates() })
-	b.metadata.Progress, b.metadata.SlotCount = log.progress, int(log.allocator.slotCount)
+	b.period.stored.SlotCount = int(log.allocator.slotCount)
+	if err == nil {
+		b.period.stored.Progress, err = b.file.WriteValue(log.progress)
+	}
 	return cmp.Or(err, ctx.Err())
 }
 

@@ -30,7 +30,7 @@ type EdgeBlock struct {
 	FirstAccess, LastAccess uint32
 }
 
-// EdgeHeader is rule | confidence<<confidenceShift | basis<<basisShift | flags | assumptions<<assumptionsShift.
+// EdgeHeader is rule | (confidence-1)<<confidenceShift | basis<<basisShift | flags | assumptions<<assumptionsShift.
 type EdgeHeader uint32
 
 // The parts of an EdgeHeader.
@@ -48,6 +48,8 @@ const (
 	EdgeLateExitFlag    EdgeHeader = 1 << 19
 	EdgeTimeOrderedFlag EdgeHeader = 1 << 20
 	EdgeToCheckFlag     EdgeHeader = 1 << 21
+	// EdgeBackwardFlag marks an edge that is rejected because it leads into an earlier period.
+	EdgeBackwardFlag EdgeHeader = 1 << 8
 )
 
 // HoldsEntry is infer.Edge.HoldsEntry.
@@ -58,7 +60,7 @@ func (h EdgeHeader) GetRule() infer.Rule { return infer.Rule(h % (1 << confidenc
 
 // GetConfidence returns the stored confidence; see WithdrawnProofs.
 func (h EdgeHeader) GetConfidence() infer.Confidence {
-	return infer.Confidence(h % (1 << basisShift) >> confidenceShift)
+	return infer.Guess + infer.Confidence(h%EdgeBackwardFlag>>confidenceShift)
 }
 
 // GetBasis returns the kind of evidence.
@@ -67,6 +69,11 @@ func (h EdgeHeader) GetBasis() infer.Basis { return infer.Basis(h % EdgeToEffect
 // GetAssumptions returns those on which the confidence rests.
 func (h EdgeHeader) GetAssumptions() infer.Assumptions {
 	return infer.Assumptions(h >> assumptionsShift)
+}
+
+// IsRefuted reports whether the edge is listed, but rejected without a cycle.
+func (h EdgeHeader) IsRefuted() bool {
+	return h.GetRule() == infer.RuleStaleRead || h&EdgeBackwardFlag != 0
 }
 
 // getSlot is Fibonacci hashing.
@@ -85,7 +92,7 @@ type StoredEdge struct {
 // SetEdge sets every field.
 func (e *StoredEdge) SetEdge(edge *infer.Edge, labelNumber uint32, flags EdgeHeader) {
 	from, to := &edge.From, &edge.To
-	header := flags | EdgeHeader(edge.Rule) | EdgeHeader(edge.Confidence)<<confidenceShift | EdgeHeader(edge.Basis)<<basisShift
+	header := flags | EdgeHeader(edge.Rule) | EdgeHeader(edge.Confidence-infer.Guess)<<confidenceShift | EdgeHeader(edge.Basis)<<basisShift
 	header |= EdgeHeader(edge.Assumptions) << assumptionsShift
 	if edge.IsTimeOrdered {
 		header |= EdgeTimeOrderedFlag

@@ -4,7 +4,6 @@ package indexfile
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -19,9 +18,9 @@ import (
 
 // An index file is a sequence of blocks and a footer:
 //
-//	edge blocks | label block | order blocks | metadata block | offset: 8, size: 8, checksum: 4, magic: 8
+//	blocks of each period | local keys | metadata block | offset: 8, size: 8, checksum: 4, magic: 8
 //
-// The footer locates the metadata, which locates every other block. Labels and metadata are gobs.
+// The footer locates the metadata, which locates every other block. It is a compressed gob.
 const (
 	// fileMagic marks a complete file. The file name depends on causal.Version.
 	fileMagic  = "rprsidx7"
@@ -130,15 +129,6 @@ func (f *BlockFile) ReadBlock(location BlockLocation, buffer []byte) ([]byte, er
 	return content, nil
 }
 
-// WriteValue appends a gob.
-func (f *BlockFile) WriteValue(value any) (BlockLocation, error) {
-	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(value); err != nil {
-		return BlockLocation{}, err
-	}
-	return f.writeBlock(encoded.Bytes())
-}
-
 // WriteFooter completes the file.
 func (f *BlockFile) WriteFooter(root *Metadata) error {
 	location, err := f.WriteValue(root)
@@ -171,5 +161,5 @@ func (f *BlockFile) ReadMetadata(fileSize int64) (*Metadata, error) {
 		return nil, err
 	}
 	var root Metadata
-	return &root, gob.NewDecoder(bytes.NewReader(content)).Decode(&root)
+	return &root, DecodeValue(content, &root)
 }

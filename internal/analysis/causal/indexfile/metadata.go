@@ -6,7 +6,9 @@ import (
 	"strconv"
 	"unsafe"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/spill"
 	"reprise/internal/model/event"
 )
@@ -57,10 +59,49 @@ type ProcessMetadata struct {
 	EdgeBlocks FlatSlice[EdgeBlock]
 	EdgeCounts FlatSlice[EdgeCount]
 	MovedGates FlatSlice[StoredGate] // by ordinal
-	// HasStaleReadEdges means that an edge of infer.RuleStaleRead ends in the process.
-	HasStaleReadEdges bool
-	// BlockPeriods has the period of each edge block, if the index has periods.
+	// HasRefutedEdges means that an edge with EdgeHeader.IsRefuted ends in the process.
+	HasRefutedEdges bool
+	// BackwardSources are the processes in which such an edge starts if it is recorded.
+	BackwardSources FlatSlice[uint32]
+	// BlockPeriods has the period of each edge block.
 	BlockPeriods FlatSlice[uint32]
+	// OpenRequests has the final numbers of the requests that edges name with OpenRequestFlag, or 0 for one that is unknown.
+	OpenRequests FlatSlice[uint32]
+	Sections     FlatSlice[Section]
+	ResumePoints FlatSlice[ResumePoint]
+}
+
+// OpenRequestFlag marks the number of a request that had not been decoded at the end of a period. The other bits index OpenRequests.
+const OpenRequestFlag = 1 << 31
+
+// ResolveRequest returns the traffic.RequestID.Number of the request that an edge names.
+func (m *ProcessMetadata) ResolveRequest(stored uint32) uint32 {
+	switch {
+	case stored&OpenRequestFlag == 0:
+		return stored
+	case int(stored-OpenRequestFlag) < len(m.OpenRequests):
+		return m.OpenRequests[stored-OpenRequestFlag]
+	default:
+		return 0
+	}
+}
+
+// Section is the requests of a process that one period has decoded: those after the previous section, up to LastRequest.
+type Section struct {
+	Period, LastRequest, FirstAccess, LastAccess uint32
+}
+
+// ResumePoint describes the traffic.ResumePoint that a period has for a process.
+type ResumePoint struct {
+	Period, RequestCount, EnteredCount uint32
+	HasDecoder                         bool
+}
+
+// Amendment says what a period has found about the edges of a channel in the earlier ones. An empty Channel stands for all.
+type Amendment struct {
+	Channel  string
+	Period   int
+	Findings infer.Findings
 }
 
 // FindMovedGate returns the StoredGate.Access of an edge.
@@ -84,22 +125,32 @@ type Metadata struct {
 	Processes  []ProcessMetadata
 	Components []Component
 	Rejections []Rejection
-	Labels     BlockLocation
-	Order      FlatSlice[BlockLocation]
-	Progress   ProgressTable
-	SlotCount  int
-	// Periods replaces Progress and SlotCount in the index of a long run.
+	// Order has the blocks of the order logs of all periods, of which there is at least one.
+	Order           FlatSlice[BlockLocation]
 	Periods         []PeriodMetadata
 	WithdrawnProofs WithdrawnProofs
+	Amendments      []Amendment
+	// LocalKeys has the keys of the edges of files and kernels, as a []string.
+	LocalKeys BlockLocation
+	Traffic   traffic.Findings
+	// ResumeSchema is the traffic.HashResumeSchema of the resume points. They name a process by its position in ProcessIndexes.
+	ResumeSchema   uint64
+	ProcessIndexes FlatSlice[uint32]
 }
 
-// PeriodMetadata describes one period of a long run.
+// PeriodMetadata describes one period.
 type PeriodMetadata struct {
 	// Processes are those that have an event or an edge in the period, by position.
 	Processes FlatSlice[PeriodProcess]
 	// BlockCount is the number of blocks of the order log up to the end of the period.
 	BlockCount int
 	SlotCount  int
+	// Labels is a []Label that the edges of the period index, and Progress the ProgressTable of its order log.
+	Labels, Progress BlockLocation
+	// Footprints and Users are the key index.
+	Footprints, Users BlockLocation
+	// ResumePoints is a map from position to traffic.ResumePoint. The last period has none.
+	ResumePoints BlockLocation
 }
 
 // PeriodProcess relates the Position of a process in the order log of a period to its Index in the recording.
@@ -162,9 +213,25 @@ func (p Phase) String() string { return [...]string{"entry", "exit"}[p] }
 
 // HasSameBlocks reports whether the blocks of other can stand in for those of m.
 func (m *Metadata) HasSameBlocks(other *Metadata) bool {
-	return slices.EqualFunc(m.Order, other.Order, func(a, b BlockLocation) bool { return a.Size == b.Size && a.Checksum == b.Checksum }) &&
+	isSame := func(a, b BlockLocation) bool { return a.Size == b.Size && a.Checksum == b.Checksum }
+	return slices.EqualFunc(m.Order, other.Order, isSame) && slices.Equal(m.ProcessIndexes, other.ProcessIndexes) &&
+		slices.EqualFunc(m.Periods, other.Periods, func(a, b PeriodMetadata) bool { return slices.Equal(a.Processes, b.Processes) }) &&
 		slices.EqualFunc(m.Processes, other.Processes, func(a, b ProcessMetadata) bool {
 			return slices.Equal(a.EdgeCounts, b.EdgeCounts) &&
-				slices.EqualFunc(a.EdgeBlocks, b.EdgeBlocks, func(a, b EdgeBlock) bool { return a.FirstAccess == b.FirstAccess && a.LastAccess == b.LastAccess })
+				slices.EqualFunc(a.EdgeBlocks, b.EdgeBlocks, func(a, b EdgeBlock) bool { return isSame(a.Location, b.Location) })
 		})
+}
+
+// ListBlocks returns the locations of all other blocks.
+func (m *Metadata) ListBlocks() []BlockLocation {
+	locations := append([]BlockLocation{m.LocalKeys}, m.Order...)
+	for _, period := range m.Periods {
+		locations = append(locations, period.Labels, period.Progress, period.Footprints, period.Users, period.ResumePoints)
+	}
+	for _, process := range m.Processes {
+		for _, block := range process.EdgeBlocks {
+			locations = append(locations, block.Location)
+		}
+	}
+	return locations
 }

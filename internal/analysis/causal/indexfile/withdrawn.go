@@ -3,6 +3,8 @@ package indexfile
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"reprise/internal/analysis/infer"
 )
 
@@ -18,21 +20,21 @@ func IsProofByValue(confidence infer.Confidence, basis infer.Basis) bool {
 	return confidence == infer.Proven && (basis == infer.BasisUniqueValue || basis == infer.BasisLength)
 }
 
-// GetLabelTag returns the element of WithdrawnProofs.Labels for the proofs of one basis and key.
-func GetLabelTag(labelNumber uint32, basis infer.Basis) uint32 {
-	if basis == infer.BasisLength {
-		return 2*labelNumber + 1
-	}
-	return 2 * labelNumber
+// GetLabelTag returns the element of WithdrawnProofs.Labels for the proofs of one basis and key. A collision only withdraws a proof.
+func GetLabelTag(label Label, basis infer.Basis) uint32 {
+	return uint32(infer.CombineHashes(xxhash.Sum64String(label.Channel), xxhash.Sum64String(label.Key))) + uint32(basis)
 }
 
 // RegradeEdge lowers an edge whose proof is withdrawn.
-func (w *WithdrawnProofs) RegradeEdge(confidence *infer.Confidence, evidence *infer.Evidence, labelNumber uint32) {
+func (w *WithdrawnProofs) RegradeEdge(confidence *infer.Confidence, evidence *infer.Evidence, label Label) {
 	if !IsProofByValue(*confidence, evidence.Basis) {
 		return
 	}
-	_, isWithdrawn := slices.BinarySearch(w.Labels, GetLabelTag(labelNumber, evidence.Basis))
-	if isWithdrawn = isWithdrawn || w.IsAll; evidence.Basis == infer.BasisUniqueValue {
+	isWithdrawn := w.IsAll
+	if len(w.Labels) > 0 {
+		_, isWithdrawn = slices.BinarySearch(w.Labels, GetLabelTag(label, evidence.Basis))
+	}
+	if evidence.Basis == infer.BasisUniqueValue {
 		if _, hasTag := slices.BinarySearch(w.Tags, uint32(evidence.Detail)); hasTag || isWithdrawn {
 			evidence.Basis, isWithdrawn = infer.BasisOnlyCandidate, true
 		}

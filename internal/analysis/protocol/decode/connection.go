@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/opaque"
@@ -39,15 +40,15 @@ type Statistics struct {
 
 // Connection decodes one connection from the client's side. It is not safe for concurrent use.
 type Connection struct {
-	conversation protocol.Conversation
-	decoder      protocol.Decoder // nil until the protocol is known
+	conversation protocol.Conversation `snapshot:"shared"`
+	decoder      protocol.Decoder      // nil until the protocol is known
 	statistics   Statistics
 	sequence     uint64
 	firstSent    []byte // for matchEncryption
 
 	guard protocol.PanicGuard
 	// unemitted has the two streams as they were before the decoder consumed what it has not emitted.
-	unemitted [2]protocol.Stream
+	unemitted [2]protocol.Stream `snapshot:"-"`
 
 	// resumer is the decoder that a gap interrupted, until decoding resumes. See resume.go.
 	resumer                          protocol.Resumer
@@ -58,17 +59,34 @@ var errGap = errors.New("the recording has a gap")
 
 // NewConnection returns a Connection that passes each request to handler.
 func NewConnection(options Options, handler protocol.Handler) *Connection {
-	connection := &Connection{conversation: protocol.Conversation{IsDatagram: options.IsDatagram, FindScript: options.FindScript, OnColumnValue: options.OnColumnValue}}
-	connection.conversation.Emit = func(request *protocol.Request) {
-		connection.guard.IsInHandler = true
-		handler(request)
-		connection.guard.IsInHandler = false
-		connection.saveStreams()
-	}
+	connection := &Connection{conversation: protocol.Conversation{IsDatagram: options.IsDatagram}}
+	connection.Attach(options, handler)
 	if options.Protocol != nil {
 		connection.selectProtocol(options.Protocol)
 	}
 	return connection
+}
+
+// Attach sets the handler and the callbacks of options, which a snapshot lacks.
+func (c *Connection) Attach(options Options, handler protocol.Handler) {
+	c.conversation.FindScript, c.conversation.OnColumnValue = options.FindScript, options.OnColumnValue
+	for _, decoder := range []any{c.decoder, c.resumer} {
+		if user, hasCallbacks := decoder.(protocol.CallbackUser); hasCallbacks {
+			user.AttachCallbacks()
+		}
+	}
+	c.conversation.Emit = func(request *protocol.Request) {
+		c.guard.IsInHandler = true
+		handler(request)
+		c.guard.IsInHandler = false
+		c.saveStreams()
+	}
+}
+
+// HasUnconsumedChunk reports whether a process has transferred bytes that no emitted request has.
+func (c *Connection) HasUnconsumedChunk(process int32) bool {
+	isOwn := func(chunk protocol.Chunk) bool { return chunk.Process == process }
+	return slices.ContainsFunc(c.conversation.Sent.GetChunks(), isOwn) || slices.ContainsFunc(c.conversation.Received.GetChunks(), isOwn)
 }
 
 func (c *Connection) saveStreams() {

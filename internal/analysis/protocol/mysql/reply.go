@@ -58,7 +58,7 @@ type replyScanner struct {
 	state                replyState
 	capabilities         uint64
 	isBinary             bool
-	onColumnValue        func(column, value string) bool
+	onColumnValue        func(column, value string) bool `snapshot:"-"`
 	// metadata is that of the current result, and at first that which the server may omit.
 	metadata
 	results []result

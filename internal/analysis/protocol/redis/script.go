@@ -48,8 +48,8 @@ func (s *session) loadScript(hash string, source []byte) *lua.Script {
 	if script := s.scripts[hash]; script != nil {
 		return script
 	}
-	if source == nil && s.findScript != nil {
-		source = s.findScript(hash)
+	if source == nil && s.scriptSource != nil && s.scriptSource.FindScript != nil {
+		source = s.scriptSource.FindScript(hash)
 	}
 	if source == nil {
 		return nil

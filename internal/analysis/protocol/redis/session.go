@@ -26,7 +26,7 @@ type session struct {
 	fieldType               protocol.FieldType // of the current command
 	server                  *protocol.Server
 	scripts                 map[string]*lua.Script // by hash
-	findScript              func(hash string) []byte
+	scriptSource            *protocol.Conversation // for its FindScript; it may be nil
 }
 
 func (s *session) resetOperations() {

@@ -62,6 +62,7 @@ func (s *subscription) applyConfirmation(confirmation value) int64 {
 
 func (d *decoder) emitNotification(frame value, size int) {
 	request := &d.request
+	request.Summarize = summarizeRequest
 	request.Send = protocol.Message{First: d.subscription.subscribeTag, Last: d.subscription.subscribeTag}
 	d.conversation.Received.Consume(size, &request.Reply)
 	d.resetOperations()

@@ -27,6 +27,7 @@ var Protocol = protocol.Protocol{
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
 		return &decoder{conversation: conversation}
 	},
+	StateValues:    []any{[]byte(nil), "", false, 0, uint(0), uint32(0), uint64(0), float32(0), float64(0)},
 	CompareReplies: compareReplies,
 }
 

@@ -29,7 +29,7 @@ type Session struct {
 	Dialect  syntax.Dialect
 	Database string
 	// OnColumnValue is protocol.Conversation.OnColumnValue.
-	OnColumnValue func(column, value string) bool
+	OnColumnValue func(column, value string) bool `snapshot:"-"`
 
 	request *protocol.Request
 	// firstOperationIndex is where the operations of the open transaction start in request.

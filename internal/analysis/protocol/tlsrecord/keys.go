@@ -3,6 +3,7 @@ package tlsrecord
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -31,6 +32,11 @@ func (k *Keys) AddKey(key []byte) bool {
 	k.recent = append(k.recent[max(len(k.recent)+1-maxKeyCount, 0):], bytes.Clone(key))
 	k.count++
 	return true
+}
+
+// DropOldKeys keeps those that a new session would search. No session may be decrypting.
+func (k *Keys) DropOldKeys() {
+	k.recent = slices.Clone(k.recent[max(len(k.recent)-keyLookbackCount, 0):])
 }
 
 func (k *Keys) getKey(number int) []byte { return k.recent[len(k.recent)-k.count+number] }

@@ -58,7 +58,7 @@ type direction struct {
 // Session decrypts one connection, of which the process is the client or the server.
 type Session struct {
 	keys           *Keys
-	emit           func(Message)
+	emit           func(Message) `snapshot:"-"`
 	sent, received direction
 	suite          uint16     // 0 before the ServerHello
 	handshake      *handshake // nil unless the process may use Java's generator
@@ -89,6 +89,9 @@ func NewSession(keys *Keys, emit func(Message)) *Session {
 	}
 	return session
 }
+
+// Attach completes a Session that package snapshot has restored.
+func (s *Session) Attach(emit func(Message)) { s.emit = emit }
 
 // GetError returns why decryption has stopped, or nil.
 func (s *Session) GetError() error { return s.err }

@@ -8,6 +8,7 @@ package lua
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/yuin/gopher-lua/ast"
@@ -72,7 +73,23 @@ type Path struct {
 }
 
 // Script is a parsed script.
-type Script struct{ statements []ast.Stmt }
+type Script struct {
+	statements []ast.Stmt
+	source     string
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (s *Script) MarshalBinary() ([]byte, error) { return []byte(s.source), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (s *Script) UnmarshalBinary(source []byte) error {
+	parsed := Parse(source)
+	if parsed == nil {
+		return errors.New("source is no valid Lua script")
+	}
+	*s = *parsed
+	return nil
+}
 
 // Parse returns nil if source is too long or not valid.
 func Parse(source []byte) *Script {
@@ -86,7 +103,7 @@ func Parse(source []byte) *Script {
 	if err != nil {
 		return nil
 	}
-	return &Script{statements}
+	return &Script{statements, string(source)}
 }
 
 // ListPaths returns every execution of the script, or false if it cannot.

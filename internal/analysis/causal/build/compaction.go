@@ -1,0 +1,337 @@
+package build
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/base/parallel"
+	"reprise/internal/model/event"
+)
+
+// This file drops what a period has consumed, and bounds the rest. A boundary implies every edge from what is dropped.
+
+const (
+	// maxKeptKeyOperationCount bounds the operations of the keys that no period has used lately, and separately those of files.
+	maxKeptKeyOperationCount = 1 << 20
+	// maxWholeOperationCount bounds the operations of the small coupled components, which every period searches whole.
+	maxWholeOperationCount = 32 << 10
+	// The settled operations of each address that one file keeps, and that the lists of each shard keep.
+	keptFileCount, keptOpaqueCount, keptTokenCount, keptTransferCount = 32, 64, 16, 1024
+)
+
+// compactState follows the writing of a period other than the last.
+func (p *period) compactState() {
+	margin := int64(p.owner.limits.Margin / 4)
+	for bootID, host := range p.owner.schedule.hosts {
+		host.settledTime = p.boundaries[bootID] - margin
+	}
+	settledTimes := make([]int64, len(p.processes))
+	parallel.RunForEach(len(p.processes), func(index int) {
+		process := p.getFollowed(index)
+		settledTimes[index] = process.host.settledTime
+		process.dropExtent(&p.extents[index])
+		process.keepOpenRequests(p.probes[p.numbers[index]])
+	})
+	p.kernelPass.Carry(settledTimes)
+	compactor := p.newHistoryCompactor(p.endTime - margin)
+	parallel.RunForEach(historyShardCount, func(shard int) { compactor.compactShard(&p.owner.history.shards[shard], &p.openShards[shard]) })
+	p.keepSpanning()
+	compactor.saveConclusions()
+	p.owner.history.paths.dropUnused(&p.owner.history)
+	for _, number := range p.numbers {
+		process := p.owner.processes[number]
+		process.dropPlacements(compactor.firstPlacements[number].Load())
+		if process.scanner == nil && len(process.marks) == 0 && process.span.LastTime < process.host.settledTime {
+			p.owner.retireProcess(number)
+		}
+	}
+}
+
+// dropExtent drops the records of the part of the process that a period has had.
+func (f *followedProcess) dropExtent(own *extent) {
+	f.marks, f.previous, f.ownedRequestCount = append([]mark(nil), f.marks[len(own.marks):]...), own.end, f.requestCount
+	count := slices.IndexFunc(f.effects, func(record effectRecord) bool {
+		return record.sendAccess > own.end.enteredCount || record.replyAccess != 0 && !own.end.hasExited(record.replyAccess)
+	})
+	if count < 0 {
+		count = len(f.effects)
+	}
+	f.effects, f.effectBase = append([]effectRecord(nil), f.effects[count:]...), f.effectBase+uint32(count)
+	f.lateExits = slices.DeleteFunc(f.lateExits, func(late lateExit) bool { return own.end.hasExited(late.access) })
+	if scan := f.scan; scan != nil {
+		scan.latePolls = nil
+		scan.replyEdges = slices.DeleteFunc(scan.replyEdges, func(edge replyEdge) bool { return edge.replyTime < f.host.settledTime })
+		if len(scan.releases) > 2*keptOpaqueCount {
+			scan.releases = slices.DeleteFunc(scan.releases, func(release infer.Release) bool { return release.Start < f.host.settledTime })
+		}
+	}
+}
+
+// dropPlacements drops those before firstIndex, except for the last, which the open transaction may use again.
+func (f *followedProcess) dropPlacements(firstIndex int64) {
+	if scan := f.scan; scan != nil && len(scan.placements) > 1 {
+		count := int(min(firstIndex-int64(scan.placementBase), int64(len(scan.placements)-1)))
+		scan.placements, scan.placementBase = slices.Clone(scan.placements[count:]), scan.placementBase+count
+	}
+	if f.scan != nil && f.scanner == nil && firstIndex == math.MaxInt64 {
+		f.scan.placements = nil
+	}
+}
+
+// retireProcess frees the scan of a child that has ended. Its script takes over its usages.
+func (p *PeriodBuilder) retireProcess(number uint32) {
+	process, root := p.processes[number], int(number)
+	process.positions, process.lastResumePoint, process.open.numbers = nil, nil, slices.Clip(process.open.numbers)
+	p.scan.source.ForgetTables(root)
+	for p.scan.processes[root].Parent != event.NoParent {
+		root = p.scan.processes[root].Parent
+	}
+	if scan := process.scan; scan != nil && root != int(number) && len(scan.gaps)+len(scan.placements)+len(scan.replyEdges) == 0 {
+		p.processes[root].scan.addRetiredUsages(scan, number)
+		process.scan, process.lateExits = nil, nil
+	}
+}
+
+type historyCompactor struct {
+	*period
+	settledTime int64
+	// These are indexed by address. hasCrossWrite is set if a settled operation may have changed other keys than its own.
+	isWhole, mayLag []bool
+	hasCrossWrite   []atomic.Bool
+	// firstPlacements has, by the number of a process, the least placement that a remaining operation names.
+	firstPlacements []atomic.Int64
+}
+
+func (p *period) newHistoryCompactor(settledTime int64) *historyCompactor {
+	addressCount := len(p.results)
+	c := &historyCompactor{
+		period: p, settledTime: settledTime, isWhole: make([]bool, addressCount), mayLag: make([]bool, addressCount),
+		hasCrossWrite: make([]atomic.Bool, addressCount), firstPlacements: make([]atomic.Int64, len(p.owner.processes)),
+	}
+	for number := range c.firstPlacements {
+		c.firstPlacements[number].Store(math.MaxInt64)
+	}
+	isWhole, mayLag := p.listWholeComponents(), map[uint64]bool{}
+	for index, result := range p.results {
+		mayLag[result.ComponentID] = mayLag[result.ComponentID] || result.HasStaleReads && !p.addresses.addresses[index].channel.IsFile
+	}
+	for index, result := range p.results {
+		c.isWhole[index], c.mayLag[index] = isWhole[result.ComponentID], mayLag[result.ComponentID] && !result.HasCoupledKeys()
+	}
+	return c
+}
+
+// listWholeComponents selects the smallest of the coupled components of which nothing has been dropped.
+func (p *period) listWholeComponents() map[uint64]bool {
+	counts := map[uint64]int{}
+	for index, result := range p.results {
+		current := p.addresses.addresses[index]
+		counts[result.ComponentID] += current.usage.operationCount
+		if !result.isCoupled || result.isRecorded || current.channel.IsFile || p.owner.history.conclusions[current.id].isCompacted {
+			counts[result.ComponentID] += maxWholeOperationCount + 1
+		}
+	}
+	isWhole, totalCount := map[uint64]bool{}, 0
+	for _, id := range slices.SortedFunc(maps.Keys(counts), func(first, second uint64) int {
+		return cmp.Or(cmp.Compare(counts[first], counts[second]), cmp.Compare(first, second))
+	}) {
+		totalCount += counts[id]
+		isWhole[id] = totalCount <= cmp.Or(p.owner.limits.MaxWholeOperationCount, maxWholeOperationCount)
+	}
+	return isWhole
+}
+
+func (c *historyCompactor) isSettled(operation *infer.Operation) bool {
+	settledTime := c.owner.processes[operation.Process].host.settledTime
+	return operation.End < settledTime || operation.End == infer.NoEnd && operation.Start < settledTime
+}
+
+func (c *historyCompactor) isServed(operation infer.Operation) bool {
+	return c.results[operation.Address].isRecorded
+}
+
+func (c *historyCompactor) compactShard(shard, open *historyShard) {
+	clocks := c.newHostClocks()
+	compactor := infer.Compactor{GetClock: clocks.getClock, SettledTime: c.settledTime, MayLag: c.mayLag, Dropped: &shard.dropped}
+	c.compactTable(&shard.keys, func(key *keyHistory) bool {
+		var openOperations []infer.Operation
+		if openKey := open.keys.byKey[key.operations[0].Key]; openKey != nil {
+			openOperations = openKey.operations
+		}
+		compactor.SettledTime = min(c.settledTime, c.findSpanStart(key, openOperations, clocks))
+		return c.compactKey(&compactor, key) || compactor.SettledTime < c.settledTime
+	})
+	compactor.SettledTime = c.settledTime
+	c.compactTable(&shard.sharedFiles, func(key *keyHistory) bool {
+		key.operations = c.trimOperations(compactor.CompactShared(key.operations), keptFileCount, clocks)
+		return c.owner.history.paths.isRecentlyChanged(key.operations[0].Key) // the next period may look a file up through the name
+	})
+	shard.lookups = c.trimOperations(shard.lookups, 0, clocks)
+	shard.tokens = c.trimOperations(slices.DeleteFunc(shard.tokens, c.isServed), keptTokenCount, clocks)
+	for index := range shard.opaqueRequests {
+		c.hasCrossWrite[shard.opaqueRequests[index].Address].Store(true)
+	}
+	shard.opaqueRequests = c.trimOperations(slices.DeleteFunc(shard.opaqueRequests, c.isServed), keptOpaqueCount, clocks)
+	shard.transfers, shard.contacts = c.trimTransfers(shard.transfers), c.trimContacts(shard.contacts)
+}
+
+// compactKey reports whether the next period must load the key even if it has no new operation.
+func (c *historyCompactor) compactKey(compactor *infer.Compactor, key *keyHistory) (staysActive bool) {
+	key.operations = slices.DeleteFunc(key.operations, c.isServed)
+	isWhole := true
+	for index := range key.operations {
+		operation := &key.operations[index]
+		if operation.IsMutation() && !c.isSettled(operation) {
+			if start, _ := compactor.GetClock(operation.Process).ConvertTime(operation.Start); start > c.getLastStart() {
+				c.owner.history.proofs.addOperation(c.owner.scan, operation) // the proofs of the period did not know it
+			}
+		}
+		isWhole = isWhole && c.isWhole[operation.Address]
+		staysActive = staysActive || c.isWhole[operation.Address]
+	}
+	for index := 0; !isWhole && index < len(key.operations); index++ {
+		if operation := &key.operations[index]; operation.MayChangeOtherKeys() || c.isWhole[operation.Address] {
+			c.hasCrossWrite[operation.Address].Store(true)
+		}
+	}
+	if !isWhole {
+		key.operations = compactor.CompactKey(key.operations, &key.past)
+	}
+	for index := range key.operations {
+		placementIndex, isSet := key.operations[index].GetPlacementIndex()
+		for first := &c.firstPlacements[key.operations[index].Process]; isSet; {
+			known := first.Load()
+			isSet = placementIndex < known && !first.CompareAndSwap(known, placementIndex)
+		}
+	}
+	return staysActive
+}
+
+// compactTable applies compact to the active keys, and then evicts those that have been inactive for longest.
+func (c *historyCompactor) compactTable(table *keyTable, compact func(*keyHistory) (staysActive bool)) {
+	table.active = slices.DeleteFunc(table.active, func(key *keyHistory) bool {
+		hash, previousCount := key.operations[0].Key, len(key.operations)
+		key.isActive, key.lastPeriod = compact(key), int32(len(c.owner.merged.periods))
+		table.operationCount += len(key.operations) - previousCount
+		for index := 0; !key.isActive && index < len(key.operations); index++ {
+			key.isActive = !c.isSettled(&key.operations[index])
+		}
+		if len(key.operations) == 0 {
+			delete(table.byKey, hash)
+			return true
+		}
+		if spareCount := cap(key.operations) - len(key.operations); spareCount > 0 && (!key.isActive || spareCount > 4*previousCount) {
+			key.operations = slices.Clone(key.operations)
+		}
+		return !key.isActive
+	})
+	table.evictKeys(maxKeptKeyOperationCount / historyShardCount)
+}
+
+// evictKeys removes all inactive keys of the earliest periods until maxCount operations are left. Such a key starts a new history.
+func (t *keyTable) evictKeys(maxCount int) {
+	if t.operationCount <= maxCount {
+		return
+	}
+	counts := map[int32]int{}
+	for _, key := range t.byKey {
+		if !key.isActive {
+			counts[key.lastPeriod] += len(key.operations)
+		}
+	}
+	lastEvicted, keptCount := int32(-1), 0
+	for _, lastPeriod := range slices.Backward(slices.Sorted(maps.Keys(counts))) {
+		keptCount += counts[lastPeriod]
+		if keptCount > maxCount {
+			lastEvicted, t.operationCount = max(lastEvicted, lastPeriod), t.operationCount-counts[lastPeriod]
+		}
+	}
+	maps.DeleteFunc(t.byKey, func(_ uint64, key *keyHistory) bool { return !key.isActive && key.lastPeriod <= lastEvicted })
+}
+
+// trimOperations keeps the operations that are not settled and, for each address, the latest keptCount others and the mutation before them.
+func (c *historyCompactor) trimOperations(operations []infer.Operation, keptCount int, clocks hostClocks) []infer.Operation {
+	if keptCount == 0 {
+		return slices.Clone(slices.DeleteFunc(operations, func(operation infer.Operation) bool { return c.isSettled(&operation) }))
+	}
+	if len(operations) <= 2*keptCount {
+		return operations
+	}
+	type settledOperation struct {
+		start int64
+		index int
+	}
+	var settled []settledOperation
+	for index := range operations {
+		if operation := &operations[index]; c.isSettled(operation) {
+			start, _ := clocks.getClock(operation.Process).ConvertTime(operation.Start)
+			settled = append(settled, settledOperation{start, index})
+		}
+	}
+	slices.SortFunc(settled, func(first, second settledOperation) int {
+		if first.start != second.start {
+			return cmp.Compare(second.start, first.start)
+		}
+		a, b := &operations[first.index], &operations[second.index]
+		return cmp.Or(cmp.Compare(b.Process, a.Process), cmp.Compare(b.Effect, a.Effect), cmp.Compare(b.Key, a.Key),
+			cmp.Compare(b.Kind, a.Kind))
+	})
+	isDropped := make([]bool, len(operations))
+	counts, isComplete := map[uint32]int{}, map[uint32]bool{} // by address
+	for _, current := range settled {
+		operation := &operations[current.index]
+		counts[operation.Address]++
+		if counts[operation.Address] > keptCount {
+			isDropped[current.index] = isComplete[operation.Address] || !operation.IsMutation()
+			isComplete[operation.Address] = isComplete[operation.Address] || operation.IsMutation()
+		}
+	}
+	kept := operations[:0]
+	for index := range operations {
+		if !isDropped[index] {
+			kept = append(kept, operations[index])
+		}
+	}
+	return kept
+}
+
+// trimTransfers drops those of recorded servers and the settled ones, except for a few of undecoded requests.
+func (c *historyCompactor) trimTransfers(transfers []infer.Transfer) []infer.Transfer {
+	return slices.DeleteFunc(transfers, func(transfer infer.Transfer) bool {
+		isSettled := transfer.Time < c.owner.processes[transfer.Process].host.settledTime
+		return c.results[transfer.Address].isRecorded || isSettled && (transfer.Request == 0 || len(transfers) > keptTransferCount)
+	})
+}
+
+func (c *historyCompactor) saveConclusions() {
+	hasCrossWrite := map[uint64]bool{}
+	for index, result := range c.results {
+		hasCrossWrite[result.ComponentID] = hasCrossWrite[result.ComponentID] || c.hasCrossWrite[index].Load() || result.HasCoupledKeys()
+	}
+	h, conclusions, host := &c.owner.history, map[uint64]conclusion{}, c.findBestHost()
+	for index, scanned := range c.owner.scan.addresses.addresses { // the others have only open requests
+		result, current := c.results[index], h.conclusions[scanned.id]
+		current.findings, current.componentID, current.isCompacted = result.Findings, result.ComponentID, !c.isWhole[index]
+		if hasCrossWrite[result.ComponentID] && current.isCompacted {
+			current.crossHost, current.crossTime = host, host.settledTime
+		}
+		conclusions[scanned.id] = current
+	}
+	h.conclusions, h.isClonedID = conclusions, c.isClonedID
+	c.owner.scan.dropUnusedLabels(h)
+}
+
+// findBestHost returns the host whose boundary has the least clock error.
+func (p *period) findBestHost() (best *followedHost) {
+	leastError := int64(math.MaxInt64)
+	for _, bootID := range slices.Sorted(maps.Keys(p.boundaries)) {
+		if _, clockError := p.clocks[bootID].ConvertTime(p.boundaries[bootID]); int64(clockError) < leastError {
+			best, leastError = p.owner.schedule.hosts[bootID], int64(clockError)
+		}
+	}
+	return best
+}

@@ -1,0 +1,178 @@
+package build
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/base/parallel"
+)
+
+// A request can overtake one that was sent earlier, and the clocks of two hosts differ. Replay cannot hold an event of
+// one period for one of the next, so inference sets the edges near the boundary aside, and the boundary is chosen to suit them.
+
+// nearbyEvents are the entries and the exits of a process that the boundary may pass, by access. Each has the latest time
+// of its host up to it, so that it lies in the period exactly if that time precedes the boundary.
+type nearbyEvents struct {
+	entries, exits []mark
+	// lastAccess is the last that the period can have entered.
+	lastAccess uint32
+}
+
+// getMaxShift returns how far the boundary may move on all hosts together. That of a single host may move twice as far in addition.
+func (p *period) getMaxShift() int64 { return int64(p.owner.limits.Margin / 16) }
+
+// findNearbyEvents takes an extent that ends at the earliest boundary.
+func (p *period) findNearbyEvents(process *followedProcess, own *extent) (nearby nearbyEvents) {
+	nearby.lastAccess = own.end.enteredCount
+	lastTime := int64(math.MinInt64)
+	for _, current := range process.marks[len(own.marks):] {
+		lastTime = max(lastTime, current.time)
+		if lastTime > p.getBoundary(process.host)+3*p.getMaxShift() {
+			break
+		}
+		if current.time = lastTime; current.isExit {
+			nearby.exits = append(nearby.exits, current)
+		} else {
+			nearby.entries, nearby.lastAccess = append(nearby.entries, current), current.access
+		}
+	}
+	slices.SortFunc(nearby.exits, func(first, second mark) int { return cmp.Compare(first.access, second.access) })
+	return nearby
+}
+
+// findTime returns the time of a nearby event, math.MinInt64 for an earlier one, and math.MaxInt64 for a later one.
+func findTime(marks []mark, accessNumber uint32, side periodSide) int64 {
+	index, isNearby := slices.BinarySearchFunc(marks, accessNumber, func(current mark, number uint32) int {
+		return cmp.Compare(current.access, number)
+	})
+	switch {
+	case isNearby:
+		return marks[index].time
+	case side == afterPeriod:
+		return math.MaxInt64
+	default:
+		return math.MinInt64
+	}
+}
+
+// crossing has the results of findTime for the events of an edge. gateTime is that of the last one that can wait for it.
+type crossing struct {
+	edge                             *infer.Edge
+	sourceTime, targetTime, gateTime int64
+}
+
+func (p *period) newCrossing(edge *infer.Edge) crossing {
+	from, to := &p.extents[edge.From.Process], &p.extents[edge.To.Process]
+	findExitTime := func(accessNumber uint32) int64 {
+		return findTime(to.nearby.exits, accessNumber, to.locateExit(accessNumber))
+	}
+	c := crossing{edge: edge, sourceTime: findTime(from.nearby.entries, edge.From.Access, from.locateEntry(edge.From.Access))}
+	c.targetTime = findTime(to.nearby.entries, edge.To.Access, to.locateEntry(edge.To.Access))
+	switch effect := edge.To.Effect; {
+	case effect == 0 && to.isHeldAtExit(edge):
+		c.targetTime = findExitTime(edge.To.Access)
+		c.gateTime = c.targetTime
+	case effect <= to.effectBase:
+		c.gateTime = c.targetTime
+	case to.effects[effect-to.effectBase-1].replyAccess == 0:
+		c.gateTime = math.MaxInt64
+	default:
+		c.gateTime = max(c.targetTime, findExitTime(to.effects[effect-to.effectBase-1].replyAccess))
+	}
+	return c
+}
+
+// cutPeriod sets the final boundaries and extents, and adds the edges that were set aside.
+func (p *period) cutPeriod() {
+	var crossings []crossing
+	for index := range p.workers {
+		for position := range p.workers[index].nearbyEdges {
+			c := p.newCrossing(&p.workers[index].nearbyEdges[position])
+			if c.sourceTime != math.MinInt64 && c.targetTime != math.MaxInt64 && c.edge.Rule != infer.RuleStaleRead {
+				crossings = append(crossings, c)
+			}
+		}
+	}
+	shift := p.findShift(crossings)
+	p.endTime += shift
+	for bootID := range p.boundaries {
+		p.boundaries[bootID] += shift
+	}
+	p.extendHosts(crossings)
+	parallel.RunForEach(len(p.extents), func(index int) {
+		process, own := p.getFollowed(index), &p.extents[index]
+		added := process.marks[len(own.marks):]
+		added = added[:countMarks(added, p.getBoundary(process.host))]
+		own.marks, own.end = process.marks[:len(own.marks)+len(added)], own.end.advance(added)
+	})
+	p.isCut = true
+	parallel.RunForEach(len(p.workers), func(index int) {
+		w := &p.workers[index]
+		for position := range w.nearbyEdges {
+			p.addEdge(w, &w.nearbyEdges[position])
+		}
+		w.nearbyEdges = nil
+	})
+}
+
+// listOvertakings returns, on the common clock, the intervals from the target of an edge to its later source.
+func (p *period) listOvertakings(crossings []crossing) (intervals []infer.Interval) {
+	convertTime := func(process uint32, instant int64) int64 {
+		if instant != math.MinInt64 && instant != math.MaxInt64 {
+			instant, _ = p.getClock(process).ConvertTime(instant)
+		}
+		return instant
+	}
+	for _, c := range crossings {
+		start, end := convertTime(c.edge.To.Process, c.targetTime), convertTime(c.edge.From.Process, c.sourceTime)
+		if start != math.MinInt64 && start < end {
+			intervals = append(intervals, infer.Interval{Start: start, End: end})
+		}
+	}
+	slices.SortFunc(intervals, func(first, second infer.Interval) int { return cmp.Compare(first.Start, second.Start) })
+	return intervals
+}
+
+// findShift returns the distance to the nearest instant that no overtaking spans. It is 0 if the boundary is one, or if none is near.
+func (p *period) findShift(crossings []crossing) int64 {
+	limit := p.endTime + p.getMaxShift()
+	shift, freeStart := int64(math.MaxInt64), p.endTime-p.getMaxShift()
+	for _, interval := range append(p.listOvertakings(crossings), infer.Interval{Start: limit, End: limit}) {
+		// An event at the boundary belongs to the next period.
+		freeEnd := min(interval.Start, limit)
+		if freeStart < p.endTime && p.endTime <= freeEnd {
+			return 0
+		}
+		if distance := freeStart + (freeEnd-freeStart)/2 - p.endTime; freeEnd-1 > freeStart &&
+			max(distance, -distance) < max(shift, -shift) {
+			shift = distance
+		}
+		freeStart = max(freeStart, interval.End)
+	}
+	if shift == math.MaxInt64 {
+		return 0
+	}
+	return shift
+}
+
+// extendHosts moves the boundary of each host past the sources of the edges that nothing could wait for otherwise.
+// It sets hasBackwardEdge if one remains that is more than a guess.
+func (p *period) extendHosts(crossings []crossing) {
+	limits := maps.Clone(p.boundaries)
+	getHost := func(node infer.Node) string { return p.processes[node.Process].Script.BootID }
+	for hasMoved := true; hasMoved; {
+		hasMoved = false
+		for _, c := range crossings {
+			switch host := getHost(c.edge.From); {
+			case c.gateTime == math.MaxInt64 || c.sourceTime < p.boundaries[host] || c.gateTime >= p.boundaries[getHost(c.edge.To)]:
+			case c.sourceTime < limits[host]+2*p.getMaxShift():
+				p.boundaries[host], hasMoved = c.sourceTime+1, true
+			case c.edge.Confidence > infer.Guess && p.locateGate(c.edge) != beforePeriod:
+				p.hasBackwardEdge = true
+			}
+		}
+	}
+}

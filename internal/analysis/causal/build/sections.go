@@ -1,0 +1,147 @@
+package build
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"reprise/internal/analysis/causal/indexfile"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/opaque"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/parallel"
+	"reprise/internal/model/access"
+)
+
+// This file writes what lets a reader decode only some requests of a run: the key index of a period, and its resume points.
+
+// section describes the requests that a process has emitted since the last period.
+type section struct {
+	firstAccess, lastAccess uint32
+	// footprints has results of indexfile.AppendFootprint. It is nil before the first request.
+	footprints map[string]bool
+	encoded    []byte `snapshot:"-"`
+}
+
+func (s *section) addFootprint(channelID uint64, operation *protocol.Operation) {
+	s.encoded = indexfile.AppendFootprint(s.encoded[:0], channelID, operation)
+	if s.footprints == nil {
+		s.footprints = map[string]bool{}
+	}
+	if !s.footprints[string(s.encoded)] {
+		s.footprints[string(s.encoded)] = true
+	}
+}
+
+func (s *section) addAccesses(first, last uint32) {
+	if first != 0 {
+		s.firstAccess, s.lastAccess = min(cmp.Or(s.firstAccess, first), first), max(s.lastAccess, last)
+	}
+}
+
+func (s *section) addRequest(request *traffic.Request) {
+	s.addAccesses(uint32(request.GetAccess()), uint32(request.GetAccess()))
+	channelID := request.Connection.Channel.ID
+	for index := range request.Operations {
+		s.addFootprint(channelID, &request.Operations[index])
+	}
+	if request.MayWriteAnyKey() {
+		s.addFootprint(channelID, &request.ListPossibleWrites()[0])
+	}
+	if len(request.Operations) > 0 && !request.IsOpaque {
+		return
+	}
+	var guessed protocol.Operation
+	if !request.IsOpaque || !opaque.GuessCommand(request.Request, &guessed) {
+		opaque.GuessRefusedKey(request.Request, nil, &guessed)
+	}
+	s.addFootprint(channelID, &guessed)
+	const maxOperandCount = 64
+	operands := request.ListUnlistedOperands()
+	if len(operands) > maxOperandCount {
+		operands = nil
+		s.addFootprint(channelID, nil)
+	}
+	for _, operand := range operands {
+		s.addFootprint(channelID, &protocol.Operation{Kind: protocol.KindRead, Key: []byte(operand)})
+	}
+}
+
+// writeKeyIndex also gives each process its indexfile.Section.
+func (p *period) writeKeyIndex() (err error) {
+	positions := map[string][]uint32{}
+	for index, number := range p.numbers {
+		process, probed := p.getFollowed(index), p.probes[number]
+		own, lastRequest := process.section, process.requestCount
+		if p.isLast && probed != nil { // a reader closes the decoders, and so gets further requests
+			own.footprints, lastRequest = maps.Collect(maps.All(own.footprints)), math.MaxUint32
+			maps.Copy(own.footprints, probed.section.footprints)
+			own.addAccesses(probed.section.firstAccess, probed.section.lastAccess)
+			own.addAccesses(process.scan.lastAccess, process.scan.lastAccess)
+		}
+		if own.footprints == nil {
+			continue
+		}
+		for footprint := range own.footprints {
+			positions[footprint] = append(positions[footprint], uint32(index))
+		}
+		p.metadata.Processes[index].Sections = []indexfile.Section{{LastRequest: lastRequest, FirstAccess: own.firstAccess,
+			LastAccess: own.lastAccess}}
+	}
+	footprints, users := indexfile.EncodeKeyIndex(positions)
+	if p.stored.Footprints, err = p.file.WriteCompressed(footprints); err != nil {
+		return err
+	}
+	p.stored.Users, err = p.file.WriteCompressed(users)
+	return err
+}
+
+// savedPosition is the traffic.ResumePoint.Position of a process at the end of a recent period.
+type savedPosition struct {
+	content      []byte
+	enteredCount uint32
+}
+
+// writeResumePoints saves the state of each running process that has had an event since its last one.
+func (p *period) writeResumePoints() (err error) {
+	const keptPositionCount = 4
+	var mutex sync.Mutex
+	points := map[uint32]traffic.ResumePoint{}
+	parallel.RunForEach(len(p.numbers), func(index int) {
+		process := p.getFollowed(index)
+		process.section = section{}
+		if process.scanner == nil || process.hasEnded || len(process.marks) == 0 {
+			return
+		}
+		point, enteredCount := process.scanner.decoder.SaveResumePoint(process.scanner.reader), process.scan.lastAccess
+		if point.Position == nil {
+			return
+		}
+		if point.Decoder != nil {
+			process.lastResumePoint = &point
+		}
+		process.positions = append(process.positions[max(len(process.positions)+1-keptPositionCount, 0):],
+			savedPosition{point.Position, enteredCount})
+		p.metadata.Processes[index].ResumePoints = []indexfile.ResumePoint{
+			{RequestCount: process.requestCount, EnteredCount: enteredCount, HasDecoder: point.Decoder != nil},
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		points[uint32(index)] = point
+	})
+	p.stored.ResumePoints, err = p.file.WriteValue(points)
+	return err
+}
+
+// findPosition implements access.PositionFinder.
+func (p *PeriodBuilder) findPosition(number int, accessNumber uint64) (*access.Position, uint64) {
+	for _, saved := range slices.Backward(p.processes[number].positions) {
+		position := &access.Position{}
+		if uint64(saved.enteredCount) < accessNumber && p.scan.resolver.NewCodec(nil).Decode(saved.content, position) == nil {
+			return position, math.MaxUint64
+		}
+	}
+	return nil, math.MaxUint64
+}

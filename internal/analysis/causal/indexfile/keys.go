@@ -1,0 +1,129 @@
+package indexfile
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// The key index of a period says which processes have a request with each footprint. It has two compressed blocks,
+// of which a query reads the second only if something in the first is selected:
+//
+//	footprints   for each, in ascending order of bytes: the size and the result of AppendFootprint
+//	users        for each: the number of processes, and the differences of their ascending positions
+
+// The bits of the flags of a footprint.
+const (
+	hasFootprintFlag = 1 << iota
+	isIndirectFlag
+	isUncertainFlag
+)
+
+func appendText[Text string | []byte](encoded []byte, text Text) []byte {
+	return append(binary.AppendUvarint(encoded, uint64(len(text))), text...)
+}
+
+// AppendFootprint encodes a channel, and the kind and the footprint of an operation. nil stands for any.
+func AppendFootprint(encoded []byte, channelID uint64, operation *protocol.Operation) []byte {
+	encoded = binary.LittleEndian.AppendUint64(encoded, channelID)
+	if operation == nil {
+		return append(encoded, 0)
+	}
+	flags := byte(hasFootprintFlag)
+	if operation.IsIndirect {
+		flags |= isIndirectFlag
+	}
+	if operation.IsUncertain {
+		flags |= isUncertainFlag
+	}
+	encoded = appendText(appendText(append(encoded, flags), operation.Namespace), operation.KeyColumns)
+	encoded = appendText(appendText(appendText(encoded, operation.Key), operation.KeyEnd), operation.Field)
+	encoded = append(encoded, byte(operation.Kind), byte(operation.Extent))
+	for index := 0; operation.IsWide() && index < len(operation.Constraints); index++ { // those of a row differ between its operations
+		constraint := &operation.Constraints[index]
+		encoded = binary.AppendUvarint(appendText(encoded, constraint.Column), math.Float64bits(constraint.Minimum))
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, math.Float64bits(constraint.Maximum)), uint64(len(constraint.Values)))
+		for _, value := range constraint.Values {
+			encoded = appendText(encoded, value)
+		}
+	}
+	return encoded
+}
+
+func (r *varintReader) readText() []byte {
+	size := r.readUnsigned()
+	start := r.offset
+	r.offset += int(min(size, uint64(len(r.content)-start)))
+	return r.content[start:r.offset]
+}
+
+// decodeFootprint returns storage or nil, as AppendFootprint has got.
+func decodeFootprint(encoded []byte, storage *protocol.Operation) (channelID uint64, _ *protocol.Operation) {
+	const idSize = 8
+	if len(encoded) <= idSize {
+		return 0, nil
+	}
+	channelID, flags := binary.LittleEndian.Uint64(encoded), encoded[idSize]
+	if flags&hasFootprintFlag == 0 {
+		return channelID, nil
+	}
+	r := varintReader{content: encoded[idSize+1:]}
+	*storage = protocol.Operation{
+		Namespace: r.readText(), KeyColumns: string(r.readText()), Key: r.readText(), KeyEnd: r.readText(), Field: r.readText(),
+		Kind: protocol.Kind(r.readNumber()), Extent: protocol.Extent(r.readNumber()),
+		IsIndirect: flags&isIndirectFlag != 0, IsUncertain: flags&isUncertainFlag != 0,
+	}
+	for r.hasMore() {
+		constraint := protocol.Constraint{
+			Column: string(r.readText()), Minimum: math.Float64frombits(r.readUnsigned()), Maximum: math.Float64frombits(r.readUnsigned()),
+		}
+		for count := r.readUnsigned(); count > 0 && r.hasMore(); count-- {
+			constraint.Values = append(constraint.Values, r.readText())
+		}
+		storage.Constraints = append(storage.Constraints, constraint)
+	}
+	return channelID, storage
+}
+
+// EncodeKeyIndex takes the ascending positions of the users of each result of AppendFootprint.
+func EncodeKeyIndex(positionsByFootprint map[string][]uint32) (footprints, users []byte) {
+	for _, footprint := range slices.Sorted(maps.Keys(positionsByFootprint)) {
+		positions, previous := positionsByFootprint[footprint], uint32(0)
+		footprints, users = appendText(footprints, footprint), binary.AppendUvarint(users, uint64(len(positions)))
+		for _, position := range positions {
+			users, previous = binary.AppendUvarint(users, uint64(position-previous)), position
+		}
+	}
+	return footprints, users
+}
+
+// SelectFootprints returns the ascending indexes of the footprints that isSelected accepts. Each is valid only during its call.
+func SelectFootprints(footprints []byte, isSelected func(channelID uint64, footprint *protocol.Operation) bool) (indexes []int) {
+	var storage protocol.Operation
+	for index, r := 0, (varintReader{content: footprints}); r.hasMore(); index++ {
+		if isSelected(decodeFootprint(r.readText(), &storage)) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// ListUsers returns the set of the positions of the processes that use one of the footprints with those ascending indexes.
+func ListUsers(users []byte, indexes []int) map[uint32]bool {
+	isUser := map[uint32]bool{}
+	for index, r := 0, (varintReader{content: users}); r.hasMore() && len(indexes) > 0; index++ {
+		for count, position := r.readUnsigned(), uint32(0); count > 0 && r.hasMore(); count-- {
+			position += r.readNumber()
+			if index == indexes[0] {
+				isUser[position] = true
+			}
+		}
+		if index == indexes[0] {
+			indexes = indexes[1:]
+		}
+	}
+	return isUser
+}

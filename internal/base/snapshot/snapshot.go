@@ -1,0 +1,141 @@
+// Package snapshot saves and restores graphs of plain data, including unexported fields and shared pointers,
+// neither of which encoding/gob supports.
+//
+// A snapshot has no field names. It can be restored only by a program whose types have the same HashSchema, so it
+// suits state that can also be computed again. These struct tags apply:
+//
+//	snapshot:"-"        the field is not saved, and keeps the value that the target of Decode has
+//	snapshot:"shared"   pointers that are saved after the field may point to it
+//	snapshot:"process"  the integer is a process index, which Codec.MapProcess translates
+package snapshot
+
+import (
+	"encoding"
+	"errors"
+	"fmt"
+	"reflect"
+	"sync"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+var (
+	// ErrUnsupported is the error for a value that has a function, a channel, or an interface value whose type is not listed.
+	ErrUnsupported = errors.New("the value is not plain data")
+	// ErrOtherSchema is the error for a snapshot of other types.
+	ErrOtherSchema = errors.New("another version of the program has saved the snapshot")
+	// ErrMalformed is the error for content that Encode has not produced.
+	ErrMalformed = errors.New("the snapshot is malformed")
+)
+
+// Codec describes what a graph refers to besides plain data. It is safe for concurrent use.
+type Codec struct {
+	// Types are the dynamic types that interface values may have. An error of another type keeps only its text.
+	Types []reflect.Type
+	// Constants are pointers that are restored as themselves.
+	Constants []any
+	// Intern, if set, takes each restored pointer and returns the one to use instead.
+	Intern func(pointer any) any
+	// MapProcess, if set, translates the restored process indexes that are not negative.
+	MapProcess func(processIndex int) int
+	// MaxSize, if positive, makes a larger snapshot ErrUnsupported.
+	MaxSize int
+}
+
+// layout is what the codec needs to know of a type.
+type layout struct {
+	// isFlat means that the bytes in memory are the value.
+	isFlat bool
+	// isMarshaler means that the type has its own binary form, as netip.Addr does.
+	isMarshaler bool
+	fields      []field
+}
+
+type field struct {
+	reflect.StructField
+	isShared, isProcess bool
+}
+
+var layouts sync.Map // reflect.Type to *layout
+
+type binaryMarshaler interface {
+	encoding.BinaryMarshaler
+	encoding.BinaryUnmarshaler
+}
+
+func getLayout(described reflect.Type) *layout {
+	cached, isCached := layouts.Load(described)
+	if !isCached {
+		cached, _ = layouts.LoadOrStore(described, newLayout(described))
+	}
+	found, _ := cached.(*layout)
+	return found
+}
+
+func newLayout(described reflect.Type) *layout {
+	switch kind := described.Kind(); {
+	case kind == reflect.Array:
+		return &layout{isFlat: getLayout(described.Elem()).isFlat}
+	case kind != reflect.Struct:
+		return &layout{isFlat: kind <= reflect.Complex128}
+	case reflect.PointerTo(described).Implements(reflect.TypeFor[binaryMarshaler]()):
+		return &layout{isMarshaler: true}
+	}
+	result := &layout{isFlat: true}
+	for member := range described.Fields() {
+		tag := member.Tag.Get("snapshot")
+		result.isFlat = result.isFlat && tag == "" && getLayout(member.Type).isFlat
+		if tag != "-" {
+			result.fields = append(result.fields, field{member, tag == "shared", tag == "process"})
+		}
+	}
+	return result
+}
+
+// getValue returns the field of an addressable struct, without the restrictions on unexported fields.
+func (f *field) getValue(owner reflect.Value) reflect.Value {
+	return reflect.NewAt(f.Type, unsafe.Add(owner.Addr().UnsafePointer(), f.Offset)).Elem()
+}
+
+// viewBytes returns the memory of count flat values that start with the addressable value first.
+func viewBytes(first reflect.Value, count int) []byte {
+	return unsafe.Slice((*byte)(first.Addr().UnsafePointer()), count*int(first.Type().Size()))
+}
+
+// HashSchema returns a hash of the saved fields of every type that roots or c.Types can reach.
+func (c *Codec) HashSchema(roots ...reflect.Type) uint64 {
+	digest, isVisited := xxhash.New(), map[reflect.Type]bool{}
+	var addType func(reflect.Type)
+	addType = func(added reflect.Type) {
+		fmt.Fprintln(digest, added.String(), added.Kind())
+		if isVisited[added] {
+			return
+		}
+		isVisited[added] = true
+		switch added.Kind() {
+		case reflect.Map:
+			addType(added.Key())
+			addType(added.Elem())
+		case reflect.Pointer, reflect.Slice, reflect.Array:
+			addType(added.Elem())
+		default:
+			for _, member := range getLayout(added).fields {
+				fmt.Fprintln(digest, member.Name, member.Tag)
+				addType(member.Type)
+			}
+		}
+	}
+	for _, root := range append(roots, c.Types...) {
+		addType(root)
+	}
+	return digest.Sum64() + uint64(len(c.Constants))
+}
+
+// The first number of a pointer or an interface value. A higher one is firstIndex plus an index: of a pointer
+// among the constants and the earlier pointers, or of a type in Codec.Types.
+const (
+	markNil = iota
+	markNew // the target follows, or the text of an error
+	firstIndex
+)

@@ -1,0 +1,165 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise/internal/base/parallel"
+	"reprise/internal/base/snapshot"
+	"reprise/internal/model/event"
+	"reprise/internal/recording/cache"
+	"reprise/internal/recording/pack"
+	"reprise/internal/storage/quorum"
+)
+
+// A follower saves its state now and then, so that its successor need not read the run from its start. The state is compressed and
+// divided into windows whose names have stateChunkTag. One with stateListTag lists those, and is saved last.
+// It refers to the windows of the pack and the files, which the successor inherits.
+
+const (
+	stateChunkTag, stateListTag = "state-chunk-", "state-list-"
+	// A follower saves its state after minStateInterval, unless that would take more than one part in statePauseFactor of its time,
+	// or the pack has grown by less than the size of the last state.
+	minStateInterval, statePauseFactor = 20 * time.Second, 15
+)
+
+// followerState is the saved part of a Follower.
+type followerState struct {
+	streamTag string
+	pack      *pack.Growing
+	windows   packWindows
+	// files has no element for a file whose builder has no state.
+	files map[string]*fileState
+}
+
+// stateList locates the chunks of a state.
+type stateList struct {
+	Chunks []windowRange
+	Hash   event.Hash
+}
+
+func isStateWindow(window quorum.Object) bool {
+	return strings.Contains(window.Name, "-"+stateChunkTag) || strings.Contains(window.Name, "-"+stateListTag)
+}
+
+// listWindows returns those to which the state refers.
+func (s *followerState) listWindows() map[string]bool {
+	isListed := map[string]bool{}
+	for _, name := range s.windows.names {
+		isListed[name] = true
+	}
+	for _, file := range s.files {
+		for _, frame := range file.saved.Ranges {
+			isListed[frame.Window] = true
+		}
+	}
+	return isListed
+}
+
+// saveState follows a successful extendWindows. It then removes the states that run has.
+func (f *Follower) saveState(ctx context.Context, run *quorum.Run) error {
+	startTime := time.Now()
+	defer func() { f.stateTime = time.Now().Add(max(minStateInterval, statePauseFactor*time.Since(startTime))) }()
+	state := followerState{f.streamTag, f.pack, f.packWindows, map[string]*fileState{}}
+	for _, file := range f.files {
+		added, err := file.saveState()
+		if err != nil {
+			f.logger.Warn("the state of a derived file was not saved", "run", f.runName, "error", file.wrapError(err))
+		}
+		if added != nil {
+			state.files[file.Name] = added
+		}
+	}
+	content, err := new(snapshot.Codec).EncodeWithSchema(&state, 0)
+	if err != nil {
+		return err
+	}
+	f.statePackSize = f.packWindows.size + int64(len(content))
+	list := stateList{Hash: sha256.Sum256(content)}
+	for chunk := range slices.Chunk(content, maxWindowSize) {
+		name, err := f.saveWindow(ctx, stateChunkTag, quorum.NewBytesContent(chunk))
+		if err != nil {
+			return err
+		}
+		list.Chunks = append(list.Chunks, windowRange{Window: name, Size: len(chunk)})
+	}
+	encoded, err := encodeGob(&list)
+	if err != nil {
+		return err
+	}
+	if _, err := f.saveWindow(ctx, fmt.Sprintf("%s%020d-", stateListTag, f.packWindows.size), quorum.NewBytesContent(encoded)); err != nil {
+		return err
+	}
+	f.logger.Debug("state saved", "run", f.runName, "size", len(content), "duration", time.Since(startTime))
+	return f.catalog.client.RemoveObjects(ctx, slices.DeleteFunc(ListWindows(run), func(window quorum.Object) bool {
+		return !isStateWindow(window)
+	}))
+}
+
+// inheritState continues from the latest usable state of run, if it has one.
+func (f *Follower) inheritState(ctx context.Context, run *quorum.Run) {
+	lists := slices.DeleteFunc(ListWindows(run), func(window quorum.Object) bool {
+		return !strings.Contains(window.Name, "-"+stateListTag)
+	})
+	slices.SortFunc(lists, func(first, second quorum.Object) int {
+		return cmp.Compare(path.Base(second.Name), path.Base(first.Name))
+	})
+	for _, list := range lists {
+		state, err := f.fetchState(ctx, run, list)
+		if err != nil {
+			f.logger.Info("the state of an earlier follower is not usable", "run", f.runName, "reason", err)
+			continue
+		}
+		f.name = newFollowerName(run, getLineage(getFollowerName(list)))
+		f.streamTag, f.pack, f.isInherited = state.streamTag, state.pack, state.listWindows()
+		f.inheritWindows(state.windows)
+		for _, file := range f.files {
+			if inherited := state.files[file.Name]; inherited != nil {
+				_ = file.addState(*inherited) // without it the file is built from the start
+			}
+		}
+		f.logger.Info("the follower continues from the state of an earlier one", "run", f.runName, "pack_size", state.windows.size)
+		return
+	}
+}
+
+func (f *Follower) fetchState(ctx context.Context, run *quorum.Run, listWindow quorum.Object) (*followerState, error) {
+	encoded := make([]byte, min(listWindow.Size, maxWindowSize))
+	size, err := f.catalog.client.ReadDerived(ctx, f.runName, listWindow.Name, encoded, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	var list stateList
+	if err := decodeGob(encoded[:size], &list); err != nil {
+		return nil, err
+	}
+	chunks, err := parallel.MapSlice(ctx, list.Chunks, func(ctx context.Context, chunk windowRange) ([]byte, error) {
+		chunk.Size = min(max(chunk.Size, 0), maxWindowSize)
+		return readWindow(ctx, f.catalog.client, f.runName, chunk)
+	})
+	content := slices.Concat(chunks...)
+	if err != nil || sha256.Sum256(content) != list.Hash {
+		return nil, cmp.Or(err, cache.ErrHashMismatch)
+	}
+	state := &followerState{pack: pack.NewGrowing(f.packFile, f.catalog.repackCoreCount)}
+	if err := new(snapshot.Codec).DecodeWithSchema(content, state, 0); err != nil {
+		return nil, err
+	}
+	if !hasWindows(run, state.listWindows()) ||
+		slices.ContainsFunc(state.pack.ListStreams(), func(name string) bool { return !hasStream(run, name) }) {
+		return nil, errors.New("a window or a stream to which it refers has been removed")
+	}
+	return state, nil
+}
+
+func hasWindows(run *quorum.Run, isExpected map[string]bool) bool {
+	return len(slices.DeleteFunc(ListWindows(run), func(window quorum.Object) bool { return !isExpected[window.Name] })) == len(isExpected)
+}
