@@ -12,7 +12,7 @@ func TestReleaseIsTheFirstOfTheChangelog(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if heading := string(regexp.MustCompile(`(?m)^## .*`).Find(changelog)); heading != "## "+Release {
+	if heading := string(regexp.MustCompile(`(?m)^## \d.*`).Find(changelog)); heading != "## "+Release {
 		t.Errorf("the first release of CHANGELOG.md is %q, and Release is %s", heading, Release)
 	}
 }
