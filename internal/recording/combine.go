@@ -29,6 +29,9 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 		return Summary{}, err
 	}
 	runs, err := c.GetMemberRuns(ctx, name, runNames)
+	if err == nil {
+		runs, err = c.omitRepeatedEnds(ctx, runs)
+	}
 	if err != nil {
 		return Summary{}, err
 	}

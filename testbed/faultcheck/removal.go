@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -173,12 +174,15 @@ func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Durat
 	var combined []driver.Recording
 	seals.Go(func() { combined, _ = driver.Query[driver.Recording](ctx, l.Admin, "seal", "all-"+run, "--runs", run) })
 	time.Sleep(delay)
-	if err := l.removeRun(ctx, run, marker); err != nil {
+	notices, err := l.removeRunWithNotices(ctx, run, marker)
+	if err != nil {
 		return err
 	}
 	// If the agent saved the script's end after the removal and that remainder was then combined, it is kept, as documented.
-	// The agent's log shows that the first removal took effect. A gap does not: a running script has one, and a remainder may have none.
-	if seals.Wait(); waitsForEnd || len(combined) == 0 || !l.agent.hasLogLine("the stores rejected a stream", "removed: ", strconv.Quote(run)) {
+	// The first rm must have announced the remainder. The agent's log shows that the first removal took effect.
+	// A gap does not: a running script has one, and a remainder may have none.
+	if seals.Wait(); waitsForEnd || len(combined) == 0 || !strings.Contains(notices, "has not ended") ||
+		!l.agent.hasLogLine("the stores rejected a stream", "removed: ", strconv.Quote(run)) {
 		return nil
 	}
 	listing, err := l.Admin.NewCommand("ps", combined[0].ID).Run(ctx)
@@ -212,8 +216,15 @@ func (l *removalLoad) racePublication(ctx context.Context, run string, delay tim
 }
 
 func (l *removalLoad) removeRun(ctx context.Context, run string, marker []byte) error {
-	if _, err := l.Admin.NewCommand("rm", run).RunSuccessfully(ctx); err != nil {
-		return err
+	_, err := l.removeRunWithNotices(ctx, run, marker)
+	return err
+}
+
+// removeRunWithNotices returns the standard error of rm.
+func (l *removalLoad) removeRunWithNotices(ctx context.Context, run string, marker []byte) (string, error) {
+	result, err := l.Admin.NewCommand("rm", run).RunSuccessfully(ctx)
+	if err != nil {
+		return "", err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -221,7 +232,7 @@ func (l *removalLoad) removeRun(ctx context.Context, run string, marker []byte) 
 		l.markers = map[string][]byte{}
 	}
 	l.markers[run] = marker
-	return nil
+	return result.Stderr, nil
 }
 
 // findMarkers returns, for each run whose marker is in some store's data directory, one file that has it.
