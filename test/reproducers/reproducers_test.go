@@ -93,7 +93,7 @@ func TestKnownIssues(t *testing.T) {
 		name := filepath.Base(directory)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownissue.ExpectIntermittentFailure(t, name, readText(t, filepath.Join(directory, "expected.txt")), runReproducer(t, directory))
+			knownissue.ExpectFailure(t, name, readText(t, filepath.Join(directory, "expected.txt")), runReproducer(t, directory))
 		})
 	}
 }

@@ -6,7 +6,7 @@ import threading
 from harness import IS_CONTROL, PYTHON, Workspace, check_setup, run_scenario
 
 CLIENT_SOURCE = r"""
-import queue, socket, sys, threading
+import queue, socket, sys, threading, time
 def read_replies(connection, replies):
     while reply := connection.recv(4096):
         replies.put(reply)
@@ -16,11 +16,15 @@ def run_session(first_index):
     if sys.argv[2] == "device":
         read_reply()
     if sys.argv[3] == "thread":
-        threading.Thread(target=read_replies, args=(connection, replies), daemon=True).start()
+        reader = threading.Thread(target=read_replies, args=(connection, replies), daemon=True)
+        reader.start()
         read_reply = replies.get
     for index in range(first_index, first_index + 500):
         connection.sendall(b"show key%d\n" % index)
         print(b"value key%d" % index in read_reply())
+    # The script ends only when the reader waits in recvfrom, which is call 45.
+    while sys.argv[3] == "thread" and not open(f"/proc/self/task/{reader.native_id}/syscall").read().startswith("45 "):
+        time.sleep(0.01)
 for first_index in 0, 500, 1000:
     threading.Thread(target=run_session, args=(first_index,)).start()
 """

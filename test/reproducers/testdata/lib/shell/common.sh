@@ -26,11 +26,24 @@ require_no_gap() {
 
 get_free_port() { "$PYTHON" -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])'; }
 
-# wait_for_port PORT has a timeout of 20 s.
-wait_for_port() {
-	for _ in $(seq 200); do (exec 3<>"/dev/tcp/127.0.0.1/$1") 2>/dev/null && return; sleep 0.1; done
-	fail_setup "no listener on port $1 within 20 s"
+# wait_until COMMAND... fails the setup unless COMMAND succeeds within 2 minutes.
+wait_until() {
+	local deadline=$((SECONDS + 120))
+	until "$@"; do
+		[ "$SECONDS" -lt "$deadline" ] || fail_setup "timeout while waiting for: $*"
+		sleep 0.05
+	done
 }
+
+is_listening() { (exec 3<>"/dev/tcp/127.0.0.1/$1") 2>/dev/null; }
+
+wait_for_port() { wait_until is_listening "$1"; }
+
+# has_no_gap RUN is false while a process of RUN is running.
+has_no_gap() { "$REPRISE" ps "$1" --json >ps.json && ! grep -qv '"gap_count":0' ps.json; }
+
+# has_blocked_client PORT asks a Redis server.
+has_blocked_client() { redis-cli -p "$1" info clients | grep -q '^blocked_clients:1'; }
 
 # start_redis sets redis_port.
 start_redis() {

@@ -13,8 +13,7 @@ second_port=$((6379 + CONTROL))
 for port in 6379 "$second_port"; do
 	unshare --net sh -c "ip link set lo up && exec redis-server --port $port --save ''" >redis.log &
 	background_pids+=($!)
-	for _ in $(seq 200); do sleep 0.1; grep -q 'Ready to accept' redis.log && break; done
-	grep -q 'Ready to accept' redis.log || fail_setup "Redis did not start"
+	wait_until grep -qs 'Ready to accept' redis.log
 	rm redis.log
 done
 coproc record_script run second nsenter -t "${background_pids[1]}" -n "$PYTHON" script.py second "$second_port"

@@ -4,17 +4,24 @@
 source "$(dirname "$0")/../../lib/shell/common.sh"
 start_redis
 cat >script.sh <<'X'
-(redis-cli -p "$1" blpop jobs 2 | grep -q job || kill $$) &
+(redis-cli -p "$1" blpop jobs 0 | grep -q job || kill $$) &
 job_pid=$!
 if [ "$2" = 0 ]; then cat release <&0 & else cat release & fi
 wait "$job_pid"
 echo finished
 X
 mkfifo release
-echo | record_script run main bash script.sh "$redis_port" "$CONTROL" && fail_setup "the script passed"
+echo | record_script run main bash script.sh "$redis_port" "$CONTROL" &
+script_pid=$!
+exec 3>release # returns when the later job has started
+wait_until has_blocked_client "$redis_port"
+sleep 2 # the minimum duration of the wait
+client_id=$(redis-cli -p "$redis_port" client list | sed -n 's/^id=\([0-9]*\) .* cmd=blpop .*/\1/p')
+redis-cli -p "$redis_port" client unblock "$client_id" timeout >/dev/null
+wait "$script_pid" && fail_setup "the script passed"
 sleep 4 # the minimum time by which the later job outlives the shell
-echo 1<>release # this does not block if the shell was killed before it had started the later job
-for _ in $(seq 100); do "$REPRISE" ps run --json | grep -qv '"gap_count":0' || break; sleep 0.1; done
+exec 3>&-
+wait_until has_no_gap run
 "$REPRISE" why run --experiment-timeout 20s >why.out || fail_setup "reprise why"
 cat why.out
 if grep -q 'for its child main/2' why.out; then

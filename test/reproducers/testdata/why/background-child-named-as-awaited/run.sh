@@ -26,7 +26,7 @@ cat running # returns when the watchdog has exited
 wait "$script_pid" && fail_setup "the script passed"
 sleep 4 # the minimum time by which the foreground command outlives the watchdog
 redis-cli -p "$redis_port" lpush jobs job >/dev/null
-for _ in $(seq 100); do "$REPRISE" ps run --json | grep -qv '"gap_count":0' || break; sleep 0.1; done
+wait_until has_no_gap run
 "$REPRISE" why run --experiment-timeout 20s >why.out || fail_setup "reprise why"
 cat why.out
 if grep -qE 'for its child main/1 \(bash|Meanwhile main[/0-9]* slept' why.out; then

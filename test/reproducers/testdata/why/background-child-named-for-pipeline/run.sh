@@ -10,16 +10,18 @@ run_watchdog() {
 	kill $$
 }
 if [ "$CONTROL" = 0 ]; then run_watchdog & else (run_watchdog &); fi
-redis-cli -p "$1" blpop jobs 5 | cat
+redis-cli -p "$1" blpop jobs 0 | cat
 echo finished
 EOF
 mkfifo blocked
 CONTROL=$CONTROL record_script run main bash script.sh "$redis_port" &
 script_pid=$!
-for _ in $(seq 200); do redis-cli -p "$redis_port" info clients | grep -q '^blocked_clients:1' && break; sleep 0.1; done
+wait_until has_blocked_client "$redis_port"
 echo >blocked
 wait "$script_pid" && fail_setup "the script passed"
-for _ in $(seq 100); do "$REPRISE" ps run --json | grep -qv '"gap_count":0' || break; sleep 0.1; done
+sleep 4 # the minimum time by which the pipeline outlives the watchdog
+redis-cli -p "$redis_port" lpush jobs job >/dev/null
+wait_until has_no_gap run
 "$REPRISE" why run --experiment-timeout 20s >why.out || fail_setup "reprise why"
 cat why.out
 if grep -qE 'for its child main/1 \(bash|Meanwhile main[/0-9]* slept' why.out; then
