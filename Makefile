@@ -20,7 +20,7 @@ DIST_DIRECTORY ?= dist
 export SOURCE_DATE_EPOCH := $(shell git log -1 --format=%ct 2>/dev/null || date +%s)
 export CGO_ENABLED := 0
 
-.PHONY: build shim demo bench mixed-run cron-fleet workload-tools test lint lint-go lint-c lint-scripts docs install dist clean help
+.PHONY: build shim demo bench mixed-run cron-fleet workload-tools test test-short test-packages lint lint-go lint-c lint-scripts docs install dist clean help
 
 # The entry point saves the process state that the Go runtime changes, so that record can restore it.
 build: shim ## Build bin/reprise
@@ -51,9 +51,15 @@ workload-tools: build
 	@scripts/install-packages.sh
 	go build -o build/testbed/ ./testbed/cmd/checktrace ./testbed/cmd/delayproxy ./testbed/cmd/device ./testbed/cmd/router
 
-test: build lint ## Run the linters, then every test with the race detector
+test: shim ## Run the linters and every test
+	@scripts/run-tests.sh $(TEST_FLAGS)
+
+test-short: build ## Run the quick tests, without the linters and the race detector
 	@scripts/install-packages.sh
-	scripts/run-tests.sh $(TEST_FLAGS)
+	go run ./testbed/cmd/runtests -short $(TEST_FLAGS)
+
+test-packages:
+	@scripts/install-packages.sh $(LINT_PACKAGES) clang-format $$(sed 's/#.*//' scripts/packages.txt)
 
 lint: lint-go lint-c lint-scripts ## Check the Go, C, Python and shell code
 

@@ -1,23 +1,40 @@
 #!/bin/bash
-# Runs every test suite with the given flags of 'go test', also after one has failed, and ends with the names of the failed tests.
+# Runs the linters beside the build and the tests. The arguments are those of testbed/cmd/runtests.
+# A failed linter does not stop the tests. It runs in the repository's root, after 'make shim'.
 set -uo pipefail
 
-export REPRISE_TEST_BINARY=$PWD/bin/reprise
-log_path=$(mktemp)
-trap 'rm -f "$log_path"' EXIT
-exit_status=0
-run_suite() {
-	go test -count=1 -timeout=30m "$@" 2>&1 | tee --append "$log_path" || exit_status=1
+# run_step NAME COMMAND... prints the output of COMMAND in one piece, and then its duration.
+run_step() {
+	local name=$1 start_time=$SECONDS output status=ok
+	shift
+	output=$("$@" 2>&1) || status=FAIL
+	printf '%s\n%-4s %s, from %d to %d s\n' "$output" "$status" "$name" "$start_time" "$SECONDS"
+	[ "$status" = ok ]
 }
 
-# The race detector needs cgo. The tests that start processes use bin/reprise as released.
-# Most packages start several clusters at once, so six packages keep 32 cores busy.
-CGO_ENABLED=1 run_suite -race -p=6 "$@" ./...
-run_suite -parallel=8 "$@" ./test/reproducers -reproducers
-run_suite "$@" ./test/workloads -workloads
+run_make() {
+	run_step "make $*" make --no-print-directory --keep-going --assume-old=shim "$@"
+}
 
-if [ "$exit_status" -ne 0 ]; then
-	echo "Failed:"
-	grep --text --extended-regexp '^ *--- FAIL: |^panic: |^FAIL.+reprise/' "$log_path"
+# The linters yield the processors to the compilers, which the tests wait for.
+(renice --priority 5 "$BASHPID" >/dev/null; run_make lint-go) &
+go_lint_pid=$!
+run_make build &
+build_pid=$!
+failed_steps=()
+run_make test-packages || failed_steps+=(test-packages)
+wait "$build_pid" || failed_steps+=(build)
+
+if [ "${#failed_steps[@]}" -eq 0 ]; then
+	run_make lint-c lint-scripts &
+	other_lint_pid=$!
+	go run ./testbed/cmd/runtests "$@" || failed_steps+=(runtests)
+	wait "$other_lint_pid" || failed_steps+=("lint-c or lint-scripts")
 fi
-exit "$exit_status"
+wait "$go_lint_pid" || failed_steps+=(lint-go)
+
+if [ "${#failed_steps[@]}" -ne 0 ]; then
+	echo "Failed after $SECONDS s: ${failed_steps[*]}"
+	exit 1
+fi
+echo "Passed after $SECONDS s."

@@ -11,6 +11,7 @@ import (
 
 	"reprise/testbed/driver"
 	"reprise/testbed/faultcheck"
+	"reprise/testbed/slots"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 // recordSecret returns a fleet that holds one run, and the ID of its recording.
 func recordSecret(t *testing.T) (*faultcheck.Fleet, string) {
 	t.Helper()
+	slots.Acquire(t)
 	fleet, err := faultcheck.StartFleet(t.Context(), faultcheck.FleetOptions{Binary: binaryPath, Directory: t.TempDir(), AgentSettings: `admission_timeout = "1m"`})
 	t.Cleanup(func() { requireNoError(t, fleet.Close()) })
 	requireNoError(t, err)

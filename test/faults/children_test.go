@@ -6,11 +6,13 @@ import (
 
 	"reprise/testbed/driver"
 	"reprise/testbed/faultcheck"
+	"reprise/testbed/slots"
 )
 
 // The agent is frozen, so the ring fills while the host stays up.
 func TestChildrenOfAFullRingAreOverflowGaps(t *testing.T) {
 	t.Parallel()
+	slots.Acquire(t)
 	fleet, err := faultcheck.StartFleet(t.Context(), faultcheck.FleetOptions{Binary: binaryPath, Directory: t.TempDir(),
 		AgentSettings: "admission_timeout = \"1m\"\nring_quota = \"1MiB\""})
 	t.Cleanup(func() { requireNoError(t, fleet.Close()) })

@@ -15,6 +15,7 @@ import (
 
 	"reprise/testbed/driver"
 	"reprise/testbed/faultcheck"
+	"reprise/testbed/slots"
 )
 
 // buildCheck builds the check without the race detector, which would slow its decoding of dumps and watch no product code.
@@ -36,6 +37,7 @@ func runScenario(t *testing.T, checkPath, binary, scenario string, faultCount in
 	t.Helper()
 	scenarioSlots <- struct{}{}
 	defer func() { <-scenarioSlots }()
+	slots.Acquire(t)
 	directory, err := os.MkdirTemp("", "") // t.TempDir is too long for the agent's socket
 	requireNoError(t, err)
 	t.Cleanup(func() {

@@ -16,6 +16,7 @@ import (
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/fleet/cluster"
 	"reprise/internal/fleet/config"
+	"reprise/testbed/slots"
 )
 
 // LongAdmissionTimeout keeps an overloaded test machine from refusing scripts.
@@ -34,7 +35,7 @@ type Cluster struct {
 	t      testing.TB
 }
 
-// New returns an empty home. At the end of the test any cluster in it is stopped, and
+// New waits for a slot (package slots) and returns an empty home. At the end of the test any cluster in it is stopped, and
 // the end of each node's log is printed if the test failed.
 func New(t testing.TB) *Cluster {
 	t.Helper()
@@ -45,6 +46,7 @@ func New(t testing.TB) *Cluster {
 func NewAt(t testing.TB, home string) *Cluster {
 	t.Helper()
 	c := &Cluster{Home: home, Binary: GetBinary(t), t: t}
+	slots.Acquire(t)
 	t.Cleanup(c.cleanUp)
 	return c
 }

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+
+	"reprise/internal/storage/store/storetest"
 )
 
 // TestMain lowers the default of -parallel. Each test runs three to nine stores in this process, and under the race
@@ -14,5 +16,5 @@ func TestMain(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(min(8, runtime.GOMAXPROCS(0)))); err != nil {
 		panic(err)
 	}
-	os.Exit(m.Run())
+	os.Exit(storetest.RunWithFilesInMemory(m))
 }

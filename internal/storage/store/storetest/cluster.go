@@ -23,6 +23,7 @@ import (
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/storerpc"
+	"reprise/testbed/slots"
 )
 
 const waitTimeout = 30 * time.Second
@@ -56,6 +57,7 @@ func Start(test testing.TB) *Cluster { return StartGroups(test, 1, nil) }
 // StartGroups starts groupCount groups. If configure is not nil, it adjusts the options at each start of a store.
 func StartGroups(test testing.TB, groupCount int, configure func(index int, options *store.Options)) *Cluster {
 	test.Helper()
+	slots.Acquire(test)
 	c := &Cluster{test: test, directory: test.TempDir(), configure: configure}
 	var err error
 	c.Authority, err = pki.CreateAuthority(c.directory)
