@@ -148,6 +148,6 @@ def check_measurements(measurements: list[Measurement], schedule: Schedule, outc
         wrong, is_success = list_wrong_streams(row, outcomes, originals), has_succeeded(row, outcomes)
         report.add_result(is_success and not wrong and row["confidence"] != "confirmed" + OTHER_CAUSE,
                           f"{row['label']} by {row['reader']} after {schedule.failure_offsets[row['failure_index']]} s:"
-                          f" exit status {row['exit_status']}, different outputs {wrong}"
+                          f" exit status {row['exit_status']}, different outputs {wrong[:5]}"
                           + (f", {row['confidence']}" if row["confidence"] else "")
                           + ("" if is_success else f": {row['log'][-500:].strip()}"))

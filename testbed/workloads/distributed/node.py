@@ -86,8 +86,7 @@ class Node(Machine):
         """An agent has the priority of its systemd unit."""
         commands = {"store": f"reprise store --name {self.name}", "host": "nice -n -10 reprise agent",
                     "worker": f"reprise worker --listen :{WORKER_PORT} --metrics :{METRICS_PORT}"}
-        flags = (self.directory / "worker_flags.txt").read_text().splitlines() if self.role == "worker" else []
-        self.start_daemon("reprise", commands[self.role].split() + flags)
+        self.start_daemon("reprise", commands[self.role].split())
 
     def fetch_page(self, path: str) -> str | None:
         return fetch_url("127.0.0.1", METRICS_PORT, path)

@@ -33,7 +33,6 @@ def prepare_fleet(options: Namespace) -> None:
     fleet.install_binaries(options.reprise, options.tools)
     shutil.copy(options.list, fleet.directory / LIST_NAME)
     shutil.copytree(mixed.SCRIPT_DIRECTORY, fleet.directory / "scripts")
-    (fleet.directory / "worker_flags.txt").write_text("".join(f"{flag}\n" for flag in options.worker_flag))
     stores = {name: f"{address}:{STORE_PORT}" for name, address in inventory.addresses["store"].items()}
     fleet.issue_homes(stores, {"agent": inventory.list_nodes("host"), "worker": inventory.list_nodes("worker"),
                                "reader": [*READERS, CHECK_READER]}, options.agent_setting)
@@ -49,7 +48,7 @@ def install_node(node: Node, options: Namespace) -> None:
     homes = [*READERS, CHECK_READER] if node.role == "engineer" else [node.name] if node.role in DAEMON_ROLES else []
     for name in ["bin", "scripts", *homes]:
         shutil.copytree(options.fleet / name, node.directory / name, dirs_exist_ok=True)
-    for name in ("api.crt", "api.key", "worker_flags.txt"):
+    for name in ("api.crt", "api.key"):
         shutil.copy(options.fleet / name, node.directory)
     if node.role in ("host", "services"):
         packages.unpack_missing_packages(options.fleet / "debs")
