@@ -16,7 +16,7 @@ import (
 var (
 	// nameFieldSuffixes end the keys whose value names a record, and labelFieldSuffixes those whose value may also
 	// describe it, as in grant_type=password. After a label only the keys with valueFieldSuffixes hold secrets.
-	nameFieldSuffixes  = strings.Fields("name key field param parameter variable property attribute setting option")
+	nameFieldSuffixes  = strings.Fields("name names key keys field param parameter variable property attribute setting option")
 	labelFieldSuffixes = strings.Fields("id type path label")
 	valueFieldSuffixes = strings.Fields("value values content default")
 	// plainFieldSuffixes end the keys of metadata.
@@ -30,7 +30,7 @@ var getFieldPattern = sync.OnceValue(func() *regexp.Regexp {
 		element   = `<([\w:-]+)>([^<]*)</[\w:-]+>`
 		quoted    = `\\"([^\r\n]*?)\\"|"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'`
 		yamlField = `([\w.-]+):[ \t]+([^\s"'{\[][^\r\n{}]*?)[ \t]*\r?$`
-		field     = `([\w.-]+)\\?["']?[ \t]*(?:=>|[:=])[ \t]*(?:` + quoted + `|([^\s"',{}<>\[]+))`
+		field     = `([\w.-]+)\\?["']?[ \t]*(?:=>|[:=])[ \t]*(?:` + quoted + `|(\[\s*"[^\[\]{}]*\]|[^\s"',{}<>\[]+))`
 		delimiter = `[{}<>]|^[ \t]*- |^---|^\r?\n`
 	)
 	return regexp.MustCompile(`(?m)` + element + `|` + yamlField + `|` + field + `|` + delimiter)
@@ -41,6 +41,8 @@ type fieldRecord struct {
 	hasSecretName, hasSecretLabel bool
 	// isButton marks an HTML input whose value is a label or a constant.
 	isButton bool
+	// isValue marks an object under a key such as "value".
+	isValue bool
 	// valueSpans and otherSpans have not been reported yet.
 	valueSpans, otherSpans [][2]int
 }
@@ -63,7 +65,7 @@ func (r *fieldRecord) addField(content []byte, key string, span [2]int) (secretS
 	case value == "" || isStatusText(viewBytes(value)):
 	case key == "type" && slices.Contains([]string{"submit", "button", "reset", "checkbox", "radio"}, value):
 		r.isButton = true
-	case slices.ContainsFunc(valueFieldSuffixes, hasSuffix):
+	case isValueKey(key):
 		r.valueSpans = append(r.valueSpans, span)
 	case key == "k" || slices.ContainsFunc(nameFieldSuffixes, hasSuffix):
 		r.hasSecretName = r.hasSecretName || isSecretName()
@@ -89,30 +91,59 @@ func isInFieldValue(content []byte, offset int) bool {
 	return len(preceding) == 0 && offset > tailSize || len(preceding) > 0 && strings.IndexByte(":=>", preceding[len(preceding)-1]) >= 0
 }
 
+// isValueKey takes a result of trimKey.
+func isValueKey(key string) bool {
+	return slices.ContainsFunc(valueFieldSuffixes, func(suffix string) bool { return strings.HasSuffix(key, suffix) })
+}
+
 // appendSiblingSecrets adds the values of the records in content[start:] that have the name of a secret.
 func appendSiblingSecrets(spans [][2]int, content []byte, start int) [][2]int {
-	nested := []fieldRecord{{}}
+	nested, previousEnd, lineFieldCount := []fieldRecord{{}}, start, 0
 	for _, match := range getFieldPattern().FindAllSubmatchIndex(content[start:], -1) {
 		groups := slices.DeleteFunc(match[2:], func(offset int) bool { return offset < 0 })
 		current, firstByte := &nested[len(nested)-1], content[start+match[0]]
-		switch {
+		skipped := content[previousEnd : start+match[0]]
+		switch previousEnd = start + match[1]; {
 		case len(groups) > 0:
 			key := trimKey(string(content[start+groups[0] : start+groups[1]]))
 			valueStart, valueEnd := start+groups[2], start+groups[3]
-			if content[valueStart-1] == '=' && isForm(content[valueStart:min(valueEnd+1, len(content))]) {
+			isAssigned := content[valueStart-1] == '='
+			if slices.Contains(skipped, '\n') {
+				if isAssigned && lineFieldCount > 1 { // each line of a log is a record
+					current.hasSecretLabel = current.hasSecretLabel || current.hasSecretName
+					current.hasSecretName, current.otherSpans = false, nil
+				}
+				lineFieldCount = 0
+			}
+			if lineFieldCount++; isAssigned && !isValueKey(key) && isForm(content[valueStart:min(valueEnd+1, len(content))]) {
 				continue
 			}
-			spans = append(spans, current.addField(content, key, [2]int{valueStart, valueEnd})...)
+			for _, span := range splitList(content, [2]int{valueStart, valueEnd}) {
+				spans = append(spans, current.addField(content, key, span)...)
+			}
 			if slices.Contains(content[valueStart:valueEnd], '{') { // a document in a string
 				spans = appendSiblingSecrets(spans, content[:valueEnd], valueStart)
 			}
 		case firstByte == '{':
-			nested = append(nested, fieldRecord{})
+			isValue := isValueKey(trimKey(string(bytes.TrimRight(GetTail(skipped), "\"'\\:=[ \t\r\n"))))
+			nested = append(nested, fieldRecord{isValue: isValue, hasSecretName: isValue && current.hasSecretName})
 		case firstByte == '}' && len(nested) > 1:
-			nested = nested[:len(nested)-1]
+			if nested = nested[:len(nested)-1]; current.isValue {
+				parent := &nested[len(nested)-1]
+				parent.otherSpans = append(append(parent.otherSpans, current.valueSpans...), current.otherSpans...)
+			}
 		default:
 			*current = fieldRecord{}
 		}
 	}
 	return spans
+}
+
+// splitList returns the strings of the list at span, or span if it has no list of strings.
+func splitList(content []byte, span [2]int) (items [][2]int) {
+	value := content[span[0]:span[1]]
+	if !bytes.HasPrefix(value, []byte("[")) || !slices.Contains(value, '"') {
+		return [][2]int{span}
+	}
+	return appendSecretSpans(nil, content, span[0], getItemPatterns()["strings"].FindAllSubmatchIndex(value, -1))
 }

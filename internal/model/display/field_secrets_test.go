@@ -96,7 +96,7 @@ func FuzzSiblingSecrets(f *testing.F) {
 		f.Add([]byte(template))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		requireValidSpans(t, content, appendFormSecrets(appendSiblingSecrets(nil, content, 0), content, 0))
+		requireValidSpans(t, content, appendFormSecrets(appendSiblingSecrets(appendMultipartSecrets(nil, content, 0), content, 0), content, 0))
 	})
 }
 
@@ -122,10 +122,20 @@ func TestEachValueOfARecordThatNamesASecretIsMasked(t *testing.T) {
 	}
 	for _, template := range []string{
 		`{"key": "db/password", "data": "§", "version": "2027-01", "masked": true}`, `{"name2": "password", "value2": "§"}`,
+		`{"name": "password", "values": ["§", "§"]}`, `{"name": "password", "value": {"text": "§"}}`, "names[]=password&values[]=§",
+		`{"value": {"text": "§"}, "name": "password"}`, "name=token new=§\nname=region new=eu-west\n",
+		"{\n\"name\": \"password\",\n" + strings.Repeat("\"a\": 1,\n", 15) + "\"value\": \"§\"\n}",
+		"{\n\"value\": \"§\",\n" + strings.Repeat("\"a\": 1,\n", 10) + "\"name\": \"password\"\n}",
+		fmt.Sprintf(strings.Repeat("--b\r\nContent-Disposition: form-data; name=\"variable[%s]\"\r\n\r\n%s\r\n", 3)+"--b--",
+			"key", "DB_PASSWORD", "scope", "production", "value", "§"),
 		"- name: api_token\n  text: §\n- name: region\n  text: eu-west\n", `{"password_hint": "pet", "data": "ordinary"}`,
 	} {
 		requireMaskedAndLearned(t, template, "Zx9!qv-7")
 	}
+}
+
+func TestValueThatResemblesAFormIsMasked(t *testing.T) {
+	requireMaskedAndLearned(t, "name=password\nvalue=§\n", "Zx9&a=qv-7")
 }
 
 func TestPassphraseExtendsToTheEndOfItsField(t *testing.T) {
@@ -141,7 +151,7 @@ func TestPasswordsOfTL1AreMasked(t *testing.T) {
 	for _, template := range []string{
 		"ACT-USER:NODE1:admin:100::§;", "act-user::admin:1::§;\r\n", `ACT-USER:"NODE 1":admin:1::"§";`, "> ACT-USER:NODE1:admin:100::§",
 		"ED-PID:NODE1:admin:2::§,§;", "ENT-USER-SECU::ops:3::§;RTRV-HDR:::4;", `{"line": "ED-SECU-USER::ops:3::,\"§\";"}`,
-		"CANC-USER:NODE1:admin:100;RTRV-USER-SECU::ops:5::ALL;",
+		"ACT-USER:NODE1:admin:100:§;", `ACT-USER:NODE1:admin:100::§"§;`, "CANC-USER:NODE1:admin:100;RTRV-USER-SECU::ops:5::ALL;",
 	} {
 		requireMaskedAndLearned(t, template, "Zx9!qv-7")
 	}

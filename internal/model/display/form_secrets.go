@@ -2,7 +2,9 @@ package display
 
 import (
 	"bytes"
+	"regexp"
 	"strings"
+	"sync"
 )
 
 // appendFormSecrets treats each query or URL-encoded form in content[start:] as one record. In a form that
@@ -66,4 +68,22 @@ func appendFormFields(spans [][2]int, content []byte, start int, isWholeForm boo
 func isForm(rest []byte) bool {
 	_, next, _ := bytes.Cut(rest, []byte("&"))
 	return bytes.IndexAny(next, "=[") > 0
+}
+
+// getPartPattern matches a part of a multipart form, with groups for its key and its value.
+var getPartPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)form-data;[ \t]*name="?([^\s";]+)[^\r\n]*\r?\n(?:[^\r\n]+\r?\n)*\r?\n((?s:.*?))(?:\r?\n--|\z)`)
+})
+
+// appendMultipartSecrets treats the parts of a multipart form in content[start:] as one record.
+func appendMultipartSecrets(spans [][2]int, content []byte, start int) [][2]int {
+	if !bytes.Contains(content[start:], []byte("form-data")) {
+		return spans
+	}
+	var record fieldRecord
+	for _, match := range getPartPattern().FindAllSubmatchIndex(content[start:], -1) {
+		key := trimKey(string(content[start+match[2] : start+match[3]]))
+		spans = append(spans, record.addField(content, key, [2]int{start + match[4], start + match[5]})...)
+	}
+	return spans
 }

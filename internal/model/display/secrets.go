@@ -57,8 +57,6 @@ func listSecretPatterns() []secretPattern {
 	const bulk = `\$\d+\r\n`
 	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
 	const literal = `[bru]{0,2}(?:(?:"""|")((?:[^"\\\r\n]|\\.)*)"|(?:'''|')([^'\r\n]*)')`
-	const partHeader, nextPart = `"\r?\n(?:[^\r\n]+\r?\n)*\r?\n`, `\r?\n--[^\r\n]*\r?\n[^\r\n]*name="\w*`
-	nameField := `(?:` + strings.Join(slices.Concat(nameFieldSuffixes, labelFieldSuffixes), "|") + `)`
 	secretNameHints := getSecretNameHints()
 	return slices.Concat(listDevicePatterns(), []secretPattern{getCommandPattern()}, []secretPattern{
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
@@ -91,9 +89,6 @@ func listSecretPatterns() []secretPattern {
 		{`pass"|pass'`, `["']pass["'][ \t]*(?:=>|:)[ \t]*["']([a-z ]*[^a-z "'\r\n][^"'\r\n]*)["']`},
 		// A field of a multipart form, and an element that an attribute names.
 		{"form-data", `form-data;[ \t]*name="?[^\s";]*` + secretName + `\]?"?(?:;[^\r\n]*)?\r?\n(?:[^\r\n]+\r?\n)*\r?\n((?s:.*?))(?:\r?\n--|\z)`},
-		// A name and its value as two adjacent parts of a multipart form, in either order.
-		{"form-data", nameField + partHeader + `[^\r\n]*` + secretName + nextPart + `value` + partHeader + `((?s:.*?))(?:\r?\n--|\z)|` +
-			`value` + partHeader + `([^\r\n]+)` + nextPart + nameField + partHeader + `[^\r\n]*` + secretName + `\r?\n`},
 		{secretNameHints, ` (?:name|key|id)=["'][^\s"']*` + secretName + `["'](?:[^<>]*[^<>/])?>([^<\s][^<]*)</`},
 		// String literals in code and in printed objects: after a subscript or a type, with a prefix, in a list, or as a default.
 		{secretNameHints + "|$pass", `(?:` + secretName + `|\$pass)\d?["']?[\]}]?(?:: *(?:str|string|bytes|Optional\[str\]|str \| None))?` +
@@ -211,8 +206,8 @@ func (m *secretMatcher) findHint(content []byte, start int) (offset int, pattern
 }
 
 // findWindowStart goes back over the lines that a pattern may have before its hint.
-func findWindowStart(content []byte, hintOffset int) int {
-	const lineCount, maxSize = 3, 4096
+func findWindowStart(content []byte, hintOffset, lineCount int) int {
+	const maxSize = 4096
 	minStart, start := max(hintOffset-maxSize, 0), hintOffset
 	for range lineCount {
 		index := bytes.LastIndexByte(content[minStart:start], '\n')
@@ -242,13 +237,13 @@ func matchSecretPatterns(content []byte) [][2]int {
 }
 
 func matchBuiltInPatterns(content []byte) (spans [][2]int) {
-	const followingLineCount = 6
+	const precedingLineCount, followingLineCount, recordLineCount = 3, 6, 12
 	if line := bytes.TrimRight(content, "\r\n"); isKeyFileLine(line) {
 		return [][2]int{{0, len(line)}}
 	}
 	matcher, finished := getSecretMatcher(), patternSet(0)
 	for offset, next := matcher.findHint(content, 0); next != 0; {
-		start, end, lineEnd, patterns := findWindowStart(content, offset), offset+1, 0, patternSet(0)
+		start, end, lineEnd, patterns := findWindowStart(content, offset, precedingLineCount), offset+1, 0, patternSet(0)
 		mayNameRecord := false
 		for ; next != 0 && offset < end; offset, next = matcher.findHint(content, offset+1) {
 			mayNameRecord = mayNameRecord || isInFieldValue(content, offset)
@@ -275,9 +270,12 @@ func matchBuiltInPatterns(content []byte) (spans [][2]int) {
 				spans = appendSecretSpans(spans, content, start+match[2], getItemPatterns()[groupName].FindAllSubmatchIndex(content[start+match[2]:start+match[3]], -1))
 			}
 		}
-		if spans = appendFormSecrets(spans, content[:end], start); mayNameRecord {
-			spans = appendSiblingSecrets(spans, content[:end], start)
+		// The other fields of a record may be on lines of their own, far from its name.
+		if mayNameRecord {
+			recordStart, recordEnd := findWindowStart(content, start, recordLineCount), skipLines(content, end, recordLineCount)
+			spans = appendSiblingSecrets(spans, content[:recordEnd], recordStart)
 		}
+		spans = appendMultipartSecrets(appendFormSecrets(spans, content[:end], start), content[:end], start)
 		// A backslash is an escape in MySQL's strings, but not in PostgreSQL's.
 		if spans = appendInsertedSecrets(spans, content[:end], start, false); bytes.Contains(content[start:end], []byte(`\'`)) {
 			spans = appendInsertedSecrets(spans, content[:end], start, true)
