@@ -18,7 +18,8 @@ static void *map_ring_part(size_t offset, size_t size, int protection) {
   if (!IS_PERMITTED(REMAPPING))
     return NULL;
   int kept = ((struct record_thread *)get_thread())->process->kept_descriptor;
-  long descriptor = INVOKE(SYS_open, ring->path, O_RDWR | O_CLOEXEC);
+  int mode = protection & PROT_WRITE ? O_RDWR : O_RDONLY;
+  long descriptor = INVOKE(SYS_open, ring->path, mode | O_CLOEXEC);
   long address = INVOKE(SYS_mmap, 0, size, protection, MAP_SHARED,
                         descriptor < 0 && kept ? kept : descriptor, offset);
   INVOKE(SYS_close, descriptor);

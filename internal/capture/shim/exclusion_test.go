@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/fleet/testcluster"
@@ -256,6 +257,24 @@ func TestAnyReaderOfAnExcludedPipeIsUnrecorded(t *testing.T) {
 		}
 		if replayed := cluster.RunCommand("replay", run); replayed.ExitStatus != 0 && (isRecorded || !strings.Contains(replayed.Stderr, "exclude")) {
 			t.Errorf("the replay of %s is %+v, expected success or the gap of an exclusion", code, replayed)
+		}
+	}
+}
+
+func TestFullListOfExcludedPipesMarksEveryPipe(t *testing.T) {
+	const fillList = `import glob, os, struct, sys
+path, = glob.glob(sys.argv[1] + "/*.ring")
+os.pwrite(os.open(path, os.O_WRONLY), struct.pack("I", int(sys.argv[3])), int(sys.argv[2]))`
+	cluster, directory := startClusterWithExclusion(t)
+	command := cluster.NewCommand("record", "--required", "--run", "run", "--name", "main", "bash", "-c",
+		`"$@"; echo $((4700 + 11)) | sed s/^/before-/; cat rot*.sh | cat | sh; echo $((4700 + 11)) | sed s/^/after-/`, "bash",
+		python, "-c", fillList, cluster.LoadConfig().Agent.RingDirectory,
+		fmt.Sprint(unsafe.Offsetof(ring.Header{}.ExcludedPipeCount)), fmt.Sprint(ring.MaxExcludedPipeCount))
+	command.Dir = directory
+	recorded, dump := testcluster.RequireOutput(t, command), cluster.RequireSuccess("dump", "--reveal", "run")
+	for text, isExpected := range map[string]bool{"before-4711": true, secretOutput: false, "after-4711": false} {
+		if !strings.Contains(recorded, text) || strings.Contains(dump, text) != isExpected {
+			t.Errorf("the output is %q; expected %s in it, and that its presence in the dump is %t", recorded, text, isExpected)
 		}
 	}
 }

@@ -384,7 +384,7 @@ func (s *Session) applyCommand(e *Execution) {
 		if s.prepared == nil || len(s.prepared) >= MaxPreparedCount {
 			s.prepared = map[string]syntax.Instance{}
 		}
-		s.prepared[e.Name] = syntax.Instance{Statement: e.Prepared, Literals: e.Literals}
+		s.prepared[e.Name] = syntax.Instance{Statement: e.Prepared, Literals: e.Literals, Text: e.Text, Dialect: e.Dialect}
 	default:
 		s.applyTemporaryTableChanges(e)
 	}
