@@ -55,6 +55,8 @@ type Options struct {
 	Flush func(ctx context.Context, runPattern string) error
 	// Notify, if not nil, receives warnings, and notes on steps that take long.
 	Notify func(message string)
+	// OnLargeRun, if not nil, is called before a run or recording is opened on which commands may take seconds.
+	OnLargeRun func()
 }
 
 // timeouts bound the waits of a Catalog.

@@ -105,6 +105,15 @@ func (c *Catalog) OpenListedRun(ctx context.Context, status *RunStatus) (*Record
 }
 
 func (c *Catalog) openTarget(ctx context.Context, named *target) (*Recording, error) {
+	var size uint64
+	for _, run := range named.runs {
+		for _, stream := range run.Streams {
+			size += stream.Size
+		}
+	}
+	if size >= defaultLargeRunSize && c.options.OnLargeRun != nil {
+		c.options.OnLargeRun()
+	}
 	found, err := c.resolveTarget(ctx, named)
 	if err != nil {
 		return nil, err

@@ -16,8 +16,8 @@ const (
 	eraseLine        = "\r\x1b[K"
 )
 
-// Progress keeps one line of status on a terminal, and writes nothing elsewhere. The line
-// first appears after progressInterval, so a quick command shows none. It is safe for concurrent use.
+// Progress keeps one line of status on a terminal. The line first appears after progressInterval, so a quick
+// command shows none. Elsewhere a slow command logs its phases (phase_log.go). It is safe for concurrent use.
 type Progress struct {
 	Output *os.File
 
@@ -26,21 +26,42 @@ type Progress struct {
 	timer     *time.Timer   // nil before the first line
 	startTime time.Time
 	isVisible bool
+	log       *phaseLog // nil on a terminal
 }
 
 // Show draws the result of describe, and the time since the first Show, until the next Show or Clear.
 func (p *Progress) Show(describe func() string) {
-	if !isTerminal(p.Output) || os.Getenv("TERM") == "dumb" {
-		return
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.timer == nil {
+		if !isTerminal(p.Output) || os.Getenv("TERM") == "dumb" {
+			p.log = &phaseLog{}
+		}
 		p.timer, p.startTime = time.AfterFunc(progressInterval, p.drawLine), time.Now()
 	} else if p.describe == nil {
 		p.timer.Reset(progressInterval)
 	}
-	p.describe = describe
+	if p.describe = describe; p.log != nil {
+		p.log.startPhase(p.Output, p.startTime)
+	}
+}
+
+// ExpectDelay says that the recording is large, so that the log of phases starts after seconds instead of a minute.
+func (p *Progress) ExpectDelay() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.log != nil {
+		p.log.isLarge = true
+	}
+}
+
+// StopLog ends the log of phases, because the output of scripts follows.
+func (p *Progress) StopLog() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.log != nil {
+		p.log.isMuted = true
+	}
 }
 
 func (p *Progress) drawLine() {
@@ -49,13 +70,17 @@ func (p *Progress) drawLine() {
 	if p.describe == nil {
 		return
 	}
+	p.timer.Reset(progressInterval)
+	if p.log != nil {
+		p.log.updatePhase(p.Output, p.startTime, p.describe())
+		return
+	}
 	line := fmt.Sprintf("reprise: %s, %v", p.describe(), time.Since(p.startTime).Truncate(time.Second))
 	if width, _, err := term.GetSize(int(p.Output.Fd())); err == nil && width > 0 {
 		line = line[:min(len(line), width-1)] // eraseLine would leave the first row of a wrapped line
 	}
 	fmt.Fprint(p.Output, eraseLine+line)
 	p.isVisible = true
-	p.timer.Reset(progressInterval)
 }
 
 // FormatPercentage returns count as a part of totalCount.
@@ -85,7 +110,9 @@ func (p *Progress) Suspend(write func() error) error {
 // Clear erases the line until the next Show.
 func (p *Progress) Clear() {
 	_ = p.Suspend(func() error {
-		p.describe = nil
+		if p.describe = nil; p.log != nil {
+			p.log.startPhase(p.Output, p.startTime)
+		}
 		return nil
 	})
 }
