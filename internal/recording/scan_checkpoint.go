@@ -138,7 +138,7 @@ func (s *sealer) loadCheckpoints(ctx context.Context, runs []*quorum.Run) ([]*qu
 	const maxAttemptCount = 3
 	runs = slices.Clone(runs)
 	return runs, forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
-		for attemptCount := 1; err == nil; attemptCount++ {
+		for attemptCount := 1; err == nil && (attemptCount > 1 || s.scanners[index].scans == nil); attemptCount++ {
 			included, _ := s.excludeStreams(runs[index])
 			if !errors.Is(s.scanners[index].loadCheckpoint(ctx, included), quorum.ErrNotFound) || attemptCount == maxAttemptCount {
 				break

@@ -88,6 +88,9 @@ func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedMani
 		}
 	}
 	sealer := c.newSealer(len(runs))
+	if shared, err := sealer.findSharedManifest(ctx, runs); shared != nil || err != nil {
+		return shared, err
+	}
 	manifest, err := sealer.waitForEnds(ctx, runs)
 	if err != nil {
 		return nil, err

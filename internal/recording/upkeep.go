@@ -17,9 +17,9 @@ import (
 
 // This file has the steps of a store's maintenance that need the sealer. Package retention schedules them.
 
-// AdvanceRun seals a run that has stopped growing, and checkpoints one that has grown much.
+// AdvanceRun seals a run that has stopped growing, and checkpoints one that has grown much. It also seals a followed one after a failure.
 func (c *Catalog) AdvanceRun(ctx context.Context, run *quorum.Run, isUnchanged bool) error {
-	if !isUnchanged && !needsCheckpoint(run, c.checkpointInterval) {
+	if !isUnchanged && !needsCheckpoint(run, c.checkpointInterval) && len(ListWindows(run)) == 0 {
 		if isNeeded, err := c.needsLossRecord(ctx, run); !isNeeded {
 			return err
 		}
@@ -32,7 +32,10 @@ func (c *Catalog) AdvanceRun(ctx context.Context, run *quorum.Run, isUnchanged b
 		if err := sealer.scanners[0].saveLossRecord(ctx); err != nil { // a busy name is never sealed, and its later starts must expire
 			return err
 		}
-		return sealer.scanners[0].saveCheckpoint(ctx, c.checkpointInterval)
+		if err := sealer.scanners[0].saveCheckpoint(ctx, max(c.checkpointInterval, sealer.scanners[0].encodedCheckpointSize)); err != nil {
+			return err
+		}
+		return sealer.sealFailure(ctx, run)
 	}
 	sealed, err := sealer.saveManifest(ctx, sealer.buildManifest(isNeverLive))
 	if err == nil {
