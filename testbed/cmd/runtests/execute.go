@@ -31,6 +31,8 @@ type result struct {
 	*shard
 	startTime, endTime   time.Time
 	startTimes, endTimes processorTimes
+	// processorSeconds omits the nodes of local clusters, which are not children of the shard.
+	processorSeconds float64
 	// testSeconds includes parallel subtests, and omits the wait in t.Parallel.
 	testSeconds map[string]float64
 	// failedTests also has subtests. failureOutput omits the output of tests that passed.
@@ -57,14 +59,15 @@ func (r *runner) getArguments(s *shard) []string {
 
 func (r *runner) runShard(ctx context.Context, s *shard) *result {
 	outcome := &result{shard: s, startTime: time.Now(), startTimes: readProcessorTimes()}
-	events, err := r.captureEvents(ctx, s)
+	events, err := r.captureEvents(ctx, outcome)
 	outcome.endTime, outcome.endTimes = time.Now(), readProcessorTimes()
 	outcome.err = errors.Join(err, outcome.addEvents(events))
 	return outcome
 }
 
-// captureEvents returns an error if the test binary of s does not exit with 0.
-func (r *runner) captureEvents(ctx context.Context, s *shard) ([]event, error) {
+// captureEvents sets outcome.processorSeconds. It returns an error if the test binary does not exit with 0.
+func (r *runner) captureEvents(ctx context.Context, outcome *result) ([]event, error) {
+	s := outcome.shard
 	var output bytes.Buffer
 	converter := exec.Command(r.converterPath, "-t")
 	converter.Stdout, converter.Stderr = &output, os.Stderr
@@ -80,6 +83,9 @@ func (r *runner) captureEvents(ctx context.Context, s *shard) ([]event, error) {
 	command.Dir, command.Stdout, command.Stderr, command.WaitDelay = s.directory, writer, writer, time.Minute
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	err := errors.Join(command.Run(), input.Close(), converter.Wait())
+	if state := command.ProcessState; state != nil {
+		outcome.processorSeconds = (state.UserTime() + state.SystemTime()).Seconds()
+	}
 	var events []event
 	for decoder := json.NewDecoder(&output); decoder.More(); {
 		var e event

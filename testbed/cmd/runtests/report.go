@@ -17,7 +17,7 @@ type packageKey struct {
 // total sums the results of the shards of a package or a tier.
 type total struct {
 	first, last                        *result // by start time and by end time
-	seconds                            float64
+	seconds, processorSeconds          float64
 	pendingCount, shardCount, runCount int
 	hasFailed                          bool
 }
@@ -28,6 +28,7 @@ func (t *total) add(r *result) {
 	}
 	t.last, t.seconds = r, t.seconds+r.endTime.Sub(r.startTime).Seconds()
 	t.pendingCount, t.shardCount, t.runCount = t.pendingCount-1, t.shardCount+1, t.runCount+len(r.testNames)
+	t.processorSeconds += r.processorSeconds
 	t.hasFailed = t.hasFailed || r.err != nil
 }
 
@@ -95,8 +96,8 @@ func (r *report) printTotal(name string, t *total, suffix string) {
 	if t.hasFailed {
 		status = "FAIL"
 	}
-	fmt.Fprintf(r.output, "%-4s %-50s %4d tests in %3d shards take %5.0f s, from %3.0f to %3.0f s%s\n",
-		status, name, t.runCount, t.shardCount, t.seconds,
+	fmt.Fprintf(r.output, "%-4s %-46s %4d tests in %3d shards take %5.0f s and %5.0f CPU s, from %3.0f to %3.0f s%s\n",
+		status, name, t.runCount, t.shardCount, t.seconds, t.processorSeconds,
 		t.first.startTime.Sub(r.startTime).Seconds(), t.last.endTime.Sub(r.startTime).Seconds(), suffix)
 }
 
