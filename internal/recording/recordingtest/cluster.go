@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"testing"
+	"time"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/event/eventtest"
@@ -46,6 +47,9 @@ func (c *Cluster) saveWithClient(client *quorum.Client, run string, stream *Stre
 	c.test.Helper()
 	if err := stream.Save(c.test.Context(), client, run); err != nil {
 		c.test.Fatal(err)
+	}
+	if storetest.IsSimulated(c.test) {
+		time.Sleep(10 * time.Millisecond) // otherwise all streams would have the same age
 	}
 }
 

@@ -50,7 +50,7 @@ func TestCombinationThatRacesARemovalKeepsNoRemainder(t *testing.T) {
 				removalErr = f.newCatalog().RemoveRun(f.ctx, "run", false)
 				f.SaveStream("run", (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, 10, len(script.Events), 10))
 			})
-			dialer := storerpc.NewDialer(f.IssueIdentity("sealer", test.role), nil)
+			dialer := f.NewDialer(f.IssueIdentity("sealer", test.role))
 			client := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 				return interceptedConnection{dialer(endpoint), func(request *storerpc.Request) {
 					if test.followsRemoval(request.Key) {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -118,13 +117,19 @@ func startWithoutArchive(t *testing.T) *fixture {
 func disableArchive(options *store.Options) { options.ArchiveCount = 1 << 20 }
 
 func startGroups(t *testing.T, groupCount int, optionChanges ...func(*store.Options)) *fixture {
-	t.Parallel()
+	if !storetest.IsSimulated(t) {
+		t.Parallel()
+	}
 	storeCount := groupCount * quorum.GroupSize
 	f := &fixture{t: t, ctx: t.Context(), retentions: slices.Repeat([]time.Duration{testRetention}, storeCount), maintainers: make([]*Maintainer, storeCount)}
 	cacheDirectory := t.TempDir()
 	f.Cluster = recordingtest.NewCluster(t, storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
+		dialStore := options.Dialer
+		if dialStore == nil {
+			dialStore = storerpc.NewDialer(options.Identity, nil)
+		}
 		client, err := quorum.NewClient(quorum.Config{Groups: options.Groups, Identity: options.Identity, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
-			return requestFilter{blobReadBlocker{storerpc.NewDialer(options.Identity, nil)(endpoint), &f.areBlobsUnreadable, &f.listedCount}, func(request *storerpc.Request) bool {
+			return requestFilter{blobReadBlocker{dialStore(endpoint), &f.areBlobsUnreadable, &f.listedCount}, func(request *storerpc.Request) bool {
 				isDropped := f.isRequestDropped.Load()
 				return isDropped != nil && (*isDropped)(endpoint.Name, request)
 			}}
@@ -155,14 +160,9 @@ func (f *fixture) advanceClocks(duration time.Duration, indexes ...int) {
 		f.StopStore(index)
 	}
 	for index := range f.maintainers {
-		paths, err := filepath.Glob(filepath.Join(f.GetDirectory(index), "objects-*", "*"))
-		epochPaths, epochErr := filepath.Glob(filepath.Join(f.GetDirectory(index), "epochs", "*"))
-		requireNoError(f.t, errors.Join(err, epochErr))
-		for _, path := range append(paths, epochPaths...) {
-			status, err := os.Stat(path)
-			if requireNoError(f.t, err); len(indexes) == 0 || slices.Contains(indexes, index) {
-				requireNoError(f.t, os.Chtimes(path, time.Time{}, status.ModTime().Add(-duration)))
-			}
+		if len(indexes) == 0 || slices.Contains(indexes, index) {
+			f.AgeFiles(index, "objects-*/*", duration)
+			f.AgeFiles(index, "epochs/*", duration)
 		}
 		f.StartStore(index)
 	}

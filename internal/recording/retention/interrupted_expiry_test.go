@@ -31,7 +31,7 @@ func (c tombstoneDropper) Send(request *storerpc.Request, onResponse func(*store
 // interruptExpiry leaves "run" as an expiry does that has decided to remove it, and returns what it decided on.
 func (f *fixture) interruptExpiry() *quorum.Run {
 	t := f.t
-	dialer := storerpc.NewDialer(f.IssueIdentity("expirer", pki.RoleAdmin), nil)
+	dialer := f.NewDialer(f.IssueIdentity("expirer", pki.RoleAdmin))
 	expirer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 		return tombstoneDropper{dialer(endpoint)}
 	}})
@@ -113,7 +113,7 @@ func TestUnsignedExpiryThatOneGroupRefusedIsFinished(t *testing.T) {
 	f.runMaintenance()
 	requireEqual(t, "script count with only the intent", len(f.listScripts(f.newCatalog(), "run")), 32)
 
-	dialer := storerpc.NewDialer(f.IssueIdentity("old", pki.RoleAdmin), nil)
+	dialer := f.NewDialer(f.IssueIdentity("old", pki.RoleAdmin))
 	expirer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 		if slices.Contains(f.Groups[0].Stores[:], endpoint) {
 			return tombstoneDropper{dialer(endpoint)}

@@ -51,7 +51,7 @@ func TestStartThatSpansTheUpgradeKeepsItsUnlabeledLinks(t *testing.T) {
 
 // saveWrongTombstone sends an administrator's tombstone without a signature, which takes effect on one store and does not replicate.
 func (f *fixture) saveWrongTombstone(data []byte) {
-	connection := storerpc.NewDialer(f.IssueIdentity("faulty", pki.RoleAdmin), nil)(f.Groups[0].Stores[0])
+	connection := f.NewDialer(f.IssueIdentity("faulty", pki.RoleAdmin))(f.Groups[0].Stores[0])
 	defer connection.Close()
 	entry, _ := object.EncodeEntry(quorum.Position{}, object.Entry{Data: data, IsFinal: true})
 	_, err := storerpc.Call(f.ctx, connection, &storerpc.Request{Method: storerpc.MethodAppend, Key: object.GetTombstoneKey(data), Payload: [][]byte{entry}})

@@ -193,7 +193,7 @@ func TestVerificationStartsOverIfARepetitionExpires(t *testing.T) {
 	expireOnce := sync.OnceValue(func() error { return f.runPasses(f.maintainers) })
 	identity := f.IssueIdentity("reader", pki.RoleReader)
 	client := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: identity, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
-		return requestFilter{storerpc.NewDialer(identity, nil)(endpoint), func(request *storerpc.Request) bool {
+		return requestFilter{f.NewDialer(identity)(endpoint), func(request *storerpc.Request) bool {
 			return request.Method == storerpc.MethodRead && request.Key.Kind == object.KindStream && expireOnce() != nil
 		}}
 	}})

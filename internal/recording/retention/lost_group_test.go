@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -58,8 +56,8 @@ func (f *fixture) replaceSecondGroup(backups []string) {
 		f.EraseStore(quorum.GroupSize + index)
 	}
 	for index := range quorum.GroupSize {
-		if directory := f.GetDirectory(quorum.GroupSize + index); backups != nil {
-			requireNoError(f.t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backups[index]))))
+		if backups != nil {
+			f.RestoreStore(quorum.GroupSize+index, backups[index])
 		}
 		f.StartStore(quorum.GroupSize + index)
 	}
@@ -71,8 +69,7 @@ func (f *fixture) backUpSecondGroup() (backups []string) {
 	f.WaitUntilReplicated()
 	for index := range quorum.GroupSize {
 		f.StopStore(quorum.GroupSize + index)
-		backups = append(backups, filepath.Join(f.t.TempDir(), "backup"))
-		requireNoError(f.t, os.CopyFS(backups[index], os.DirFS(f.GetDirectory(quorum.GroupSize+index))))
+		backups = append(backups, f.CopyStore(quorum.GroupSize+index))
 	}
 	return backups
 }

@@ -3,7 +3,6 @@ package retention
 import (
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -182,8 +181,7 @@ func TestThreeNewDisksKeepNoUnrelatedRun(t *testing.T) {
 	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
 	for index := range f.maintainers {
 		f.WaitUntilReplicated()
-		f.StopStore(index)
-		requireNoError(t, os.RemoveAll(f.GetDirectory(index)))
+		f.EraseStore(index)
 		f.StartStore(index)
 	}
 	f.expireRuns()

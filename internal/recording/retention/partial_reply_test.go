@@ -84,7 +84,7 @@ func TestListedExpiryTimeDoesNotDependOnWhichStoresAnswerFirst(t *testing.T) {
 	var requestCounts [quorum.GroupSize]atomic.Int64 // the first request lacks a new disk, and later ones the old disk
 	identity := f.IssueIdentity("lister", pki.RoleReader)
 	client := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
-		return requestFilter{storerpc.NewDialer(identity, nil)(endpoint), func(request *storerpc.Request) bool {
+		return requestFilter{f.NewDialer(identity)(endpoint), func(request *storerpc.Request) bool {
 			if request.Method != storerpc.MethodGetStreamAges {
 				return false
 			}
@@ -118,7 +118,7 @@ func TestRunThatExpiresDuringAListingGetsNoLaterExpiryTime(t *testing.T) {
 	f := startFixture(t)
 	f.saveScript("run", "job", 0, time.Since(recordingtest.EndTime)-testRetention-time.Hour)
 	f.advanceClocks(testRetention + time.Hour)
-	dial, expireOnce := storerpc.NewDialer(f.IssueIdentity("lister", pki.RoleReader), nil), sync.OnceFunc(f.runMaintenance)
+	dial, expireOnce := f.NewDialer(f.IssueIdentity("lister", pki.RoleReader)), sync.OnceFunc(f.runMaintenance)
 	connection := dial(f.Groups[0].Stores[0])
 	defer connection.Close()
 	ages, err := storerpc.Call(f.ctx, connection, &storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: "run"})

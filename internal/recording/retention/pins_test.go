@@ -62,7 +62,7 @@ func TestUnpinOfACombinationLeavesUntaggedPinsOfAnother(t *testing.T) {
 func (f *fixture) newInterceptedClient(isDropped func(*storerpc.Request) bool) *quorum.Client {
 	identity := f.IssueIdentity("intercepted", pki.RoleAdmin)
 	return f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: identity, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
-		return requestFilter{storerpc.NewDialer(identity, nil)(endpoint), isDropped}
+		return requestFilter{f.NewDialer(identity)(endpoint), isDropped}
 	}})
 }
 

@@ -75,7 +75,7 @@ func TestLaterRunDoesNotTakeTheNameOfACombination(t *testing.T) {
 
 // startWriter returns a client whose first write of a record, link or stream waits for removeRun.
 func (f *fixture) startWriter(removeRun func()) *quorum.Client {
-	dialer, removeOnce := storerpc.NewDialer(f.IssueIdentity("writer", pki.RoleAdmin), nil), sync.OnceFunc(removeRun)
+	dialer, removeOnce := f.NewDialer(f.IssueIdentity("writer", pki.RoleAdmin)), sync.OnceFunc(removeRun)
 	return f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 		return delayedWriter{dialer(endpoint), removeOnce}
 	}})

@@ -1,11 +1,8 @@
 package retention
 
 import (
-	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -233,8 +230,7 @@ func (f *fixture) restoreStores(firstIndex int, backups []string) {
 		f.EraseStore(firstIndex + offset)
 	}
 	for offset, backup := range backups {
-		directory := f.GetDirectory(firstIndex + offset)
-		requireNoError(f.t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup))))
+		f.RestoreStore(firstIndex+offset, backup)
 		f.StartStore(firstIndex + offset)
 	}
 	f.WaitUntilCaughtUp()
@@ -247,8 +243,7 @@ func (f *fixture) backUpAllStores() (backups []string) {
 		f.StopStore(index)
 	}
 	for index := range f.maintainers {
-		backups = append(backups, filepath.Join(f.t.TempDir(), "backup"))
-		requireNoError(f.t, os.CopyFS(backups[index], os.DirFS(f.GetDirectory(index))))
+		backups = append(backups, f.CopyStore(index))
 		f.StartStore(index)
 	}
 	f.WaitUntilCaughtUp()

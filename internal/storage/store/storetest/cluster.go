@@ -1,5 +1,5 @@
 // Package storetest runs log stores inside a test process, with real TLS
-// connections on loopback and real files.
+// connections on loopback and real files or, under Simulate, in memory.
 package storetest
 
 import (
@@ -13,6 +13,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,10 +38,11 @@ type Cluster struct {
 	Groups    []quorum.Group
 	Authority *pki.Authority
 
-	test      testing.TB
-	directory string
-	configure func(index int, options *store.Options)
-	nodes     []*node
+	test        testing.TB
+	directory   string
+	configure   func(index int, options *store.Options)
+	nodes       []*node
+	isSimulated bool
 }
 
 type node struct {
@@ -49,6 +51,9 @@ type node struct {
 	gate     *gate
 	store    *store.Store
 	stop     func() // nil while stopped
+	// disk and running are set only in a simulation. running is nil while the store is stopped.
+	disk    *MemoryDisk
+	running atomic.Pointer[store.Store]
 }
 
 // Start starts one group and waits until its stores are caught up.
@@ -57,25 +62,21 @@ func Start(test testing.TB) *Cluster { return StartGroups(test, 1, nil) }
 // StartGroups starts groupCount groups. If configure is not nil, it adjusts the options at each start of a store.
 func StartGroups(test testing.TB, groupCount int, configure func(index int, options *store.Options)) *Cluster {
 	test.Helper()
-	slots.Acquire(test)
-	c := &Cluster{test: test, directory: test.TempDir(), configure: configure}
+	c := &Cluster{test: test, directory: test.TempDir(), configure: configure, isSimulated: IsSimulated(test)}
+	if !c.isSimulated {
+		slots.Acquire(test)
+	}
 	var err error
 	c.Authority, err = pki.CreateAuthority(c.directory)
 	c.requireSuccess(err)
 	for index := range groupCount * quorum.GroupSize {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		c.requireSuccess(err)
-		endpoint := quorum.Endpoint{Name: fmt.Sprintf("store%d", index+1), Address: listener.Addr().String()}
-		c.nodes = append(c.nodes, &node{endpoint: endpoint, identity: c.IssueIdentity(endpoint.Name, pki.RoleStore), gate: newGate(listener)})
+		c.nodes = append(c.nodes, c.newNode(fmt.Sprintf("store%d", index+1)))
 		if index%quorum.GroupSize == 0 {
 			c.Groups = append(c.Groups, quorum.Group{Name: fmt.Sprintf("group%d", len(c.Groups)+1)})
 		}
 		group := &c.Groups[len(c.Groups)-1]
-		group.Stores = append(group.Stores, endpoint)
-		test.Cleanup(func() {
-			c.StopStore(index)
-			_ = listener.Close()
-		})
+		group.Stores = append(group.Stores, c.nodes[index].endpoint)
+		test.Cleanup(func() { c.StopStore(index) })
 	}
 	for index := range c.nodes {
 		c.StartStore(index)
@@ -85,6 +86,20 @@ func StartGroups(test testing.TB, groupCount int, configure func(index int, opti
 		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.store.GetStatus().IsJoining })
 	})
 	return c
+}
+
+func (c *Cluster) newNode(name string) *node {
+	n := &node{endpoint: quorum.Endpoint{Name: name}, identity: c.IssueIdentity(name, pki.RoleStore), gate: newGate()}
+	if c.isSimulated {
+		n.endpoint.Address, n.disk = name+".invalid:1", NewMemoryDisk()
+		return n
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.requireSuccess(err)
+	c.test.Cleanup(func() { _ = listener.Close() })
+	n.gate.acceptConnections(listener)
+	n.endpoint.Address = listener.Addr().String()
+	return n
 }
 
 func (c *Cluster) requireSuccess(err error) {
@@ -111,6 +126,9 @@ func (c *Cluster) NewClient(role pki.Role) *quorum.Client {
 
 // NewConfiguredClient returns a client that is closed when the test ends.
 func (c *Cluster) NewConfiguredClient(config quorum.Config) *quorum.Client {
+	if c.isSimulated && config.Dialer == nil {
+		config.Dialer = c.NewDialer(config.Identity)
+	}
 	client, err := quorum.NewClient(config)
 	c.requireSuccess(err)
 	c.test.Cleanup(client.Close)
@@ -119,6 +137,9 @@ func (c *Cluster) NewConfiguredClient(config quorum.Config) *quorum.Client {
 
 // GetDirectory returns the data directory of a store.
 func (c *Cluster) GetDirectory(index int) string {
+	if c.isSimulated {
+		c.test.Fatal("a simulated store has no directory")
+	}
 	return filepath.Join(c.directory, c.nodes[index].endpoint.Name)
 }
 
@@ -133,10 +154,15 @@ func (c *Cluster) StartStore(index int) {
 		return
 	}
 	options := store.Options{
-		Name: node.endpoint.Name, Directory: c.GetDirectory(index), Identity: node.identity, MinFreeBytes: 1, ExpiryLease: time.Hour,
+		Name: node.endpoint.Name, Identity: node.identity, MinFreeBytes: 1, ExpiryLease: time.Hour,
 		Groups:         c.Groups,
 		RevocationPath: pki.GetRevocationPath(c.directory),
 		Peers:          slices.DeleteFunc(slices.Clone(c.Groups[index/quorum.GroupSize].Stores), func(e quorum.Endpoint) bool { return e == node.endpoint }),
+	}
+	if c.isSimulated {
+		options.Disk, options.Dialer = node.disk, c.NewDialer(node.identity)
+	} else {
+		options.Directory = c.GetDirectory(index)
 	}
 	if c.configure != nil {
 		c.configure(index, &options)
@@ -144,12 +170,18 @@ func (c *Cluster) StartStore(index int) {
 	opened, err := store.Open(options)
 	c.requireSuccess(err)
 	ctx, cancel := context.WithCancel(context.Background())
-	listener := node.gate.openListener()
 	var serving sync.WaitGroup
-	serving.Go(func() { opened.Serve(ctx, listener) })
+	if c.isSimulated {
+		node.running.Store(opened)
+		serving.Go(func() { opened.Run(ctx) })
+	} else {
+		listener := node.gate.openListener()
+		serving.Go(func() { opened.Serve(ctx, listener) })
+	}
 	client := c.NewConfiguredClient(quorum.Config{Groups: options.Groups, Identity: node.identity, Timeout: Timeout})
 	serving.Go(func() { membership.RunPasses(ctx, opened, client, slog.New(slog.DiscardHandler)) })
 	node.store, node.stop = opened, func() {
+		node.running.Store(nil)
 		cancel()
 		node.gate.setFrozen(false)
 		serving.Wait()
@@ -167,7 +199,11 @@ func (c *Cluster) StopStore(index int) {
 // EraseStore stops a store and deletes its data directory.
 func (c *Cluster) EraseStore(index int) {
 	c.StopStore(index)
-	c.requireSuccess(os.RemoveAll(c.GetDirectory(index)))
+	if c.isSimulated {
+		c.nodes[index].disk = NewMemoryDisk()
+	} else {
+		c.requireSuccess(os.RemoveAll(c.GetDirectory(index)))
+	}
 }
 
 // FreezeStore makes a store stop reading requests, without closing its connections.

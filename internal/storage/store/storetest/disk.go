@@ -247,6 +247,17 @@ func (d *MemoryDisk) CloneAfterPowerLoss(random *rand.Rand, survivalProbability 
 	return clone
 }
 
+// ageFiles moves the modification time of each file that matches the path.Match pattern back by duration.
+func (d *MemoryDisk) ageFiles(pattern string, duration time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for name, file := range d.visible {
+		if isMatch, _ := path.Match(pattern, name); isMatch {
+			file.writeTime = file.writeTime.Add(-duration)
+		}
+	}
+}
+
 // ListFiles returns the sorted paths of all files.
 func (d *MemoryDisk) ListFiles() []string {
 	d.mutex.Lock()

@@ -16,9 +16,14 @@ type gate struct {
 	current  *gatedListener
 }
 
-func newGate(listener net.Listener) *gate {
-	g := &gate{listener: listener}
+func newGate() *gate {
+	g := &gate{}
 	g.resumed = sync.NewCond(&g.mutex)
+	return g
+}
+
+func (g *gate) acceptConnections(listener net.Listener) {
+	g.listener = listener
 	g.openListener().markClosed()
 	go func() {
 		for {
@@ -36,7 +41,6 @@ func newGate(listener net.Listener) *gate {
 			}
 		}
 	}()
-	return g
 }
 
 func (g *gate) openListener() *gatedListener {
@@ -52,6 +56,14 @@ func (g *gate) setFrozen(isFrozen bool) {
 	defer g.mutex.Unlock()
 	g.isFrozen = isFrozen
 	g.resumed.Broadcast()
+}
+
+func (g *gate) waitUntilResumed() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for g.isFrozen {
+		g.resumed.Wait()
+	}
 }
 
 type gatedListener struct {
@@ -82,10 +94,6 @@ type gatedConnection struct {
 
 func (c gatedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	c.gate.mutex.Lock()
-	defer c.gate.mutex.Unlock()
-	for c.gate.isFrozen {
-		c.gate.resumed.Wait()
-	}
+	c.gate.waitUntilResumed()
 	return count, err
 }
