@@ -99,6 +99,8 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [One wait-for graph for timeouts](waits.md)
 - [Finding the input that decides a failure](decisive-inputs.md)
 - [Stopping and going back](going-back.md)
+- [Stopping at lines and exceptions](line-stepping.md)
+- [The editor adapter](editor-adapter.md)
 - [Checkpoints of daemons](checkpoints.md)
 - [The timeline](timeline.md)
 - [Timing every command](inspection-speed.md)

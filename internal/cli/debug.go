@@ -84,7 +84,7 @@ func (f *debugFlags) runCommands(command *cobra.Command, replayer *player.Player
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "Replaying %s. Try why, goto 1, next or help.\n", display.FormatCount(len(replayer.ListSelected()), "process", "processes"))
+	fmt.Fprintf(output, "Replaying %s. Try why, postmortem, goto 1, next or help.\n", display.FormatCount(len(replayer.ListSelected()), "process", "processes"))
 	terminal := prompt.NewTerminal(os.Stdin, output, filepath.Join(home, "debug_history"), interpreter.ListCompletions)
 	err = interpreter.RunInteractively(ctx, terminal.ReadLine)
 	_ = terminal.SaveHistory() // a fleet's home is read-only for its users

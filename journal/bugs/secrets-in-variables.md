@@ -1,8 +1,9 @@
 # Secrets were shown in variables
 
-- **Found by:** A script with a password in a cached `settings.py`, and others that it assembled.
-- **Symptom:** The prompt printed a password inside a list or a message.
-- **Cause:** A variable was masked only under its own name, and a value was cut before it was masked.
-- **Fix:** Each inspection learns the secrets of the script's frames and modules, and masks a secret at the cut.
-- **Test:** `TestSecretsInVariablesAreMasked`.
-- **Cost:** None known.
+**Found by** a script with a password in a cached `settings.py`, and others that it assembled.
+
+**Cause.** The sources of cached modules were not searched for secrets. A variable was masked only under its own name, and a value was cut before it was masked.
+
+**Fix.** Those sources are searched. Each inspection learns the secrets of all frames, and cuts values last.
+
+**Test.** `TestSecretsInVariablesAreMasked` and `TestScriptState` in `test/debugger`.

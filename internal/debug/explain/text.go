@@ -112,6 +112,9 @@ func (x *Explanation) WriteCommands(output io.Writer, run string) {
 		return
 	}
 	fmt.Fprintf(output, "\nReplay it:        %s\nStep through it:  %s\n", x.FormatCommand("replay", run), x.FormatCommand("debug", run))
+	if strings.Contains(x.Failure.Full, "Traceback (most recent call last)") {
+		fmt.Fprintf(output, "See its values:   %s -e postmortem\n", x.FormatCommand("debug", run))
+	}
 }
 
 func writeCaveats(output io.Writer, caveats []string) {
