@@ -2,7 +2,6 @@ package edit
 
 import (
 	"maps"
-	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -58,18 +57,29 @@ type Process struct {
 	callTime int64
 	// appliedAccesses are those between ApplyNameChange and their Exit.
 	appliedAccesses []uint64
+	// examinedStems has the paths of noteExaminedFile without their extensions.
+	examinedStems map[string]bool
+	// copiedCaches has the caches of served modules that the process reads as data.
+	copiedCaches map[string]bool
+	// bytecodeDirectory is that of the last cache that was not found.
+	bytecodeDirectory string
 }
 
 // NewProcess returns the state of a script's first process.
 func (s *Sources) NewProcess(pid uint32, bootID string) *Process {
 	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, files: &scriptFiles{bootID: bootID}, recordedAnswers: map[query]Answer{},
-		links: map[string]string{}, uneditedPaths: map[string]bool{}, statuses: map[statusKey]recordedStatus{}}
+		links: map[string]string{}, uneditedPaths: map[string]bool{}, statuses: map[statusKey]recordedStatus{},
+		examinedStems: map[string]bool{}, copiedCaches: map[string]bool{}}
 }
 
 // Fork returns the state of a child.
 func (p *Process) Fork(pid uint32) *Process {
-	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, p.files, maps.Clone(p.recordedAnswers), maps.Clone(p.links), maps.Clone(p.uneditedPaths),
-		maps.Clone(p.statuses), p.callTime, nil}
+	child := *p
+	child.pid, child.appliedAccesses = pid, nil
+	child.added, child.recordedAnswers, child.links = maps.Clone(p.added), maps.Clone(p.recordedAnswers), maps.Clone(p.links)
+	child.uneditedPaths, child.statuses = maps.Clone(p.uneditedPaths), maps.Clone(p.statuses)
+	child.examinedStems, child.copiedCaches = maps.Clone(p.examinedStems), map[string]bool{}
+	return &child
 }
 
 // target is what a call operates on.
@@ -125,9 +135,9 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 		return Required
 	case p.isStaleBytecode(target.path) && isBytecodeCall(call):
 		return Replaced
-	case filepath.Base(target.path) == bytecodeDirectory && call.Call.GetEffects().Paths[0] == event.FileCreate:
+	case p.isBytecodeDirectory(target.path) && call.Call.GetEffects().Paths[0] == event.FileCreate:
 		return Optional
-	case (filepath.Base(target.path) == bytecodeDirectory || isTimeZoneFile(target.path)) && !isWritable(call, target) && isReadingCall(call):
+	case (p.isBytecodeDirectory(target.path) || isTimeZoneFile(target.path)) && !isWritable(call, target) && isReadingCall(call):
 		return Optional
 	case !isWritable(call, target) && p.isServed(target) && !isFailedStatusCall(call):
 		return classifyFileCall(call)
@@ -141,17 +151,6 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 func isReadingCall(call *event.Event) bool {
 	effects := call.Call.GetEffects()
 	return classifyFileCall(call) != Required || effects.Paths[0] == event.FileCheck || effects.Paths[0] == event.FileReadLink || effects.File == event.FileList
-}
-
-// isBytecodeCall reports whether Python makes such a call to read its cache, or to replace it by a temporary file.
-func isBytecodeCall(call *event.Event) bool {
-	for role, path := range call.Buffers.All() {
-		if role == event.RolePath && call.Call == unix.SYS_RENAME && filepath.Base(filepath.Dir(string(path))) != bytecodeDirectory {
-			return false
-		}
-	}
-	return isReadingCall(call) || call.Call == unix.SYS_WRITE || call.Call == unix.SYS_RENAME ||
-		call.Call == unix.SYS_UNLINK && filepath.Ext(string(call.Buffers.Find(event.RolePath))) != ".pyc"
 }
 
 func isLockCall(call *event.Event) bool {
@@ -185,6 +184,9 @@ func (p *Process) Emulate(call *event.Event, table *descriptor.Table, now Instan
 	}
 	if target.description.GetOutput() != descriptor.NoStream {
 		return p.emulateStreamCall(call, target, table)
+	}
+	if answer, isEmulated := p.emulateBytecodeCall(call, target); isEmulated {
+		return answer
 	}
 	if content, source := p.findServedSource(target); content != nil {
 		if call.Call == unix.SYS_READ || call.Call == unix.SYS_PREAD64 {

@@ -152,12 +152,3 @@ func (s *Sources) readFile(localPath string) []byte {
 	}))
 	return read.(func() []byte)() //nolint:forcetypeassert // the map holds nothing else
 }
-
-const bytecodeDirectory = "__pycache__"
-
-// isStaleBytecode reports whether path is Python's cache of an edited module.
-func (p *Process) isStaleBytecode(path string) bool {
-	directory, name := filepath.Split(path)
-	module, _, _ := strings.Cut(name, ".")
-	return filepath.Base(directory) == bytecodeDirectory && p.findFile(target{path: filepath.Join(directory, "..", module+".py")}).source != nil
-}

@@ -37,6 +37,7 @@ type recordedStatus struct {
 func (p *Process) RememberStatus(input *event.Event, table *descriptor.Table) {
 	if status, isValid := input.GetFileStatus(); isValid && IsStatusCall(input) {
 		key := statusKey{p.findTarget(input, table).path, input.Call == unix.SYS_STATX, status.Mode&unix.S_IFMT == unix.S_IFLNK}
+		p.noteExaminedFile(key.path)
 		p.statuses[key] = recordedStatus{status, bytes.Clone(input.Buffers.Find(event.RoleStruct))}
 	}
 }
