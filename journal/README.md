@@ -100,6 +100,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Finding the input that decides a failure](decisive-inputs.md)
 - [Stopping and going back](going-back.md)
 - [Stopping at lines and exceptions](line-stepping.md)
+- [Sources of modules, and added imports](module-sources.md)
 - [The editor adapter](editor-adapter.md)
 - [Checkpoints of daemons](checkpoints.md)
 - [The timeline](timeline.md)

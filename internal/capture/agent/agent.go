@@ -117,6 +117,7 @@ type Agent struct {
 	runs           map[string]*run
 	exits          *exitWatcher
 	contents       *contentCache
+	modules        moduleCache
 	blocks         blockCache
 	mappedFiles    map[mappedFileKey]*mappedFile
 	transcoder     segment.Transcoder

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"sync"
+	"time"
 
 	"reprise/internal/base/stall"
 )
@@ -14,6 +15,11 @@ type heldTask[Result any] struct {
 
 // startHeldTask runs read in a goroutine, and then drains p again.
 func startHeldTask[Result any](a *Agent, p *process, read func() Result) *heldTask[Result] {
+	return startHeldTaskWithin(a, p, mappedFileTimeout, read)
+}
+
+// startHeldTaskWithin is startHeldTask with another timeout.
+func startHeldTaskWithin[Result any](a *Agent, p *process, timeout time.Duration, read func() Result) *heldTask[Result] {
 	task, once := new(heldTask[Result]), new(sync.Once)
 	finishTask := func(result Result) {
 		once.Do(func() {
@@ -24,7 +30,7 @@ func startHeldTask[Result any](a *Agent, p *process, read func() Result) *heldTa
 		})
 	}
 	go func() {
-		timer := stall.NewTimer(mappedFileTimeout, func() { finishTask(*new(Result)) })
+		timer := stall.NewTimer(timeout, func() { finishTask(*new(Result)) })
 		timer.Reset()
 		defer timer.Stop()
 		finishTask(read())

@@ -42,7 +42,7 @@ func removeLostReferences(e event.Event, accessCount uint64, isLost map[event.Ha
 	for role, content := range e.Buffers.All() {
 		if role&event.RoleReference == 0 || !hasLostBlob(content, isLost) {
 			kept = kept.Append(role, content)
-		} else if role != event.RoleFileContent|event.RoleReference {
+		} else if role.IsPayloadReference() {
 			detail := fmt.Sprintf("the payload of %s was lost from the spool, or its file changed before it was saved", e.Call)
 			return replaceByGap(&e, accessCount, event.GapDataLoss, detail)
 		}

@@ -56,6 +56,10 @@ func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 	if e.Kind == event.KindEnd && !a.markOverwrittenCode(p, e) {
 		return false
 	}
+	moduleSource, isReady := a.findModuleSource(p, e)
+	if !isReady {
+		return false
+	}
 	_, _, hasFileRange := ring.CutFileRange(e)
 	if hasFileRange && !a.referenceFileRead(p) {
 		return false
@@ -70,6 +74,7 @@ func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 		detail := fmt.Sprintf("%s has %d bytes of buffers, and the limit is %d", e.Call, len(e.Buffers), maxEventSize)
 		*e = replaceByGap(e, p.getAccessCount(), event.GapUnsupportedCall, detail)
 	}
+	p.script.run.addModuleSource(e, moduleSource)
 	if isJavaCounterMapping(e) && e.Buffers.Find(event.RoleExactMapping) == nil {
 		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleExactMapping, nil)
 	}

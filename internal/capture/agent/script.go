@@ -56,6 +56,8 @@ type script struct {
 
 	// isPending says that its registration is not saved yet, so it may still move to other streams.
 	isPending bool
+	// hasModuleTimeout says that the lookup of a module's source has timed out, so that no other is tried.
+	hasModuleTimeout bool
 
 	run       *run
 	processes map[*ring.Process]*process
@@ -80,6 +82,7 @@ type process struct {
 	position    ring.Position         // after the last event that entered a batch
 	encoder     *segment.RangeEncoder // nil unless the run's open batch has a range of this process
 	code        codeTracker
+	modules     moduleTracker
 	checkpoint  checkpointState
 	mappedCode  []mappedCode
 	resumedCode []savedCode // mapped under an earlier agent

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -202,6 +203,7 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 			isCode = isCode && !isInstalledData(record.GetTarget())
 			payload, err = record.Access.ReadPayload(ctx)
 		}
+		err = errors.Join(err, c.addModuleSource(ctx, record))
 	}
 	if len(payload) == 0 || isCode && bytes.IndexByte(payload, 0) >= 0 { // a compiled program
 		return err

@@ -181,7 +181,9 @@ func (k *Kernel) ServeCall(ctx context.Context, call *event.Event) (Answer, erro
 	}
 	var resolved event.Buffers
 	for role, content := range answer.Buffers.All() {
-		if role&event.RoleReference != 0 {
+		if role&^event.RoleReference == event.RoleModuleSource {
+			continue
+		} else if role&event.RoleReference != 0 {
 			var err error
 			if content, err = k.resolver.ReadReference(ctx, content); err != nil {
 				return answer, err
