@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/model/event"
 )
 
@@ -29,6 +31,19 @@ func TestOnlyTheCompiledVersionOfAModuleIsSaved(t *testing.T) {
 		}
 		if actual := string(readModule("/", event.ListModulePaths(key.path)[0], key)); actual != testCase.expected {
 			t.Errorf("the source %q of %v was saved as %q, expected %q", testCase.content, testCase.modified, actual, testCase.expected)
+		}
+	}
+}
+
+func TestSourcesOfInstalledModulesAreNotLookedUp(t *testing.T) {
+	for directory, isExpected := range map[string]bool{
+		"/opt/net": true, "/usr/lib/python3.11": false, "/opt/venv/lib64/python3.9/site-packages/redis": false,
+	} {
+		var tracker moduleTracker
+		path := event.Buffers(nil).Append(event.RolePath, []byte(directory+"/__pycache__/a.cpython-311.pyc"))
+		tracker.applyEvent(&event.Event{Kind: event.KindEntry, Call: unix.SYS_OPENAT, Access: 1, Buffers: path})
+		if isTracked := tracker.opened.path != ""; isTracked != isExpected {
+			t.Errorf("a module in %s is tracked: %t, expected %t", directory, isTracked, isExpected)
 		}
 	}
 }
