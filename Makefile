@@ -60,6 +60,7 @@ test-short: build ## Run the quick tests, without the linters and the race detec
 
 test-packages:
 	@scripts/install-packages.sh $(LINT_PACKAGES) clang-format $$(sed 's/#.*//' scripts/packages.txt)
+	@command -v npm >/dev/null || scripts/install-packages.sh npm
 
 lint: lint-go lint-c lint-scripts ## Check the Go, C, Python and shell code
 
