@@ -66,8 +66,10 @@ type runRecord struct {
 	// NotKeptFor names the failed runs that this one overlapped, but that keep their limit of other runs.
 	NotKeptFor []string `json:"not_kept_for,omitempty"`
 	// HasRepetitions says that starts which repeat others may expire earlier than the run.
-	HasRepetitions  bool     `json:"has_repetitions"`
-	State           string   `json:"state"`
+	HasRepetitions bool   `json:"has_repetitions"`
+	State          string `json:"state"`
+	// Partial says that a group of stores has not answered. The run may then have more scripts, and Expires may be null or too early.
+	Partial         bool     `json:"partial,omitempty"`
 	Pinned          bool     `json:"pinned"`
 	Imported        bool     `json:"imported"`
 	Runs            []string `json:"runs"`
@@ -85,7 +87,7 @@ func writeRunRecords(output io.Writer, statuses []retention.Status) error {
 		status, record := &statuses[index], &records[index]
 		*record = runRecord{
 			Run: status.Name, StartTime: status.StartTime, Failed: status.IsFailed(), GapCount: status.GapCount, State: getRunState(status),
-			Pinned: status.IsPinned, Imported: status.IsImported, Runs: status.Runs,
+			Pinned: status.IsPinned, Partial: status.IsPartial, Imported: status.IsImported, Runs: status.Runs,
 			Hosts: append([]string{}, status.Hosts...), Labels: append([]string{}, status.Labels...),
 			KeptFor: append([]string{}, status.KeptFor...), NotKeptFor: status.NotKeptFor, HasRepetitions: status.HasRepetitions,
 			UnrecordedCount: status.UnrecordedCount,
@@ -147,6 +149,8 @@ func formatExpiry(status *retention.Status) string {
 		return "never (pinned)"
 	case status.IsAlias:
 		return "with its runs"
+	case status.IsPartial && !status.IsFailed():
+		return "unknown"
 	case len(status.KeptFor) > 0:
 		return "with " + formatNames(status.KeptFor) + note
 	case status.ExpiryTime.IsZero() && status.HasRepeatedScript:

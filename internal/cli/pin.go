@@ -26,7 +26,7 @@ func newPinCommand() *cobra.Command {
 func applyToEachRun(change func(catalog *recording.Catalog, ctx context.Context, name string) error, command *cobra.Command) *cobra.Command {
 	isJSON := addJSONFlag(command)
 	command.GroupID, command.Args = groupOperate, cobra.MinimumNArgs(1)
-	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) error {
+	command.RunE = runWithAllGroups(func(ctx context.Context, catalog *recording.Catalog, arguments []string) error {
 		var failures []error
 		for _, name := range arguments {
 			err := change(catalog, ctx, name)

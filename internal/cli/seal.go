@@ -35,7 +35,7 @@ that has a gap in place of what a faulty or compromised one saved.
 	}
 	filterFlags, isJSON := addRunFilterFlags(command), addJSONFlag(command)
 	excludedAgents := command.Flags().StringArray("exclude-agent", nil, "omit the streams of the certificate `NAME`; may be repeated")
-	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) error {
+	command.RunE = runWithAllGroups(func(ctx context.Context, catalog *recording.Catalog, arguments []string) error {
 		filter, err := filterFlags.parseFilter(ctx)
 		if err != nil {
 			return err

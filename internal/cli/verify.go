@@ -25,7 +25,7 @@ stores have lost a part of the run.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	isJSON := addJSONFlag(command)
-	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) error {
+	command.RunE = runWithAllGroups(func(ctx context.Context, catalog *recording.Catalog, arguments []string) error {
 		summary, reports, err := catalog.VerifyRecording(ctx, arguments[0])
 		if err != nil {
 			return err

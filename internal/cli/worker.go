@@ -69,7 +69,7 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 	}
 	defer stores.Close()
 	catalog := recording.NewCatalog(recording.Options{
-		Client: stores, CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize),
+		Client: stores.AllowAbsentGroups(), CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize),
 		Notify: func(message string) { running.Logger.Info(message) },
 	})
 	server := worker.Server{

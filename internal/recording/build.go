@@ -32,6 +32,8 @@ type runState struct {
 	name string
 	// isVerified says that no saved segment can be missing from the scans.
 	isVerified bool
+	// absence, unless it is empty, names the groups because of which isVerified is false.
+	absence string
 	// loss, unless it is empty, describes saved segments that no store has any longer.
 	loss string
 }
@@ -47,7 +49,11 @@ func buildManifest(set *scanSet) *Manifest {
 	for _, run := range set.runs {
 		manifest.Runs = append(manifest.Runs, run.name)
 		if !run.isVerified {
-			trees = append(trees, newMissingScripts(run.name, event.GapUnverified, "too few caught-up stores answered to exclude further scripts or events"))
+			detail := "too few caught-up stores answered to exclude further scripts or events"
+			if run.absence != "" {
+				detail = "the run may have further scripts, since " + run.absence
+			}
+			trees = append(trees, newMissingScripts(run.name, event.GapUnverified, detail))
 		}
 		if run.loss != "" {
 			trees = append(trees, newMissingScripts(run.name, event.GapDataLoss, run.loss))
@@ -111,6 +117,7 @@ func collectTrees(set *scanSet) []*processTree {
 				// The name remains only if the registration has been lost.
 				script := event.Script{ID: id, Run: scan.Stream.Run, Name: "unregistered", BootID: scan.Stream.BootID}
 				trees[id] = &processTree{script: script, agents: map[string]bool{}, nodes: map[uint32]*processNode{}, tailGap: set.getTailGap(scan.Stream.Run)}
+				trees[id].isUnverified = trees[id].tailGap.Kind == event.GapUnverified
 			}
 			trees[id].agents[storerpc.GetOwner(scan.Stream.Name)] = true
 			liveTime, isLive := liveTimes[id]
@@ -154,6 +161,8 @@ func newStillRunningGap(lastTime int64) event.Gap {
 func (s *scanSet) getTailGap(run string) event.Gap {
 	index, _ := slices.BinarySearchFunc(s.runs, run, func(state runState, name string) int { return strings.Compare(state.name, name) })
 	switch state := s.runs[index]; {
+	case state.absence != "":
+		return event.Gap{Kind: event.GapUnverified, Detail: state.absence}
 	case !state.isVerified:
 		return event.Gap{Kind: event.GapUnverified, Detail: "a store that did not answer may have more events"}
 	case state.loss != "":

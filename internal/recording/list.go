@@ -36,6 +36,8 @@ type RunStatus struct {
 	IsPinned bool
 	// MarkTimes is the result of GetMarkTimes, for a caller that has asked for it.
 	MarkTimes
+	// IsPartial says that a group which may have more of the run has not answered.
+	IsPartial bool `json:"-"`
 	// IsImported says that the recording is in the import directory, not in the stores.
 	IsImported bool
 	// IsAlias says that the name stands for a combination of the runs in Summary.Runs.
@@ -144,7 +146,7 @@ func (c *Catalog) listResult(ctx context.Context, result SearchResult, filter *F
 func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filter *Filter) (_ []RunStatus, isComplete bool, _ error) {
 	var statuses []RunStatus
 	var hasSaveFailed, hasOmission atomic.Bool
-	warnOnce := sync.OnceFunc(func() { c.notify("too few stores are up and caught up: the listing may lack runs and events") })
+	warnOnce := sync.OnceFunc(func() { c.notify("%s", c.describeUnverifiedListing()) })
 	err := c.scanResult(ctx, result, ListedPrefixes, func(runs []*quorum.Run, isVerified bool) {
 		if !isVerified {
 			hasOmission.Store(true)
@@ -192,6 +194,7 @@ func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFail
 		return RunStatus{}, nil
 	}
 	status := DescribeRun(run)
+	status.IsPartial = len(run.AbsentGroups) > 0
 	if len(status.Holds) > 0 && !c.areHoldsConfirmed(ctx, run) {
 		status.Holds = nil
 	}
@@ -298,7 +301,8 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return nil, err
 	}
-	manifest := sealer.buildManifest(isAlwaysLive)
+	// The end of a script may be in an absent group.
+	manifest := sealer.buildManifest(func(*Stream) bool { return len(run.AbsentGroups) == 0 })
 	hasOpenProcess := manifest.countGaps(event.GapStillRunning) > 0
 	switch {
 	case hasSaveFailed.Load() || !run.IsVerified:

@@ -48,18 +48,18 @@ func sortUnique[T any](values []T, getKey func(T) uint64) []T {
 
 // eventMerger covers the event indexes of one process, each once, with spans and gaps.
 type eventMerger struct {
-	process    *ProcessEntry
-	position   position
-	lossDetail string
-	gapEvents  []segment.Gap // those that the position has not passed
+	process   *ProcessEntry
+	position  position
+	missing   event.Gap     // stands for events that no stream has
+	gapEvents []segment.Gap // those that the position has not passed
 }
 
 // mergeEvents sets the spans, gaps and counts of process. A process without an end gets
 // tailGap, unless an agent has recorded why the tail is missing.
-func mergeEvents(process *ProcessEntry, scan *processScan, tailGap event.Gap) {
-	merger := eventMerger{process: process, gapEvents: scan.GapEvents, lossDetail: lostEventsDetail}
-	if tailGap.Kind == event.GapUnverified {
-		merger.lossDetail = "no store that answered has these events"
+func mergeEvents(process *ProcessEntry, scan *processScan, tailGap event.Gap, isUnverified bool) {
+	merger := eventMerger{process: process, gapEvents: scan.GapEvents, missing: event.Gap{Kind: event.GapDataLoss, Detail: lostEventsDetail}}
+	if isUnverified {
+		merger.missing = event.Gap{Kind: event.GapUnverified, Detail: "no store that answered has these events"}
 	}
 	for _, candidate := range scan.Extents {
 		if candidate.Next.Index > merger.position.Index {
@@ -120,7 +120,7 @@ func (m *eventMerger) addGapsUntil(target position) {
 }
 
 func (m *eventMerger) addDataLoss(end position) {
-	m.addGap(event.Gap{Kind: event.GapDataLoss, Detail: m.lossDetail}, end)
+	m.addGap(m.missing, end)
 }
 
 // addGap covers the indexes before end with gap, whose extent it sets.

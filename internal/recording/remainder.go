@@ -73,7 +73,8 @@ func (c *Catalog) checkUnpinned(ctx context.Context, runName string, force bool)
 // endedNames is the result of listLatestScripts.
 func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (names, endedNames []string, err error) {
 	if !run.IsVerified {
-		return nil, nil, fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", run.Name, quorum.ErrNoQuorum)
+		return nil, nil, fmt.Errorf("list run %q: %w: %s", run.Name, quorum.ErrNoQuorum,
+			cmp.Or(describeAbsence(run), "two caught-up stores or all three must answer"))
 	}
 	if status := DescribeRun(run); status.IsSealed && status.GapCount == 0 {
 		if manifest, err := c.loadCurrentManifest(ctx, run, &status); err == nil { // a lost one must not prevent the removal

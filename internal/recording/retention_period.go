@@ -22,7 +22,9 @@ func (c *Catalog) FetchRetention(ctx context.Context) time.Duration {
 	periods := make([]time.Duration, len(groups))
 	var requests sync.WaitGroup
 	for index, group := range groups {
-		requests.Go(func() { periods[index] = fetchGroupRetention(ctx, client, group, local) })
+		if periods[index] = local; !slices.Contains(client.GetAbsentGroups(), group.Name) {
+			requests.Go(func() { periods[index] = fetchGroupRetention(ctx, client, group, local) })
+		}
 	}
 	requests.Wait()
 	return slices.Min(periods)

@@ -214,7 +214,7 @@ func (s *sealer) buildManifest(isLive func(*Stream) bool) *Manifest {
 	set := scanSet{isLive: isLive}
 	for index, scanner := range s.scanners {
 		set.scans = append(set.scans, scanner.listScans()...)
-		state := runState{name: scanner.run.Name, isVerified: scanner.run.IsVerified, loss: s.exclusions[index]}
+		state := runState{name: scanner.run.Name, isVerified: scanner.run.IsVerified, absence: describeAbsence(scanner.run), loss: s.exclusions[index]}
 		if scanner.loss.affectsRun() {
 			state.loss = storeLossDetail
 		}
@@ -235,6 +235,11 @@ func (s *sealer) saveManifest(ctx context.Context, manifest *Manifest) (*sealedM
 	s.catalog.cache.AddBlob(sealed.id, sealed.encoded) // saves the next command a fetch
 	if err = s.repairErr; manifest.countGaps(event.GapUnverified) > 0 {
 		err = errors.New("too few of them are up and caught up, so it has an unverified gap")
+		for _, scanner := range s.scanners {
+			if absence := describeAbsence(scanner.run); absence != "" {
+				err = errors.New(absence + ", so it has an unverified gap")
+			}
+		}
 	}
 	if err == nil {
 		err = forEach(ctx, len(s.scanners), func(ctx context.Context, index int) error { return s.scanners[index].saveLossRecord(ctx) })

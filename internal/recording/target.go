@@ -143,7 +143,7 @@ func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error
 		}
 	}
 	if !run.IsVerified {
-		return nil, fmt.Errorf("run %q is not on the stores that answered, but too few of them are up and caught up to be sure that it does not exist", name)
+		return nil, newUnverifiedRunError(run)
 	}
 	return nil, fmt.Errorf("%w is named %q; 'reprise ls' lists the runs", ErrNotFound, name)
 }

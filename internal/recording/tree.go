@@ -47,6 +47,8 @@ type processTree struct {
 	wholeGap *event.Gap
 	// tailGap is the gap of each process that has no end.
 	tailGap event.Gap
+	// isUnverified says that a store which did not answer may have the events that no stream has.
+	isUnverified bool
 }
 
 func (t *processTree) getNode(number uint32) *processNode {
@@ -135,7 +137,7 @@ func (t *processTree) appendSubtree(processes []ProcessEntry, node *processNode,
 	if node.isLost {
 		tailGap = event.Gap{Kind: event.GapOverflow, Detail: "the process ran unrecorded because the ring was full"}
 	}
-	mergeEvents(&process, &node.processScan, tailGap)
+	mergeEvents(&process, &node.processScan, tailGap, t.isUnverified)
 	if process.WaitStatus == event.UnknownStatus {
 		process.WaitStatus = observedStatus
 	}

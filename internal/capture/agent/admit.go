@@ -67,10 +67,10 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		a.logIfFailed("cannot remove a ring", s.remove())
 		return err
 	}
-	if err = a.waitForRegistration(ctx, s.run.admissions, saved); err == nil && s.run.wasReset.Load() {
+	if err = a.waitForRegistration(ctx, saved); err == nil && s.run.wasReset.Load() {
 		// The registration has shown that the run was removed. The rest of its earlier scripts can go only if s has other streams.
 		if err = errStopping; a.runTask(func() { saved = a.moveScript(s) }) {
-			err = a.waitForRegistration(ctx, s.run.admissions, saved)
+			err = a.waitForRegistration(ctx, saved)
 		}
 	}
 	if err == nil {
@@ -114,14 +114,13 @@ func (a *Agent) refuseAbandonedScript(description event.Script) {
 
 // waitForRegistration waits until ctx ends while the stores answer, since a busy host should still
 // be recorded. While they do not, it gives up after a fraction of the timeout.
-func (a *Agent) waitForRegistration(ctx context.Context, admissions *stream, saved <-chan struct{}) error {
+func (a *Agent) waitForRegistration(ctx context.Context, saved <-chan struct{}) error {
 	const checkCount = 10
 	for checks := time.Tick(max(a.options.AdmissionTimeout/checkCount, time.Millisecond)); ; {
 		select {
 		case <-saved:
 			return nil
 		case <-checks:
-			admissions.wake() // it may need another group by now
 			if err := a.clocks.checkQuorum(a.options.Stores.ListStoresForNewData()); err != nil && !isClosed(saved) {
 				return err
 			}

@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,7 +21,7 @@ import (
 // newUploadingAgent returns an agent that can only save streams, until ctx ends.
 func newUploadingAgent(ctx context.Context, t *testing.T, cluster *storetest.Cluster) *Agent {
 	a := &Agent{runs: map[string]*run{}, metrics: newMetrics(nil, 0), tasks: make(chan func(), 1024)}
-	a.uploader = &uploader{ctx: ctx, stores: cluster.NewClient(pki.RoleAgent), logger: slog.Default(), metrics: a.metrics,
+	a.uploader = &uploader{ctx: ctx, stores: cluster.NewClient(pki.RoleAgent), logger: slog.Default(), metrics: a.metrics, encoderSlots: make(chan struct{}, 1),
 		spool: &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: a.metrics}}
 	t.Cleanup(a.uploader.goroutines.Wait)
 	return a
@@ -114,7 +116,7 @@ func TestScriptsAreAdmittedWhileOneOfTwoGroupsIsDown(t *testing.T) {
 	for _, prefix := range []string{"open", "new"} {
 		for index := range runCount {
 			r := a.getRun(fmt.Sprint(prefix, index))
-			if err := a.waitForRegistration(ctx, r.admissions, addSegment(r.admissions)); err != nil {
+			if err := a.waitForRegistration(ctx, addSegment(r.admissions)); err != nil {
 				t.Fatalf("the script of run %s is refused: %v", r.name, err)
 			}
 			if prefix == "new" {
@@ -123,4 +125,35 @@ func TestScriptsAreAdmittedWhileOneOfTwoGroupsIsDown(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEventsMoveToAnotherGroupWhileTheirsIsFrozen(t *testing.T) {
+	const runCount = 32
+	cluster := storetest.StartGroups(t, 2, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	a := newUploadingAgent(ctx, t, cluster)
+	saveSegments := func(afterAdding func()) {
+		var confirmations []<-chan struct{}
+		for index := range runCount {
+			events, content := a.getRun(fmt.Sprint("run", index)).events, []byte(rand.Text())
+			a.runs[events.run].scripts[nil] = true // keeps the run open
+			events.addUpload(&upload{segments: [][]byte{{1}}, blobs: []*blob{{hash: sha256.Sum256(content), content: content}}})
+			confirmations = append(confirmations, events.notifyWhenSaved())
+		}
+		afterAdding()
+		for _, saved := range confirmations {
+			testcluster.WaitUntil(t, "the events are saved", func() bool { return isClosed(saved) })
+		}
+	}
+	saveSegments(func() {})
+	for index := range quorum.GroupSize {
+		cluster.FreezeStore(quorum.GroupSize + index)
+		defer cluster.ResumeStore(quorum.GroupSize + index)
+	}
+	saveSegments(func() {
+		for _, store := range cluster.Groups[1].Stores {
+			a.uploader.stores.SetStoreDown(store.Name, true)
+		}
+	})
 }

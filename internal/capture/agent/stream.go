@@ -142,8 +142,14 @@ func (s *stream) serve(ctx context.Context) {
 	defer func() { s.writer.Close() }()
 	defer s.releaseChain()
 	spoolTimer, spoolTime := time.NewTimer(0), time.Time{}
+	failoverTicks := time.Tick(quorum.FailoverCheckInterval)
 	for {
+		var failoverChecks <-chan time.Time
+		if len(s.queue) != 0 {
+			failoverChecks = failoverTicks
+		}
 		select {
+		case <-failoverChecks:
 		case <-ctx.Done():
 			if s.spooling != nil { // the file is removed if its uploads have been saved meanwhile
 				s.finishSpooling(<-s.spoolResults)
@@ -329,7 +335,8 @@ func (s *stream) removeSaved(ctx context.Context) {
 	switch {
 	case err != nil:
 		s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
-	case s.isAdmissions && s.writer.NeedsFailover(): // events can wait in the spool, but a new script cannot
+	case !isRefusalStream(s.name) && s.writer.NeedsFailover(): // the name of a refusal's stream cannot change
+		s.logger.Warn("a group of stores is down; continuing in a new stream in another", "run", s.run)
 		s.writer.Close()
 	default:
 		return

@@ -55,7 +55,7 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 		return nil, err
 	}
 	current := newListing(ctx, catalog, all)
-	if slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return current.isExpirable(&status) }) {
+	if slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return current.isExpirable(&status) && !status.IsPartial }) {
 		current.findRelations(ctx, listed, &search)
 	}
 	statuses := make([]Status, len(listed))
@@ -167,6 +167,10 @@ func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Sta
 		}
 		return status
 	}
+	if run.IsPartial { // a failure that keeps it may be in the absent group
+		status.ExpiryTime = run.EndTime.Add(l.retention)
+		return status
+	}
 	for _, hold := range l.confirmHolds(ctx, run) {
 		status.KeptFor = append(status.KeptFor, hold.GetOwnerName())
 	}
@@ -185,7 +189,7 @@ func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Sta
 // isRevived reports whether all starts of a lost run expire (revived_starts.go). It returns false after an error.
 func (l *listing) isRevived(ctx context.Context, status *recording.RunStatus) bool {
 	client := l.catalog.GetOptions().Client
-	if l.retention == 0 || status.IsAlias || status.IsImported || status.IsPinned || !status.HasLostHost && !status.HasLostData || len(client.GetGroups()) == 1 {
+	if l.retention == 0 || status.IsAlias || status.IsImported || status.IsPinned || status.IsPartial || !status.HasLostHost && !status.HasLostData || len(client.GetGroups()) == 1 {
 		return false
 	}
 	run, err := client.GetRun(ctx, status.Name)

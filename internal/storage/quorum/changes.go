@@ -125,13 +125,14 @@ func (c *Client) readFeed(ctx context.Context, member *member, cursor storerpc.C
 // ScanNamedRuns is ScanRuns for the runs with the given sorted names. A run without any object is empty.
 func (c *Client) ScanNamedRuns(ctx context.Context, names, recordPrefixes []string, visit func(runs []*Run, isVerified bool)) error {
 	for names := range slices.Chunk(names, namedRunCount) {
-		batch, err := c.listRuns(ctx, listRequest{Request: storerpc.Request{Prefixes: recordPrefixes}, names: names})
+		request := listRequest{Request: storerpc.Request{Prefixes: recordPrefixes}, names: names, allowsAbsentGroups: c.allowsAbsentGroups}
+		batch, err := c.listRuns(ctx, request)
 		if err != nil {
 			return err
 		}
 		runs := make([]*Run, len(names))
 		for index, name := range names {
-			if runs[index] = (&Run{Name: name, IsVerified: batch.isAnswered}); len(batch.runs) > 0 && batch.runs[0].Name == name {
+			if runs[index] = (&Run{Name: name, IsVerified: batch.isAnswered, AbsentGroups: batch.absentGroups}); len(batch.runs) > 0 && batch.runs[0].Name == name {
 				runs[index], batch.runs = batch.runs[0], batch.runs[1:]
 			}
 		}

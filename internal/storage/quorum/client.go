@@ -91,6 +91,8 @@ type Client struct {
 	ownerPrefix    string          // of the names of streams and links
 	isQuorum       func(first, second storerpc.View) bool
 	onlyStore      *member // restricts reads and listings, if not nil
+	// allowsAbsentGroups is set by AllowAbsentGroups.
+	allowsAbsentGroups bool
 	// retainedBytes counts saved segments that writers keep for a lagging store.
 	retainedBytes *atomic.Int64
 }

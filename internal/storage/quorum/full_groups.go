@@ -27,7 +27,7 @@ func (g *group) isFull() bool {
 	return fullCount >= 2
 }
 
-// isDown reports whether SetStoreDown holds for two stores.
+// isDown reports whether SetStoreDown holds for two stores, or a listing has found the group absent.
 func (g *group) isDown() bool {
 	downCount := 0
 	for _, member := range g.members {
@@ -35,7 +35,7 @@ func (g *group) isDown() bool {
 			downCount++
 		}
 	}
-	return downCount >= 2
+	return downCount >= 2 || g.absenceTime.Load() != nil
 }
 
 // SetStoreDown says whether a store of GetStoreNames has failed its latest probe. The caller must go on probing it.
@@ -50,7 +50,7 @@ func (w *StreamWriter) NeedsFailover() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	isWaiting := !w.needsRoomCheck && w.window.saved.Length < w.window.getEnd().Length
-	return isWaiting && w.group.isDown() && !slices.Contains(w.client.listGroupsWithRoom(), w.group)
+	return isWaiting && w.client.isAbandoned(w.group)
 }
 
 // AreAllGroupsFull reports whether two stores of each group refused new data in their latest answer to GetStatus. A store that failed to answer is not full.
@@ -152,7 +152,7 @@ func (c *Client) probeRoom(ctx context.Context, g *group, timeout time.Duration)
 	}
 }
 
-// putInGroupWithRoom is putObject in the first group that does not refuse the object as full.
+// putInGroupWithRoom is putObject in the first group that does not refuse the object as full, and does not go down.
 func (c *Client) putInGroupWithRoom(ctx context.Context, key object.Key, write writeFunc) error {
 	for groups := slices.Clone(c.listGroupsWithRoom()); ; {
 		selected := selectGroupAmong(groups, key)
@@ -162,10 +162,38 @@ func (c *Client) putInGroupWithRoom(ctx context.Context, key object.Key, write w
 		c.probeRoom(ctx, selected, c.timeout/10)
 		isAvoided := isDerivedData(key) && !selected.hasRoomForDerived() && slices.ContainsFunc(groups, (*group).hasRoomForDerived)
 		if !selected.isFull() && !isAvoided {
-			if err := c.putObject(ctx, selected, key, write); !errors.Is(err, storerpc.CodeFull) {
+			if err := c.putUnlessDown(ctx, selected, key, write); !errors.Is(err, storerpc.CodeFull) && !errors.Is(err, errGroupDown) {
 				return err
 			}
 		}
 		groups = slices.DeleteFunc(groups, func(other *group) bool { return other == selected })
 	}
+}
+
+// FailoverCheckInterval is how often a write that waits checks whether its group has gone down.
+const FailoverCheckInterval = 100 * time.Millisecond
+
+var errGroupDown = errors.New("the group is down")
+
+// isAbandoned reports whether g is down, while new data can go to another group.
+func (c *Client) isAbandoned(g *group) bool {
+	return g.isDown() && !slices.Contains(c.listGroupsWithRoom(), g)
+}
+
+// putUnlessDown is putObject, but fails with errGroupDown as soon as isAbandoned holds.
+func (c *Client) putUnlessDown(ctx context.Context, g *group, key object.Key, write writeFunc) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for retry.SleepFor(ctx, FailoverCheckInterval) == nil {
+			if c.isAbandoned(g) {
+				cancel(errGroupDown)
+			}
+		}
+	}()
+	err := c.putObject(ctx, g, key, write)
+	if err != nil && errors.Is(context.Cause(ctx), errGroupDown) {
+		return errGroupDown
+	}
+	return err
 }

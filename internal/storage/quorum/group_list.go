@@ -9,8 +9,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/storage/storerpc"
@@ -28,16 +30,25 @@ func newStatusRequest() listRequest {
 	return listRequest{Request: storerpc.Request{Method: storerpc.MethodGetStatus}}
 }
 
-// listGroups sends request to every group, also to those that only the answers name. It fails if one does not answer.
+// listGroups sends request to every group, also to those that only the answers name. It fails if one does not answer,
+// unless request.allowsAbsentGroups is set and another does. The answer of that group then has no listings.
 func (c *Client) listGroups(ctx context.Context, request listRequest) (answers []groupAnswer, err error) {
 	var listings []listing
+	answered := make(chan struct{})
+	noteAnswer := sync.OnceFunc(func() { close(answered) })
 	for groups := c.getGroups(); len(answers) < len(groups); groups = c.addReportedGroups(groups, listings) {
 		pending := groups[len(answers):]
 		added, failures := make([]groupAnswer, len(pending)), make([]error, len(pending))
 		_ = parallel.RunWithLimit(context.Background(), len(pending), len(pending), func(_ context.Context, index int) error {
 			answer := &added[index]
 			answer.group = pending[index]
-			if answer.listings, answer.isVerified, failures[index] = c.listGroup(ctx, answer.group, request); failures[index] == nil {
+			if request.allowsAbsentGroups && len(groups) > 1 {
+				answer.listings, answer.isVerified, failures[index] = c.listUnlessSilent(ctx, answer.group, request, answered)
+			} else {
+				answer.listings, answer.isVerified, failures[index] = c.listGroup(ctx, answer.group, request)
+			}
+			if failures[index] == nil {
+				noteAnswer()
 				c.groupSet.markExisting(answer.group)
 			} else if len(groups) > 1 {
 				failures[index] = fmt.Errorf("%s may hold data and does not answer: %w", c.describeGroup(answer.group, listings), failures[index])
@@ -47,7 +58,8 @@ func (c *Client) listGroups(ctx context.Context, request listRequest) (answers [
 		for _, answer := range added {
 			answers, listings = append(answers, answer), append(listings, answer.listings...)
 		}
-		if err := joinErrors(failures); err != nil {
+		err := joinErrors(failures)
+		if err != nil && (!request.allowsAbsentGroups || len(listings) == 0 || errors.Is(err, ErrDenied) || ctx.Err() != nil) {
 			c.addReportedGroups(groups, listings)
 			return nil, err
 		}

@@ -44,8 +44,9 @@ var missingGroup = newSimulatedGroup(simulatedGroupCount)
 
 type groupSimulation struct {
 	*simulation
-	mode     secondGroupMode
-	isHealed atomic.Bool // the faults have ended, and two stores of the last group have moved
+	partialCount *atomic.Int64 // see runGroupSchedule
+	mode         secondGroupMode
+	isHealed     atomic.Bool // the faults have ended, and two stores of the last group have moved
 	// These three have an element for each group. See simulation.lossyStore.
 	startedGroups [simulatedGroupCount]atomic.Bool
 	lossyStores   [simulatedGroupCount]*simulatedStore
@@ -230,12 +231,15 @@ func (s *groupSimulation) runPhase(areFaultsEnabled bool) error {
 }
 
 // runGroupSchedule returns the first broken promise. It must run in a bubble.
-func runGroupSchedule(seed int) (err error) {
+// If partialCount is not nil, the clients allow absent groups, and it counts the runs that they list without one.
+func runGroupSchedule(seed int, partialCount *atomic.Int64) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	random := rand.New(rand.NewPCG(uint64(seed), 1))
 	s := &groupSimulation{
 		simulation: &simulation{ctx: ctx, random: random, rates: map[string]float64{}, failureProbability: []float64{0, 0.005, 0.03}[random.IntN(3)]},
 		mode:       []secondGroupMode{secondGroupJoins, secondGroupJoins, secondGroupLacksFirst, secondGroupIsOld}[seed%4],
+
+		partialCount: partialCount,
 	}
 	for index := range simulatedGroupCount {
 		for _, endpoint := range newSimulatedGroup(index).Stores {
@@ -298,7 +302,7 @@ func TestGroupSimulation(t *testing.T) {
 				if *simulationSeed >= 0 {
 					seed = *simulationSeed
 				}
-				synctest.Test(workerTest, func(t *testing.T) { requireSuccess(t, runGroupSchedule(seed)) })
+				synctest.Test(workerTest, func(t *testing.T) { requireSuccess(t, runGroupSchedule(seed, nil)) })
 			}
 		})
 	}

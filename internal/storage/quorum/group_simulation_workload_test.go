@@ -65,7 +65,11 @@ func (a groupActor) newActor(mayBeOld bool) actor {
 	// Nothing can tell the stores of a group, whose files all lack the others, that an old client knows more.
 	isOldClient := mayBeOld && a.mode != secondGroupLacksFirst && a.random.IntN(3) == 0
 	dialer := a.newDialer(pki.Principal{Name: a.name, Role: pki.RoleAdmin})
-	return actor{simulation: a.simulation, random: a.random, client: a.newGroupClient(a.drawFile(a.random, 0), dialer, isOldClient)}
+	client := a.newGroupClient(a.drawFile(a.random, 0), dialer, isOldClient)
+	if a.partialCount != nil {
+		client = client.AllowAbsentGroups()
+	}
+	return actor{simulation: a.simulation, random: a.random, client: client}
 }
 
 func (a groupActor) retryWithNewFile(mayBeOld bool, operation func(*quorum.Client) error, finalErrors ...error) bool {
@@ -187,7 +191,7 @@ func (a groupActor) expireRuns() {
 	for ; a.ctx.Err() == nil && !a.isHealed.Load(); time.Sleep(500 * time.Millisecond) {
 		promised, client := a.getPromises(), a.newActor(false).client
 		runs, isVerified, err := client.ListRuns(a.ctx)
-		if err != nil || !isVerified {
+		if a.checkPartialListing(client, runs, isVerified); err != nil || !isVerified {
 			continue
 		}
 		if err := checkGroupListing(runs, promised, a.getPromises()); err != nil {

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -29,6 +31,8 @@ type groupSet struct {
 	writable atomic.Pointer[[]*group]
 	// formerNames is the result of GetFormerGroupNames, or nil.
 	formerNames atomic.Pointer[[]string]
+	// absentNames is the result of GetAbsentGroups, or nil.
+	absentNames atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	// all also has the groups that only a store's file names. Such a group may be a mistake in that
@@ -49,6 +53,9 @@ type group struct {
 	definition   atomic.Pointer[Group] // its Stores are in the order of members
 	probeMutex   sync.Mutex            // lets concurrent writes share one probeRoom
 	probeEndTime time.Time             // protected by probeMutex
+	// absenceTime is when a listing or probeGroup last found the group absent, or nil if it has answered since.
+	absenceTime atomic.Pointer[time.Time]
+	probes      singleflight.Group // of probeGroup
 }
 
 func (g *group) getPreference(key object.Key) *atomic.Int32 {
@@ -250,8 +257,18 @@ func (c *Client) findMember(name string) (*member, error) {
 	return nil, fmt.Errorf("unknown store %q, expected one of %q", name, c.GetStoreNames())
 }
 
-// listGroupsFrom returns all groups, starting with first.
-func (c *Client) listGroupsFrom(first *group) []*group { return rotateGroups(c.getGroups(), first) }
+// listGroupsFrom returns all groups, starting with first, but those that are down last.
+func (c *Client) listGroupsFrom(first *group) []*group {
+	var up, down []*group
+	for _, group := range rotateGroups(c.getGroups(), first) {
+		if group.isDown() {
+			down = append(down, group)
+		} else {
+			up = append(up, group)
+		}
+	}
+	return append(up, down...)
+}
 
 func rotateGroups(groups []*group, first *group) []*group {
 	index := max(slices.Index(groups, first), 0)

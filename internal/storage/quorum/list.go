@@ -47,6 +47,8 @@ type Run struct {
 	// IsVerified is set if the snapshot provably includes everything that was
 	// saved before it was requested, in any group.
 	IsVerified bool
+	// AbsentGroups are the sorted names of the groups that the snapshot omits. See AllowAbsentGroups.
+	AbsentGroups []string
 
 	objects []Object // of every kind, in every generation
 }
@@ -56,19 +58,20 @@ func (r *Run) IsEmpty() bool { return len(r.Streams)+len(r.Records)+len(r.Derive
 
 // GetRun lists one run, with the data of all its records. An unknown run is empty, not an error.
 func (c *Client) GetRun(ctx context.Context, name string) (*Run, error) {
-	return c.getRun(ctx, name, "")
+	return c.getRun(ctx, name, c.allowsAbsentGroups, "")
 }
 
-func (c *Client) getRun(ctx context.Context, name string, recordPrefixes ...string) (*Run, error) {
+func (c *Client) getRun(ctx context.Context, name string, allowsAbsentGroups bool, recordPrefixes ...string) (*Run, error) {
 	if name == "" || len(name) > object.MaxNameSize {
 		return nil, fmt.Errorf("run name has %d bytes, expected 1 to %d", len(name), object.MaxNameSize)
 	}
-	batch, err := c.listRuns(ctx, listRequest{Request: storerpc.Request{Run: name, Prefixes: recordPrefixes}})
+	request := listRequest{Request: storerpc.Request{Run: name, Prefixes: recordPrefixes}, allowsAbsentGroups: allowsAbsentGroups}
+	batch, err := c.listRuns(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	if len(batch.runs) == 0 {
-		return &Run{Name: name, IsVerified: batch.isVerified}, nil
+		return &Run{Name: name, IsVerified: batch.isVerified, AbsentGroups: batch.absentGroups}, nil
 	}
 	return batch.runs[0], nil
 }
@@ -76,7 +79,8 @@ func (c *Client) getRun(ctx context.Context, name string, recordPrefixes ...stri
 // ScanRuns visits all runs, also empty ones that have some object, in batches of a few thousand and sorted by name, with the data of
 // the records whose names start with one of recordPrefixes. isVerified also says that a batch lacks no run.
 func (c *Client) ScanRuns(ctx context.Context, recordPrefixes []string, visit func(runs []*Run, isVerified bool)) error {
-	for request := (listRequest{Request: storerpc.Request{Prefixes: recordPrefixes}, isPartial: true}); ; {
+	request := listRequest{Request: storerpc.Request{Prefixes: recordPrefixes}, isPartial: true, allowsAbsentGroups: c.allowsAbsentGroups}
+	for {
 		batch, err := c.listRuns(ctx, request)
 		if err != nil {
 			return err
@@ -85,7 +89,7 @@ func (c *Client) ScanRuns(ctx context.Context, recordPrefixes []string, visit fu
 			return nil
 		}
 		// A batch that is not verified may have waited for a frozen store, so the next is the last.
-		request.Key, request.isPartial = object.Key{Run: batch.nextRun}, batch.isVerified
+		request.Key, request.isPartial = object.Key{Run: batch.nextRun}, batch.isVerified || len(batch.absentGroups) > 0
 	}
 }
 
@@ -136,6 +140,7 @@ type listBatch struct {
 	// isAnswered says that enough stores have answered, and isVerified also that they dispute no removal.
 	isAnswered, isVerified bool
 	nextRun                string // the first name that it does not cover, or ""
+	absentGroups           []string
 }
 
 // listRequest is a MethodList, which ends after about one page if isPartial is set.
@@ -143,6 +148,8 @@ type listRequest struct {
 	storerpc.Request
 	isPartial bool
 	names     []string // the runs of a MethodListRuns, or nil
+	// allowsAbsentGroups must not be set for a listing on which a removal or a promise to keep a run relies.
+	allowsAbsentGroups bool
 }
 
 func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, error) {
@@ -153,7 +160,9 @@ func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, 
 	if err != nil {
 		return listBatch{}, fmt.Errorf("list runs: %w", err)
 	}
-	batch, listings := listBatch{isVerified: true}, make([][]listing, len(answers))
+	answers, absentGroups := removeAbsentGroups(answers)
+	c.groupSet.absentNames.Store(&absentGroups)
+	batch, listings := listBatch{isVerified: len(absentGroups) == 0, absentGroups: absentGroups}, make([][]listing, len(answers))
 	for index, answer := range answers {
 		listings[index], batch.isVerified = answer.listings, batch.isVerified && answer.isVerified
 	}
@@ -173,6 +182,9 @@ func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, 
 	}
 	objects = c.dropExpiring(ctx, objects)
 	batch.runs, batch.isAnswered = buildRuns(objects, batch.isVerified), batch.isVerified
+	for _, run := range batch.runs {
+		run.AbsentGroups = absentGroups
+	}
 	batch.isVerified = batch.isVerified && !slices.ContainsFunc(objects, func(listed Object) bool { return listed.isDisputed })
 	return batch, nil
 }

@@ -234,7 +234,7 @@ func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, na
 }
 
 func (c *Client) getVerifiedRun(ctx context.Context, name string, recordPrefixes ...string) (*Run, error) {
-	run, err := c.getRun(ctx, name, recordPrefixes...)
+	run, err := c.getRun(ctx, name, false, recordPrefixes...)
 	if err == nil && !run.IsVerified {
 		err = fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", name, ErrNoQuorum)
 	}

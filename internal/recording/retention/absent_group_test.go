@@ -1,0 +1,81 @@
+package retention
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/quorum"
+)
+
+// saveDividedRuns saves passing runs whose events are in two streams, so that some have each half in each group.
+func (f *fixture) saveDividedRuns(runCount int) {
+	for index := range runCount {
+		name := fmt.Sprint("run", index)
+		script := recordingtest.NewScript(eventtest.NewLog(), name, 3, 0)
+		count := len(script.Events)
+		f.SaveStream(name, (&recordingtest.StreamBuilder{Name: "head"}).AddScript(script).AddEvents(script, 0, count/2, count))
+		f.SaveStream(name, (&recordingtest.StreamBuilder{Name: "tail"}).AddScript(script).AddEvents(script, count/2, count, count))
+	}
+}
+
+func TestNothingIsLostCompleteOrRemovedWhileAGroupIsAbsent(t *testing.T) {
+	const runCount, absence = 24, `group "group2" may hold data and does not answer`
+	f := startGroups(t, 2)
+	f.saveDividedRuns(runCount)
+	f.advanceClocks(testRetention + time.Minute)
+	objectCounts := f.countObjects()
+	for index := range quorum.GroupSize {
+		f.StopStore(quorum.GroupSize + index)
+	}
+	var notices strings.Builder
+	options := f.newCatalog().GetOptions()
+	options.Client, options.Notify = f.client.AllowAbsentGroups(), func(message string) { notices.WriteString(message) }
+	catalog := recording.NewCatalog(options)
+
+	statuses, err := ListRuns(f.ctx, catalog, recording.Filter{})
+	requireNoError(t, err)
+	requireEqual(t, "whether the listing names the group", strings.Contains(notices.String(), absence), true)
+	isListed, gapCounts := map[string]bool{}, map[int]bool{}
+	for _, status := range statuses {
+		if isListed[status.Name] = true; !status.IsPartial || status.HasSucceeded || status.IsFailed() || status.IsRunning || status.HasLostEvents {
+			t.Errorf("run %s is listed as %+v, expected an unknown state", status.Name, status)
+		}
+		gapCount := 0
+		for _, process := range f.openRecording(catalog, status.Name).ListProcesses() {
+			for _, gap := range process.Gaps {
+				requireEqual(t, "kind of a gap", gap.Kind, event.GapUnverified)
+				gapCount++
+			}
+		}
+		gapCounts[gapCount] = true
+	}
+	requireEqual(t, "gap counts of whole and of divided scripts", gapCounts, map[int]bool{1: true, 2: true})
+	for name := range objectCounts {
+		if !isListed[name] {
+			_, err := catalog.OpenRecording(f.ctx, name)
+			requireError(t, err, absence)
+		}
+		requireError(t, catalog.RemoveRun(f.ctx, name, true), absence)
+		requireError(t, catalog.PinRun(f.ctx, name), absence)
+	}
+	_ = f.runPasses(f.maintainers[:quorum.GroupSize]) // they fail without the group
+
+	for index := range quorum.GroupSize {
+		f.StartStore(quorum.GroupSize + index)
+	}
+	f.WaitUntilCaughtUp()
+	requireEqual(t, "objects after the outage", f.countObjects(), objectCounts)
+	f.WaitUntil("the same catalog lists all runs as complete", func() bool {
+		statuses, err = ListRuns(f.ctx, catalog, recording.Filter{})
+		return err == nil && len(statuses) == runCount && !statuses[0].IsPartial
+	})
+	for _, status := range statuses {
+		requireEqual(t, "whether run "+status.Name+" has succeeded without a gap", status.HasSucceeded && status.GapCount == 0, true)
+	}
+}
