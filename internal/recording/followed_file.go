@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/base/parallel"
+	"reprise/internal/base/snapshot"
 	"reprise/internal/model/event"
 	"reprise/internal/model/growing"
 	"reprise/internal/recording/cache"
@@ -33,7 +34,7 @@ type FileBuilder interface {
 	// GetStableSize returns the number of leading bytes that the files of later recordings will share. If it decreases, they share none.
 	GetStableSize() int64
 	// SaveState follows Extend or Finish. It returns nil if the builder has no state from which another can continue.
-	SaveState() ([]byte, error)
+	SaveState(ctx context.Context) ([]byte, error)
 	// RestoreState gives a new builder such a state. The error is growing.ErrChanged if log contradicts it. The builder must not read
 	// the stable bytes, which its file lacks.
 	RestoreState(ctx context.Context, log event.Log, state []byte) error
@@ -58,7 +59,12 @@ type spilledState struct {
 	fileState
 	file *os.File
 	size int
+	// failureCount counts the builds from it that have failed.
+	failureCount int
 }
+
+// maxStateFailureCount is the failureCount at which a state is dropped whatever the error.
+const maxStateFailureCount = 3
 
 // followedChunkSize is small because the parts of the file that a reader needs alternate with others.
 const followedChunkSize = 256 << 10
@@ -93,11 +99,11 @@ func (f *followedFile) discardBuilder() {
 }
 
 // saveState returns nil if the builder has no state.
-func (f *followedFile) saveState() (*fileState, error) {
+func (f *followedFile) saveState(ctx context.Context) (*fileState, error) {
 	if f.builder == nil {
 		return nil, nil
 	}
-	content, err := f.builder.SaveState()
+	content, err := f.builder.SaveState(ctx)
 	if content == nil {
 		return nil, err
 	}
@@ -128,7 +134,7 @@ func (f *followedFile) addState(state fileState) error {
 		f.dropState(max(maxStateCount-2-bits.TrailingZeros(uint(f.stateCount)), 0))
 	}
 	state.builder = nil
-	f.states = append(f.states, spilledState{state, file, size})
+	f.states = append(f.states, spilledState{fileState: state, file: file, size: size})
 	return nil
 }
 
@@ -189,6 +195,11 @@ func (f *followedFile) runBuilder(ctx context.Context, opened *Recording, mayReb
 			f.discardBuilder()
 		}
 		if err == nil || errors.Is(err, growing.ErrDeclined) || ctx.Err() != nil {
+			return err
+		}
+		last := &f.states[len(f.states)-1]
+		isUnusable := errors.Is(err, growing.ErrChanged) || errors.Is(err, snapshot.ErrOtherSchema) || errors.Is(err, snapshot.ErrMalformed)
+		if last.failureCount++; !isUnusable && last.failureCount < maxStateFailureCount { // as when the stores do not answer
 			return err
 		}
 	}

@@ -68,6 +68,8 @@ type Follower struct {
 	mutex sync.Mutex
 	// requests has the recordings that are to be published. The value is nil once that has been tried.
 	requests map[followerRequest]*Summary
+	// interruptIdleWork, if not nil, is called for each new request of the derived files.
+	interruptIdleWork func()
 }
 
 // NewFollower returns the follower of a run. The catalog's client needs a store's identity. The caller closes the result.
@@ -161,8 +163,8 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 			if err = f.extendWindows(ctx, run, listing.time); err == nil {
 				f.logger.Info("run indexed", "run", f.runName, "lag", time.Since(listing.time), "pack_size", f.pack.GetSize())
 			}
-			if err == nil && time.Now().After(f.stateTime) && f.packWindows.size >= f.statePackSize && len(f.listPending()) == 0 {
-				err = f.saveState(ctx, run)
+			if err == nil && time.Now().After(f.stateTime) && f.packWindows.size >= f.statePackSize {
+				err = f.saveStateWhileIdle(ctx, run)
 			}
 		}
 		if _, isFatal := errors.AsType[followerError](err); isFatal {

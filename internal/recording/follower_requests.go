@@ -28,7 +28,9 @@ func (f *Follower) noteRequests(run *quorum.Run) []followerRequest {
 		}
 		isDone := hasRecord(run, name+doneSuffix) || !needsFiles && hasRecord(run, getPackRecordPrefix(event.Hash(summary.Recording)))
 		if !isDone && len(summary.Runs) == 1 && hasManifest(run, summary.Recording) {
-			f.requests[request] = &summary
+			if f.requests[request] = &summary; needsFiles && f.interruptIdleWork != nil {
+				f.interruptIdleWork()
+			}
 		}
 	}
 	f.mutex.Unlock()

@@ -64,25 +64,42 @@ func (s *followerState) listWindows() map[string]bool {
 	return isListed
 }
 
+// saveStateWhileIdle is saveState, which a request interrupts, since a large state takes seconds.
+func (f *Follower) saveStateWhileIdle(ctx context.Context, run *quorum.Run) error {
+	idleContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f.mutex.Lock()
+	f.interruptIdleWork = cancel
+	f.mutex.Unlock()
+	if len(f.listPending()) > 0 {
+		return nil
+	}
+	if err := f.saveState(idleContext, run); idleContext.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
 // saveState follows a successful extendWindows. It then removes the states that run has.
 func (f *Follower) saveState(ctx context.Context, run *quorum.Run) error {
 	startTime := time.Now()
 	defer func() { f.stateTime = time.Now().Add(max(minStateInterval, statePauseFactor*time.Since(startTime))) }()
 	state := followerState{f.streamTag, f.pack, f.packWindows, map[string]*fileState{}}
 	for _, file := range f.files {
-		added, err := file.saveState()
-		if err != nil {
+		added, err := file.saveState(ctx)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
 			f.logger.Warn("the state of a derived file was not saved", "run", f.runName, "error", file.wrapError(err))
 		}
 		if added != nil {
 			state.files[file.Name] = added
 		}
 	}
-	content, err := new(snapshot.Codec).EncodeWithSchema(&state, 0)
+	content, err := new(snapshot.Codec).EncodeWithSchema(ctx, &state, 0)
 	if err != nil {
 		return err
 	}
-	f.statePackSize = f.packWindows.size + int64(len(content))
 	list := stateList{Hash: sha256.Sum256(content)}
 	for chunk := range slices.Chunk(content, maxWindowSize) {
 		name, err := f.saveWindow(ctx, stateChunkTag, quorum.NewBytesContent(chunk))
@@ -98,7 +115,8 @@ func (f *Follower) saveState(ctx context.Context, run *quorum.Run) error {
 	if _, err := f.saveWindow(ctx, fmt.Sprintf("%s%020d-", stateListTag, f.packWindows.size), quorum.NewBytesContent(encoded)); err != nil {
 		return err
 	}
-	f.logger.Debug("state saved", "run", f.runName, "size", len(content), "duration", time.Since(startTime))
+	f.statePackSize = f.packWindows.size + int64(len(content))
+	f.logger.Info("state saved", "run", f.runName, "size", len(content), "duration", time.Since(startTime))
 	return f.catalog.client.RemoveObjects(ctx, slices.DeleteFunc(ListWindows(run), func(window quorum.Object) bool {
 		return !isStateWindow(window)
 	}))

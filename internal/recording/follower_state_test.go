@@ -1,8 +1,12 @@
 package recording
 
 import (
+	"context"
+	"errors"
+	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
@@ -127,4 +131,43 @@ func TestScanFetchesWholeWindows(t *testing.T) {
 		first := slices.IndexFunc(script.Events, func(current event.Event) bool { return current.Time != 0 })
 		requireEqual(t, "time of the first event", opened.ListFirstTimes(run.ctx)[index], script.Events[first].Time)
 	}
+}
+
+func TestStateOutlastsAFailedBuild(t *testing.T) {
+	t.Parallel()
+	run, failure := newGrowingRun(t), errors.New("the stores do not answer")
+	follower := run.startFollower()
+	requireNoError(t, follower.saveState(run.ctx, run.listRun()))
+	file, savedSize := follower.files[0], follower.files[0].stableSize
+	file.discardBuilder()
+	file.rebuildTime = time.Time{}
+	for _, expected := range []error{failure, nil} {
+		file.NewBuilder = func(output *os.File) (FileBuilder, error) {
+			return &countingBuilder{file: output, extendErr: expected}, nil
+		}
+		requireEqual(t, "whether the build has the expected result", errors.Is(follower.extendWindows(run.ctx, run.listRun(), time.Now()), expected), true)
+	}
+	requireEqual(t, "size of the restored file", file.builder.(*countingBuilder).restoredSize, savedSize)
+}
+
+// blockedBuilder calls onSave and then saves no state until its context ends.
+type blockedBuilder struct {
+	FileBuilder
+	onSave func()
+}
+
+func (b blockedBuilder) SaveState(ctx context.Context) ([]byte, error) {
+	b.onSave()
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestRequestInterruptsTheSavingOfAState(t *testing.T) {
+	t.Parallel()
+	run := newGrowingRun(t)
+	follower := run.startFollower()
+	requireNoError(t, run.client.PutRecord(run.ctx, growingRunName, repackPrefix+run.sealRun().String(), nil))
+	follower.files[0].builder = blockedBuilder{follower.files[0].builder, func() { follower.noteRequests(run.listRun()) }}
+	requireNoError(t, follower.saveStateWhileIdle(run.ctx, run.listRun()))
+	requireEqual(t, "pending requests", len(follower.listPending()), 1)
 }

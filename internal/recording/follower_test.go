@@ -27,6 +27,8 @@ type countingBuilder struct {
 	size int64
 	// restoredSize is the size in the state from which the builder continues.
 	restoredSize int64
+	// extendErr, if not nil, is the result of Extend.
+	extendErr error
 }
 
 const countedBlockSize = followedChunkSize / 50
@@ -39,6 +41,9 @@ func encodeCountedFile(eventCount uint64) (content []byte) {
 }
 
 func (b *countingBuilder) Extend(_ context.Context, log event.Log) error {
+	if b.extendErr != nil {
+		return b.extendErr
+	}
 	content := encodeCountedFile(log.ListProcesses()[0].EventCount)
 	if int64(len(content)) < b.size {
 		return growing.ErrDeclined
@@ -53,7 +58,9 @@ func (b *countingBuilder) Finish(ctx context.Context, log event.Log) (int64, err
 	return b.size, err
 }
 
-func (b *countingBuilder) SaveState() ([]byte, error) { return binary.AppendVarint(nil, b.size), nil }
+func (b *countingBuilder) SaveState(context.Context) ([]byte, error) {
+	return binary.AppendVarint(nil, b.size), nil
+}
 
 func (b *countingBuilder) RestoreState(_ context.Context, _ event.Log, state []byte) error {
 	b.size, _ = binary.Varint(state)

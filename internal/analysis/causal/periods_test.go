@@ -197,7 +197,7 @@ func (f *periodFollower) restart() {
 
 // failOver replaces the builder with one that continues from its state.
 func (f *periodFollower) failOver(log event.Log) {
-	state, err := f.builder.SaveState()
+	state, err := f.builder.SaveState(f.t.Context())
 	if stable := f.stable; state != nil {
 		f.restart()
 		f.stable, f.failoverCount = stable, f.failoverCount+1

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -12,7 +13,9 @@ import (
 type encoder struct {
 	*Codec
 	content []byte
-	output  io.Writer // may be nil
+	// output and ctx are nil in Encode.
+	output io.Writer
+	ctx    context.Context
 	// pointerIndexes has the pointers that have been saved.
 	pointerIndexes map[any]int
 	err            error
@@ -73,8 +76,10 @@ func (e *encoder) appendLength(value reflect.Value) {
 }
 
 // encodeValue takes an addressable value.
-func (e *encoder) encodeValue(value reflect.Value) {
-	switch described, kind := getLayout(value.Type()), value.Kind(); {
+func (e *encoder) encodeValue(value reflect.Value) { e.encodeDescribed(value, getLayout(value.Type())) }
+
+func (e *encoder) encodeDescribed(value reflect.Value, described *layout) {
+	switch kind := value.Kind(); {
 	case e.err != nil:
 	case described.isFlat:
 		e.appendBytes(viewBytes(value, 1))
@@ -111,7 +116,7 @@ func (e *encoder) encodeFields(owner reflect.Value, fields []field) {
 		if fields[index].isShared {
 			e.addPointer(value.Addr().Interface())
 		}
-		e.encodeValue(value)
+		e.encodeDescribed(value, fields[index].layout)
 	}
 }
 
@@ -120,7 +125,7 @@ func (e *encoder) encodeElements(value reflect.Value) {
 		e.appendBytes(viewBytes(value.Index(0), value.Len()))
 		return
 	}
-	for index := range value.Len() {
+	for index := 0; index < value.Len() && e.err == nil; index++ {
 		e.encodeValue(value.Index(index))
 	}
 }
@@ -131,11 +136,18 @@ func (e *encoder) encodeMap(value reflect.Value) {
 	if value.Len() == 0 {
 		return
 	}
-	keys := value.MapKeys()
-	if value.Type().Key().Kind() == reflect.String {
-		slices.SortFunc(keys, func(first, second reflect.Value) int { return strings.Compare(first.String(), second.String()) })
-	}
 	key, element := reflect.New(value.Type().Key()).Elem(), reflect.New(value.Type().Elem()).Elem()
+	if key.Kind() != reflect.String {
+		for entries := value.MapRange(); entries.Next() && e.err == nil; {
+			key.SetIterKey(entries)
+			element.SetIterValue(entries)
+			e.encodeValue(key)
+			e.encodeValue(element)
+		}
+		return
+	}
+	keys := value.MapKeys()
+	slices.SortFunc(keys, func(first, second reflect.Value) int { return strings.Compare(first.String(), second.String()) })
 	for _, listed := range keys {
 		key.Set(listed)
 		element.Set(value.MapIndex(listed))

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"reflect"
 
@@ -22,13 +23,13 @@ func (c *Codec) encodeSchema(root any, nestedSchema uint64) []byte {
 
 // EncodeWithSchema is Encode for a large snapshot that another program may read. It is compressed as it is produced, and starts with
 // the HashSchema of root plus nestedSchema, which covers the snapshots that the graph holds as bytes.
-func (c *Codec) EncodeWithSchema(root any, nestedSchema uint64) ([]byte, error) {
+func (c *Codec) EncodeWithSchema(ctx context.Context, root any, nestedSchema uint64) ([]byte, error) {
 	output := bytes.NewBuffer(c.encodeSchema(root, nestedSchema))
 	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(flushSize))
 	if err != nil {
 		return nil, err
 	}
-	e := encoder{Codec: c, output: compressor}
+	e := encoder{Codec: c, output: compressor, ctx: ctx}
 	e.encodeRoot(root)
 	e.flushContent()
 	if err := cmp.Or(e.err, compressor.Close()); err != nil {
@@ -39,7 +40,7 @@ func (c *Codec) EncodeWithSchema(root any, nestedSchema uint64) ([]byte, error) 
 
 func (e *encoder) flushContent() {
 	_, err := e.output.Write(e.content)
-	e.content, e.err = e.content[:0], cmp.Or(e.err, err)
+	e.content, e.err = e.content[:0], cmp.Or(e.err, err, e.ctx.Err())
 }
 
 // DecodeWithSchema is Decode for a result of EncodeWithSchema.

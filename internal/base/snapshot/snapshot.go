@@ -54,6 +54,7 @@ type layout struct {
 
 type field struct {
 	reflect.StructField
+	layout              *layout
 	isShared, isProcess bool
 }
 
@@ -87,7 +88,7 @@ func newLayout(described reflect.Type) *layout {
 		tag := member.Tag.Get("snapshot")
 		result.isFlat = result.isFlat && tag == "" && getLayout(member.Type).isFlat
 		if tag != "-" {
-			result.fields = append(result.fields, field{member, tag == "shared", tag == "process"})
+			result.fields = append(result.fields, field{member, getLayout(member.Type), tag == "shared", tag == "process"})
 		}
 	}
 	return result

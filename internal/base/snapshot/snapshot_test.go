@@ -37,7 +37,7 @@ func newGraph() *graph {
 func TestDecodeRestoresSharedPointers(t *testing.T) {
 	original, restored := newGraph(), &graph{}
 	original.first.numbers = make([]int32, flushSize) // so that the encoder flushes
-	content, err := newCodec().EncodeWithSchema(original, 1)
+	content, err := newCodec().EncodeWithSchema(t.Context(), original, 1)
 	err = cmp.Or(err, newCodec().DecodeWithSchema(content, restored, 1))
 	if err != nil || !reflect.DeepEqual(restored, original) {
 		t.Fatalf("the restored graph differs; the error is %v", err)

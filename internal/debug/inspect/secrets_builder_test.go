@@ -40,7 +40,7 @@ func TestSecretsOfAGrowingRunEqualThoseOfEachRecording(t *testing.T) {
 				t.Fatalf("secrets at time %d are %q with error %v, expected %q", now, content[:size], err, expected.Bytes())
 			}
 			if now/eventtest.TimeStep%3 == 0 { // a successor takes over
-				state, err := builder.SaveState()
+				state, err := builder.SaveState(t.Context())
 				builder.Close()
 				builder = inspect.NewSecretsBuilder(file)
 				if err = cmp.Or(err, builder.RestoreState(t.Context(), prefix, state)); err != nil {

@@ -37,7 +37,7 @@ func hashSecretScanSchema() uint64 {
 }
 
 // SaveState implements recording.FileBuilder.
-func (b *SecretsBuilder) SaveState() ([]byte, error) {
+func (b *SecretsBuilder) SaveState(ctx context.Context) ([]byte, error) {
 	codec := decode.GetCodec()
 	saved := savedSecrets{&b.log, map[int][]Secret{}, map[int][]byte{}}
 	for number, scan := range b.processes {
@@ -55,7 +55,7 @@ func (b *SecretsBuilder) SaveState() ([]byte, error) {
 			saved.running[number] = content
 		}
 	}
-	return new(snapshot.Codec).EncodeWithSchema(&saved, hashSecretScanSchema())
+	return new(snapshot.Codec).EncodeWithSchema(ctx, &saved, hashSecretScanSchema())
 }
 
 // attachConnections completes a scanner that package snapshot has restored.

@@ -14,8 +14,10 @@ const (
 	// maxFollowerCount bounds the runs that one store follows at once. The others are published after their end.
 	maxFollowerCount = 8
 	// followerRetryFactor is how many times as long as a follower has run a store waits before it starts the next one for that run.
-	// A run that grows in bursts, or on which followers fail, is read from its start each time.
+	// A run that grows in bursts, or on which followers fail at once, is read from its start each time.
 	followerRetryFactor = 2
+	// A follower that fails after minResumableTime has probably saved a state, so its successor repeats little.
+	minResumableTime = 2 * time.Minute
 )
 
 // followerTable starts one recording.Follower for each large run that is growing. The stores do not agree on
@@ -67,7 +69,10 @@ func (m *Maintainer) followRun(run *quorum.Run, isGrowing bool) bool {
 		if err != nil && table.ctx.Err() == nil {
 			m.logger.Warn("the follower of a run failed, so opening the run will be slower", "run", run.Name, "error", err)
 		}
-		const maxRetryDelay = 10 * time.Minute
+		maxRetryDelay := 10 * time.Minute
+		if err != nil && time.Since(now) > minResumableTime {
+			maxRetryDelay = recording.FollowerIdleTimeout
+		}
 		table.mutex.Lock()
 		defer table.mutex.Unlock()
 		state.isRunning, table.count = false, table.count-1

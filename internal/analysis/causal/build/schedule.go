@@ -130,7 +130,7 @@ func (p *PeriodBuilder) findFirstTimes(ctx context.Context) error {
 	var unknown []int
 	processes := p.log.Log.ListProcesses()
 	for index := range processes {
-		if p.log.GetNumber(index) < 0 && processes[index].EventCount > 0 && p.getFirstTime(index) == 0 {
+		if p.log.GetNumber(index) < 0 && processes[index].EventCount > 0 && p.getFirstTime(index, processes[index].Key) == 0 {
 			unknown = append(unknown, index)
 		}
 	}
@@ -148,11 +148,11 @@ func (p *PeriodBuilder) findFirstTimes(ctx context.Context) error {
 }
 
 // getFirstTime takes an index in the recording. It returns 0 if the time is unknown, or if the process has no timed event.
-func (p *PeriodBuilder) getFirstTime(index int) int64 {
+func (p *PeriodBuilder) getFirstTime(index int, key event.ProcessKey) int64 {
 	if p.listedFirstTimes != nil && p.listedFirstTimes[index] != 0 {
 		return p.listedFirstTimes[index]
 	}
-	return p.schedule.firstTimes[p.log.Log.ListProcesses()[index].Key]
+	return p.schedule.firstTimes[key]
 }
 
 const noDistance = math.MaxUint64
@@ -170,7 +170,7 @@ func (p *PeriodBuilder) startProcesses(ctx context.Context) (distance uint64, er
 		if p.log.GetNumber(index) >= 0 || process.EventCount == 0 {
 			continue
 		}
-		firstTime := p.getFirstTime(index)
+		firstTime := p.getFirstTime(index, process.Key)
 		if firstTime == 0 {
 			continue
 		}

@@ -41,7 +41,7 @@ func (p *PeriodBuilder) newStateCodec() *snapshot.Codec {
 }
 
 // SaveState returns nil unless the last call has completed a step.
-func (p *PeriodBuilder) SaveState() ([]byte, error) {
+func (p *PeriodBuilder) SaveState(ctx context.Context) ([]byte, error) {
 	if len(p.processes) == 0 || p.isInterrupted {
 		return nil, nil
 	}
@@ -59,7 +59,7 @@ func (p *PeriodBuilder) SaveState() ([]byte, error) {
 		}
 		saved.readers[number] = reader
 	}
-	return p.newStateCodec().EncodeWithSchema(saved, traffic.HashResumeSchema())
+	return p.newStateCodec().EncodeWithSchema(ctx, saved, traffic.HashResumeSchema())
 }
 
 // getConnectionKey tells the connections to the file system and to the kernel apart, which both have the number 0.
