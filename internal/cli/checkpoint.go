@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,7 @@ type checkpointLine struct {
 	Process      string    `json:"process"`
 	Time         time.Time `json:"time"`
 	ProcessCount int       `json:"process_count"`
-	StoredBytes  int       `json:"stored_bytes"`
+	StoredBytes  int64     `json:"stored_bytes"`
 }
 
 func newCheckpointCommand() *cobra.Command {
@@ -60,7 +61,8 @@ func (f *checkpointFlags) saveCheckpoints(command *cobra.Command, arguments []st
 func (f *checkpointFlags) saveSelection(ctx context.Context, command *cobra.Command, opened *recording.Recording, selected []int) error {
 	progress.Clear()
 	processes, savedCount := opened.ListProcesses(), 0
-	err := replay.SaveCheckpoints(ctx, opened, opened, replay.ExpandSelection(processes, selected), f.interval, func(saved replay.SavedCheckpoint) error {
+	checkpointer := replay.Checkpointer{Log: opened, Store: opened, Verifier: describeVerifier("reprise checkpoint")}
+	checkpointer.Report = func(saved replay.SavedCheckpoint) error {
 		root := &processes[saved.Script]
 		line := checkpointLine{root.Name, access.NewClock(opened, root.Script).GetWallTime(saved.Time), saved.ProcessCount, saved.Size}
 		if savedCount++; f.isJSON {
@@ -69,11 +71,18 @@ func (f *checkpointFlags) saveSelection(ctx context.Context, command *cobra.Comm
 		_, err := fmt.Fprintf(command.OutOrStdout(), "%s at %s: %s, %d bytes\n", display.Escape(line.Process), line.Time.Format(time.RFC3339Nano),
 			display.FormatCount(line.ProcessCount, "process", "processes"), line.StoredBytes)
 		return err
-	})
+	}
+	err := checkpointer.SaveCheckpoints(ctx, replay.ExpandSelection(processes, selected), f.interval)
 	if err == nil && savedCount == 0 {
 		_, err = fmt.Fprintf(command.ErrOrStderr(), "reprise: nothing was saved, since no script has run on for %d accesses after its last checkpoint\n", 2*f.interval)
 	}
 	return err
+}
+
+// describeVerifier returns the name that a checkpoint gives for its replay by role on this host.
+func describeVerifier(role string) string {
+	host, _ := os.Hostname() // it cannot fail on Linux
+	return role + " on " + host
 }
 
 // findOrigin resolves --from, and says where each script starts.

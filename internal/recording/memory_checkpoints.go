@@ -1,77 +1,121 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
+	"reprise/internal/capture/checkpoint"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
 
-// memoryPrefix starts the name of the derived object that holds a checkpoint of a script's processes:
-// memory1/SCRIPT/VERSION/STREAM-TIME-SIZE-SHA256. It belongs to the run, so it serves each later recording of a script that is still running.
-const memoryPrefix = "memory1/"
+// A checkpoint of a script's processes is the derived object memory1/SCRIPT/VERSION/STREAM-TIME-SIZE-SHA256-BASE-WORK.
+// It belongs to the run, so it serves each later recording of a script that is still running.
+const memoryPrefix, memoryNameFormat = "memory1/", "%d-%d-%x-%x-%d"
+
+var _ checkpoint.Store = (*Recording)(nil)
 
 // storedCheckpoint is a parsed name.
 type storedCheckpoint struct {
-	object     quorum.Object
-	time, size int64
-	hash       []byte
+	checkpoint.Entry
+	object quorum.Object
+	hash   event.Hash
 }
+
+// checkpointTable has the checkpoints of some runs by getMemoryPrefix, in ascending order of time.
+type checkpointTable map[string][]storedCheckpoint
 
 func getMemoryPrefix(script *event.Script, version string) string {
 	return fmt.Sprintf("%s%s/%s/", memoryPrefix, script.ID, version)
 }
 
-func (r *Recording) listStoredCheckpoints(script *event.Script, version string) (stored []storedCheckpoint) {
-	for _, run := range r.runs {
+func newCheckpointTable(runs ...*quorum.Run) checkpointTable {
+	table := checkpointTable{}
+	for _, run := range runs {
 		for _, derived := range run.Derived {
-			if suffix, isMatch := strings.CutPrefix(derived.Name, getMemoryPrefix(script, version)); isMatch {
-				parsed := storedCheckpoint{object: derived}
-				_, suffix, _ = strings.Cut(suffix, "-")
-				if _, err := fmt.Sscanf(suffix, "%d-%d-%x", &parsed.time, &parsed.size, &parsed.hash); err == nil && uint64(parsed.size) <= derived.Size {
-					stored = append(stored, parsed)
-				}
+			if parsed, isValid := parseCheckpointName(derived); isValid {
+				prefix, _ := path.Split(derived.Name)
+				table[prefix] = append(table[prefix], parsed)
 			}
 		}
 	}
-	return stored
-}
-
-// ListCheckpoints returns the times of the checkpoints that the run had when it was opened, in ascending order. An export file has none.
-func (r *Recording) ListCheckpoints(script *event.Script, version string) (times []int64) {
-	for _, stored := range r.listStoredCheckpoints(script, version) {
-		times = append(times, stored.time)
+	for _, stored := range table {
+		slices.SortFunc(stored, func(first, second storedCheckpoint) int {
+			return cmp.Or(cmp.Compare(first.Time, second.Time), cmp.Compare(first.ID, second.ID))
+		})
 	}
-	slices.Sort(times)
-	return slices.Compact(times)
+	return table
 }
 
-// ReadCheckpoint returns the content of a checkpoint of ListCheckpoints.
-func (r *Recording) ReadCheckpoint(ctx context.Context, script *event.Script, version string, time int64) ([]byte, error) {
-	err := ErrNotFound
-	for _, stored := range r.listStoredCheckpoints(script, version) {
-		if stored.time != time {
-			continue
+// parseCheckpointName accepts only a complete checkpoint whose name has memoryNameFormat.
+func parseCheckpointName(derived quorum.Object) (parsed storedCheckpoint, isValid bool) {
+	if !strings.HasPrefix(derived.Name, memoryPrefix) {
+		return parsed, false
+	}
+	_, fields, _ := strings.Cut(path.Base(derived.Name), "-")
+	var hash []byte
+	_, err := fmt.Sscanf(fields, memoryNameFormat, &parsed.Time, &parsed.Size, &hash, &parsed.BaseID, &parsed.Work)
+	if err != nil || uint64(parsed.Size) > derived.Size || len(hash) != len(parsed.hash) {
+		return parsed, false
+	}
+	parsed.object, parsed.hash, parsed.ID = derived, event.Hash(hash), binary.BigEndian.Uint64(hash)
+	return parsed, true
+}
+
+func (r *Recording) getCheckpointTable() checkpointTable {
+	r.checkpointsOnce.Do(func() { r.checkpoints = newCheckpointTable(r.runs...) })
+	return r.checkpoints
+}
+
+// ListCheckpoints returns the checkpoints that the run had when it was opened. An export file has none.
+func (r *Recording) ListCheckpoints(script *event.Script, version string) (entries []checkpoint.Entry) {
+	for _, stored := range r.getCheckpointTable()[getMemoryPrefix(script, version)] {
+		entries = append(entries, stored.Entry)
+	}
+	return entries
+}
+
+// SumCheckpointSizes returns the size of one copy of all the checkpoints that the run had when it was opened.
+func (r *Recording) SumCheckpointSizes() (size int64) {
+	for _, stored := range r.getCheckpointTable() {
+		for index := range stored {
+			size += stored[index].Size
 		}
-		content := make([]byte, stored.size)
-		if _, err = r.catalog.client.ReadDerived(ctx, stored.object.Run, stored.object.Name, content, 0); err != nil {
-			continue
+	}
+	return size
+}
+
+// ReadCheckpoint returns the content of a result of ListCheckpoints.
+func (r *Recording) ReadCheckpoint(ctx context.Context, script *event.Script, version string, entry checkpoint.Entry) ([]byte, error) {
+	for _, stored := range r.getCheckpointTable()[getMemoryPrefix(script, version)] {
+		if stored.ID == entry.ID {
+			return r.catalog.readCheckpoint(ctx, &stored)
 		}
-		if hash := sha256.Sum256(content); slices.Equal(hash[:], stored.hash) {
-			return content, nil
-		}
+	}
+	return nil, fmt.Errorf("read %s%x: %w", getMemoryPrefix(script, version), entry.ID, ErrNotFound)
+}
+
+func (c *Catalog) readCheckpoint(ctx context.Context, stored *storedCheckpoint) ([]byte, error) {
+	content := make([]byte, stored.Size)
+	_, err := c.client.ReadDerived(ctx, stored.object.Run, stored.object.Name, content, 0)
+	if err == nil && sha256.Sum256(content) != stored.hash {
 		err = errors.New("its content does not match its hash")
 	}
-	return nil, fmt.Errorf("read %s%d: %w", getMemoryPrefix(script, version), time, err)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", stored.object.Name, err)
+	}
+	return content, nil
 }
 
 // SaveCheckpoint adds a checkpoint to the script's run.
-func (r *Recording) SaveCheckpoint(ctx context.Context, script *event.Script, version string, time int64, content []byte) error {
+func (r *Recording) SaveCheckpoint(ctx context.Context, script *event.Script, version string, entry checkpoint.Entry, content []byte) error {
 	if r.runs == nil {
 		return errors.New("an export file or import cannot hold checkpoints; only a run in the stores can")
 	}
@@ -86,6 +130,7 @@ func (r *Recording) SaveCheckpoint(ctx context.Context, script *event.Script, ve
 	if index < 0 {
 		return fmt.Errorf("the recording has no stream of run %q", run.Name)
 	}
-	name := fmt.Sprintf("%s%s-%d-%d-%x", getMemoryPrefix(script, version), getStreamTag(r.manifest.Streams[index].Name), time, len(content), sha256.Sum256(content))
+	name := getMemoryPrefix(script, version) + getStreamTag(r.manifest.Streams[index].Name) + "-" +
+		fmt.Sprintf(memoryNameFormat, entry.Time, len(content), sha256.Sum256(content), entry.BaseID, entry.Work)
 	return r.catalog.client.PutDerived(ctx, run.Name, name, quorum.NewBytesContent(content))
 }

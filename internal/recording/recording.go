@@ -60,6 +60,9 @@ type Recording struct {
 		isAbandoned bool
 	}
 
+	checkpointsOnce sync.Once
+	checkpoints     checkpointTable
+
 	mutex sync.Mutex
 	// cleanups run in Close. They close every pack, since a reader may still use a replaced one.
 	cleanups []func()

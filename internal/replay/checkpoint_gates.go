@@ -28,19 +28,28 @@ type gateBridge struct {
 	// By process, resolvedCounts has how many of its resolved gates this one follows, and awaitedCounts the last access that those await.
 	resolvedCounts map[int32]int
 	awaitedCounts  map[int32]uint32
+	// skippedOpenAccesses are those whose Entry is skipped and whose Exit is not.
+	skippedOpenAccesses []uint64
 	// deliveredCount is the number of resolved gates for which the first event waits.
 	deliveredCount int
 }
 
 func (s *Session) bridgeSkippedGates() {
-	bridges := make([]gateBridge, len(s.processes))
+	bridges, skippedCounts := make([]gateBridge, len(s.processes)), make([]uint64, len(s.processes))
 	var planned []plan.GateUpdate
 	for _, index := range s.options.Selected {
-		bridges[index] = gateBridge{process: s.processes[index], bridges: bridges, resolvedCounts: map[int32]int{}, awaitedCounts: map[int32]uint32{}}
-		planned = append(planned, plan.GateUpdate{Process: index, Gates: s.processes[index].gates.current})
+		p := s.processes[index]
+		bridges[index] = gateBridge{process: p, bridges: bridges, skippedOpenAccesses: slices.Clone(p.openAccesses),
+			resolvedCounts: map[int32]int{}, awaitedCounts: map[int32]uint32{}}
+		planned, skippedCounts[index] = append(planned, plan.GateUpdate{Process: index, Gates: p.gates.current}), p.skippedCount
 	}
 	for _, update := range convertUpdates(bridges, planned) {
 		s.processes[update.Process].gates.current = update.Gates
+	}
+	if streamAfter := s.options.StreamGatesAfter; streamAfter != nil {
+		s.options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
+			return streamAfter(ctx, skippedCounts, deliver)
+		}
 	}
 	if streamGates := s.options.StreamGates; streamGates != nil {
 		s.options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
@@ -62,9 +71,8 @@ func convertUpdates(bridges []gateBridge, updates []plan.GateUpdate) []plan.Gate
 
 // takeSkippedGates returns the others, which include those at the Exit of a call that was in progress at the checkpoint.
 func (b *gateBridge) takeSkippedGates(gates []plan.Gate) (replayed []plan.Gate) {
-	openAccesses := b.session.options.Origin.openAccesses[b.index]
 	for _, gate := range gates {
-		if uint64(gate.Access) <= b.skippedCount && (gate.Phase != causal.PhaseExit || !slices.Contains(openAccesses, uint64(gate.Access))) {
+		if uint64(gate.Access) <= b.skippedCount && (gate.Phase != causal.PhaseExit || !slices.Contains(b.skippedOpenAccesses, uint64(gate.Access))) {
 			b.unresolved = append(b.unresolved, skippedGate{gate, gate.Access + gate.LaterEntryCount + uint32(gate.Phase)})
 		} else {
 			replayed = append(replayed, gate)

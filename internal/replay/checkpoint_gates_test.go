@@ -19,7 +19,7 @@ func recordWithCheckpoint(t *testing.T) (*shimtest.Log, *replay.Origin) {
 	recorded, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" for 1 .. 3000`)
 	store := memoryStore{}
 	saveCheckpoints(t, recorded, store, countAccesses(recorded)/3)
-	return recorded, findOrigin(t, recorded, store, slices.Min(store.ListCheckpoints(nil, "")))
+	return recorded, findOrigin(t, recorded, store, slices.Min(store.listTimes()))
 }
 
 func requireStates(t *testing.T, options replay.Options, expected ...replay.State) {
@@ -90,7 +90,7 @@ func TestCheckpointWithoutAProcessThatWentOnIsNotUsed(t *testing.T) {
 	store := memoryStore{}
 	saveCheckpoints(t, loseTail(findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WAIT4)+1), store, countAccesses(log)/3)
 	later := loseTail(findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE) + 1)
-	if findOrigin(t, later, store, slices.Max(store.ListCheckpoints(nil, ""))).IsSkipped(0, log.Events[0][findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE)].Access) {
+	if findOrigin(t, later, store, slices.Max(store.listTimes())).IsSkipped(0, log.Events[0][findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE)].Access) {
 		t.Error("the origin skips the last write of the parent")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -19,26 +20,35 @@ import (
 	"reprise/internal/replay"
 )
 
-// memoryStore is a CheckpointStore for one script.
+// memoryStore is a checkpoint.Store for one script, with the contents by their times.
 type memoryStore map[int64][]byte
 
-func (s memoryStore) ListCheckpoints(*event.Script, string) []int64 {
-	return slices.Sorted(maps.Keys(s))
+func (s memoryStore) listTimes() []int64 { return slices.Sorted(maps.Keys(s)) }
+
+func (s memoryStore) ListCheckpoints(*event.Script, string) (entries []checkpoint.Entry) {
+	for _, time := range s.listTimes() {
+		entry := checkpoint.NewEntry(time, s[time])
+		if decoded, err := checkpoint.Decode(s[time]); err == nil {
+			entry.BaseID = decoded.BaseID
+		}
+		entries = append(entries, entry)
+	}
+	return entries
 }
 
-func (s memoryStore) ReadCheckpoint(_ context.Context, _ *event.Script, _ string, time int64) ([]byte, error) {
-	return s[time], nil
+func (s memoryStore) ReadCheckpoint(_ context.Context, _ *event.Script, _ string, entry checkpoint.Entry) ([]byte, error) {
+	return s[entry.Time], nil
 }
 
-func (s memoryStore) SaveCheckpoint(_ context.Context, _ *event.Script, _ string, time int64, content []byte) error {
-	s[time] = content
+func (s memoryStore) SaveCheckpoint(_ context.Context, _ *event.Script, _ string, entry checkpoint.Entry, content []byte) error {
+	s[entry.Time] = content
 	return nil
 }
 
 func saveCheckpoints(t *testing.T, log event.Log, store memoryStore, interval uint64) {
 	t.Helper()
-	selected := replay.ExpandSelection(log.ListProcesses(), []int{0})
-	requireNoError(t, replay.SaveCheckpoints(t.Context(), log, store, selected, interval, func(replay.SavedCheckpoint) error { return nil }))
+	checkpointer := replay.Checkpointer{Log: log, Store: store, Verifier: "test", Report: func(replay.SavedCheckpoint) error { return nil }}
+	requireNoError(t, checkpointer.SaveCheckpoints(t.Context(), replay.ExpandSelection(log.ListProcesses(), []int{0}), interval))
 }
 
 // findOrigin takes a recorded time, which the log of a test also has as its wall time.
@@ -87,7 +97,7 @@ func TestEachCheckpointReplaysToTheEnd(t *testing.T) {
 				t.Fatalf("%d checkpoints were saved, expected at least 4", len(store))
 			}
 			previous := recorded
-			for ordinal, savedTime := range store.ListCheckpoints(nil, "") {
+			for ordinal, savedTime := range store.listTimes() {
 				origin := findOrigin(t, log, store, savedTime)
 				session := startReplay(t, log, replay.Options{Origin: origin, RunsAhead: ordinal%2 == 1})
 				result := session.requireStatus(t, replay.StatusReproduced)
@@ -114,7 +124,7 @@ func TestAlteredCheckpointDiverges(t *testing.T) {
 	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", markedScript)
 	store := memoryStore{}
 	saveCheckpoints(t, log, store, countAccesses(log)/2)
-	savedTime := slices.Max(store.ListCheckpoints(nil, ""))
+	savedTime := slices.Max(store.listTimes())
 	saved, err := checkpoint.Decode(store[savedTime])
 	requireNoError(t, err)
 	process := saved.Processes[0]
@@ -133,12 +143,35 @@ func TestAlteredCheckpointDiverges(t *testing.T) {
 	}
 }
 
+func TestCheckpointsReferToFilesAndToTheirBase(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", markedScript)
+	store := memoryStore{}
+	saveCheckpoints(t, log, store, 30)
+	entries := store.ListCheckpoints(nil, "")
+	last := entries[len(entries)-1]
+	base := entries[slices.IndexFunc(entries, func(entry checkpoint.Entry) bool { return entry.ID == last.BaseID })]
+	program, err := os.Stat(python)
+	if requireNoError(t, err); base.Size > program.Size()/4 || last.Size > base.Size/4 {
+		t.Errorf("the program has %d bytes, the base %d and the delta %d, expected at most a quarter each", program.Size(), base.Size, last.Size)
+	}
+	if names, followsGap := findOrigin(t, log, store, last.Time).ListVerifiers(log.ListProcesses(), 0); !slices.Equal(names, []string{"test"}) || followsGap {
+		t.Errorf("the verifiers are %q and followsGap is %t, expected one and false", names, followsGap)
+	}
+	delete(store, base.Time)
+	origin := findOrigin(t, log, store, last.Time)
+	if origin.Times[0] >= base.Time || len(origin.Warnings) == 0 {
+		t.Errorf("without the base at %d the origin is at %d, with the warnings %v", base.Time, origin.Times[0], origin.Warnings)
+	}
+	startReplay(t, log, replay.Options{Origin: origin}).requireStatus(t, replay.StatusReproduced)
+}
+
 func TestDamagedCheckpointFallsBackToAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", markedScript)
 	store := memoryStore{}
 	saveCheckpoints(t, log, store, countAccesses(log)/4)
-	times := store.ListCheckpoints(nil, "")
+	times := store.listTimes()
 	last := times[len(times)-1]
 	store[last] = store[last][:len(store[last])/2]
 	origin := findOrigin(t, log, store, last)
@@ -165,7 +198,7 @@ func TestCallInProgressAtACheckpointWaitsForItsGate(t *testing.T) {
 	}
 	store := memoryStore{}
 	saveCheckpoints(t, log, store, countAccesses(log)/3)
-	origin := findOrigin(t, log, store, slices.Max(store.ListCheckpoints(nil, "")))
+	origin := findOrigin(t, log, store, slices.Max(store.listTimes()))
 	gate := plan.Gate{Access: findLastAccess(0, unix.SYS_READ), Phase: causal.PhaseExit, Process: 1, EnteredAccess: findLastAccess(1, unix.SYS_WRITE)}
 	passedGate := plan.Gate{Access: gate.Access - 1, Phase: causal.PhaseExit, Process: 1}
 	forEachMode(t, func(t *testing.T, options replay.Options) {
@@ -194,7 +227,7 @@ func TestCompetingThreadsAreReportedAfterACheckpoint(t *testing.T) {
 	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", joinedThreadScript)
 	store := memoryStore{}
 	saveCheckpoints(t, log, store, countAccesses(log)/3)
-	origin := findOrigin(t, log, store, slices.Max(store.ListCheckpoints(nil, "")))
+	origin := findOrigin(t, log, store, slices.Max(store.listTimes()))
 	if !startReplay(t, log, replay.Options{Origin: origin}).requireStatus(t, replay.StatusReproduced).Processes[0].HasCompetingThreads {
 		t.Error("HasCompetingThreads is false after a restore, expected true")
 	}
@@ -234,7 +267,7 @@ func TestCheckpointOfRunningScriptHasItsBlockedProcess(t *testing.T) {
 	for _, parentEventCount := range []int{waitIndex + 1, waitIndex} { // inside the call, and before it
 		store := memoryStore{}
 		saveCheckpoints(t, truncateLog(log, parentEventCount, len(log.Events[1])-100), store, countAccesses(log)/3)
-		savedTime := slices.Max(store.ListCheckpoints(nil, ""))
+		savedTime := slices.Max(store.listTimes())
 		session := startReplay(t, log, replay.Options{Origin: findOrigin(t, log, store, savedTime)})
 		if result := session.requireStatus(t, replay.StatusReproduced); result.Processes[0].SkippedCount == 0 || session.getOutcome(result) != recorded {
 			t.Errorf("the replay skipped %d accesses and gave %+v, expected a checkpoint and %+v", result.Processes[0].SkippedCount, session.getOutcome(result), recorded)
@@ -267,7 +300,7 @@ func TestRestoredProcessWaitsForThePredecessorsOfItsSkippedPart(t *testing.T) {
 	recorded, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" for 1 .. 3000`)
 	store := memoryStore{}
 	saveCheckpoints(t, recorded, store, countAccesses(recorded)/3)
-	origin := findOrigin(t, recorded, store, slices.Min(store.ListCheckpoints(nil, "")))
+	origin := findOrigin(t, recorded, store, slices.Min(store.listTimes()))
 	forEachMode(t, func(t *testing.T, options replay.Options) {
 		options.Log, options.Selected = repeatedLog{recorded, slices.Repeat(recorded.ListProcesses(), 2)}, []int{0, 1}
 		options.Origin, options.Plan = origin, &plan.Plan{Gates: [][]plan.Gate{{{Access: 5, Process: 1, EnteredAccess: 9}}, nil}}

@@ -20,7 +20,7 @@ func CheckProcessor(processes []event.Process, selected []int) error {
 	for _, index := range selected {
 		if script := processes[index].Script; !isChecked[script.Processor] {
 			isChecked[script.Processor] = true
-			if emulation, _ := newEmulation(script, nil); emulation != nil && len(emulation.MissingFeatures) > 0 { // Start reports an error
+			if emulation, _ := newEmulation(script, nil, false); emulation != nil && len(emulation.MissingFeatures) > 0 { // Start reports an error
 				return fmt.Errorf("%s (%s), so the replay may halt; replay on such a processor, or record with agent.cpu_baseline", emulation.DescribeMissingFeatures(), script.Host)
 			}
 		}
@@ -29,8 +29,8 @@ func CheckProcessor(processes []event.Process, selected []int) error {
 }
 
 // newEmulation returns how host presents the processor that recorded script, or nil if it need
-// not. A nil host is this machine's processor.
-func newEmulation(script *event.Script, host processor.Identity) (*processor.Emulation, error) {
+// not and isForced is false. A nil host is this machine's processor.
+func newEmulation(script *event.Script, host processor.Identity, isForced bool) (*processor.Emulation, error) {
 	recorded, err := processor.Decode(script.Processor)
 	if err != nil {
 		return nil, fmt.Errorf("script %s: %w", script.Name, err)
@@ -38,7 +38,7 @@ func newEmulation(script *event.Script, host processor.Identity) (*processor.Emu
 	if host == nil {
 		host = processor.GetHost()
 	}
-	if len(recorded) == 0 || slices.Equal(recorded, host) && slices.Equal(host, processor.GetHost()) {
+	if len(recorded) == 0 || !isForced && slices.Equal(recorded, host) && slices.Equal(host, processor.GetHost()) {
 		return nil, nil //nolint:nilnil // no emulation is a valid result
 	}
 	return processor.NewEmulation(recorded, host), nil
@@ -51,7 +51,7 @@ func (s *Session) prepareEmulations() (err error) {
 		p := s.processes[index]
 		var isKnown bool
 		if p.emulation, isKnown = emulations[p.summary.Script.Processor]; !isKnown {
-			if p.emulation, err = newEmulation(p.summary.Script, s.options.Processor); err != nil {
+			if p.emulation, err = newEmulation(p.summary.Script, s.options.Processor, s.options.AlwaysEmulates); err != nil {
 				return err
 			}
 			emulations[p.summary.Script.Processor] = p.emulation

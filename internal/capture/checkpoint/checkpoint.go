@@ -35,13 +35,18 @@ type Process struct {
 	// Streams has the descriptors that lead to the script's standard output or error.
 	Streams map[int]descriptor.Stream
 
+	// The content of Mappings is that of Chunks, else that of Files, and else zero.
 	Mappings []Mapping
+	Files    []FileRange
 	Chunks   []Chunk
 	Layout   Layout
 	// PassedGaps are those of the current program past which the process was replayed approximately.
 	PassedGaps []event.Gap
 	// RecordShim is nil unless the memory is that of the recorded process itself.
 	RecordShim *RecordShim
+
+	// base is the process to whose memory the chunks with IsDelta refer.
+	base *Process
 }
 
 // Thread is a thread whose frame has a pending call.
@@ -51,7 +56,9 @@ type Thread struct {
 	// Access is the last access that the thread entered, and IsSending says that it is a send that has not returned.
 	Access    uint64
 	IsSending bool
-	ExitFutex uint64
+	// IsInAccess says that the Exit of Access follows the checkpoint. An agent does not set it.
+	IsInAccess bool
+	ExitFutex  uint64
 }
 
 // Layout is what a replay has to know of the memory, beyond its mappings.
@@ -61,6 +68,8 @@ type Layout struct {
 	// Special has the shared mappings, and those of files whose content the recording holds inline.
 	Special, Locked, Patched, Generated []Region
 	HasGeneratedCode, HasDiscardedCode  bool
+	// Objects has the Start and the Hash of the program and of each library.
+	Objects []FileRange
 }
 
 // Region is a range of addresses. Content is what a private mapping reverts to, or nil.
@@ -80,6 +89,33 @@ type Script struct {
 	Processes []*Process
 	// EndedNumbers are the processes that had ended.
 	EndedNumbers []uint32
+	// BaseID, unless it is 0, is the Entry.ID of the checkpoint that SetBase needs.
+	BaseID uint64
+	// Verifiers has a line for each of those who compared the calls before the checkpoint. FollowsGap says that they skipped a gap.
+	Verifiers  string
+	FollowsGap bool
+	// Processor is the encoded processor.Identity of the machine that saved the checkpoint.
+	Processor string
+}
+
+// FindProcess returns the process with the number, or nil. s may be nil.
+func (s *Script) FindProcess(number uint32) *Process {
+	if s == nil {
+		return nil
+	}
+	for _, process := range s.Processes {
+		if process.Number == number {
+			return process
+		}
+	}
+	return nil
+}
+
+// SetBase supplies the checkpoint of BaseID.
+func (s *Script) SetBase(base *Script) {
+	for _, process := range s.Processes {
+		process.base = base.FindProcess(process.Number)
+	}
 }
 
 // Encode returns the stored form.
@@ -132,6 +168,11 @@ func (p *Process) validate() error {
 	for _, chunk := range p.Chunks {
 		if size += uint64(chunk.Size); chunk.Size > maxChunkSize || size > maxSize {
 			return fmt.Errorf("a chunk of %d bytes brings its memory to %d bytes, expected at most %d and %d", chunk.Size, size, maxChunkSize, maxSize)
+		}
+	}
+	for _, file := range p.Files {
+		if file.End <= file.Start {
+			return fmt.Errorf("the file range %#x-%#x is empty", file.Start, file.End)
 		}
 	}
 	for _, regions := range [][]Region{p.Layout.Special, p.Layout.Locked, p.Layout.Patched, p.Layout.Generated} {

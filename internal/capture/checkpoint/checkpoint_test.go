@@ -46,7 +46,7 @@ func listPathsOfLists(structType reflect.Type) (paths [][]reflect.StructField) {
 		for inner.Kind() == reflect.Slice || inner.Kind() == reflect.Pointer {
 			inner = inner.Elem()
 		}
-		if inner.Kind() != reflect.Struct {
+		if inner.Kind() != reflect.Struct || !field.IsExported() { // gob decodes no unexported field
 			continue
 		}
 		if field.Type.Kind() == reflect.Slice {

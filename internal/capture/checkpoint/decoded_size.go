@@ -31,7 +31,11 @@ type processLists struct {
 	Mappings   countedList[Mapping]
 	Chunks     countedList[Chunk]
 	PassedGaps countedList[event.Gap]
-	Layout     struct{ Special, Locked, Patched, Generated countedList[Region] }
+	Files      countedList[FileRange]
+	Layout     struct {
+		Special, Locked, Patched, Generated countedList[Region]
+		Objects                             countedList[FileRange]
+	}
 }
 
 // checkDecodedSize fails if the lists of an encoded Script would take too much memory. It does not allocate them.
@@ -48,6 +52,7 @@ func checkDecodedSize(encoded []byte) error {
 		}
 		for _, lists := range processes {
 			size += lists.Threads.getSize() + lists.Mappings.getSize() + lists.Chunks.getSize() + lists.PassedGaps.getSize() +
+				lists.Files.getSize() + lists.Layout.Objects.getSize() +
 				lists.Layout.Special.getSize() + lists.Layout.Locked.getSize() + lists.Layout.Patched.getSize() + lists.Layout.Generated.getSize()
 		}
 	}

@@ -17,7 +17,7 @@ VmFlags: dc wf
 
 func TestParseMappings(t *testing.T) {
 	expected := []ListedMapping{
-		{Mapping: Mapping{Start: 0x400000, End: 0x401000, Protection: unix.PROT_READ | unix.PROT_EXEC, IsFile: true}, Path: "/memfd:reprise-code", Flags: []string{"rd", "ex"}},
+		{Mapping: Mapping{Start: 0x400000, End: 0x401000, Protection: unix.PROT_READ | unix.PROT_EXEC, IsFile: true}, Path: "/memfd:reprise-code", Offset: 0x2000, Flags: []string{"rd", "ex"}},
 		{Mapping: Mapping{Start: 0x7f0000000000, End: 0x7f0000002000, Protection: unix.PROT_READ | unix.PROT_WRITE, IsWiped: true, IsOmitted: true}, Flags: []string{"dc", "wf"}, HasPages: true},
 	}
 	if actual := ParseMappings(listedMappings); !reflect.DeepEqual(actual, expected) {

@@ -108,7 +108,9 @@ func (f *Fork) saveThreads(saved *Process) error {
 		case frame.Accumulator == pseudoCall|uint64(event.CallResume): // in a replay it stays inside its preemption
 			frame.Accumulator = pseudoCall | uint64(event.CallPreempt)
 		}
-		saved.Threads = append(saved.Threads, Thread{listed.Number, listed.Context, listed.Access, listed.IsSending != 0, listed.ExitFutex})
+		saved.Threads = append(saved.Threads, Thread{
+			Number: listed.Number, Context: listed.Context, Access: listed.Access, IsSending: listed.IsSending != 0, ExitFutex: listed.ExitFutex,
+		})
 	}
 	if len(saved.Threads) != int(f.ThreadCount) {
 		return fmt.Errorf("%d of %d threads were not about to exit", len(saved.Threads), f.ThreadCount)
