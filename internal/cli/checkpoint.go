@@ -84,21 +84,3 @@ func describeVerifier(role string) string {
 	host, _ := os.Hostname() // it cannot fail on Linux
 	return role + " on " + host
 }
-
-// findOrigin resolves --from, and says where each script starts.
-func findOrigin(ctx context.Context, command *cobra.Command, opened *recording.Recording, selected []int, instant time.Time) (*replay.Origin, error) {
-	origin, err := replay.FindOrigin(ctx, opened, opened, selected, instant)
-	if err != nil {
-		return nil, err
-	}
-	notes := origin.Warnings
-	if len(origin.Times) == 0 {
-		notes = append(notes, fmt.Errorf("no checkpoint precedes %s, so the replay starts at the beginning; see 'reprise checkpoint'", instant.Format(time.RFC3339)))
-	}
-	return origin, progress.Suspend(func() (err error) {
-		for _, note := range notes {
-			_, err = fmt.Fprintf(command.ErrOrStderr(), "reprise: %s\n", display.Escape(note.Error()))
-		}
-		return err
-	})
-}

@@ -3,6 +3,7 @@ package replay
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ var copyOrigin = &event.Event{Call: unix.SYS_FORK}
 
 // newDetachedProcess returns a process that no poller steps.
 func (p *process) newDetachedProcess() *process {
-	return &process{session: p.session, index: p.index, summary: p.summary, emulation: p.emulation, core: cpu.NoCore,
+	return &process{session: p.session, index: p.index, summary: p.summary, emulation: p.emulation, core: cpu.NoCore, holdTime: math.MaxInt64,
 		poller: &poller{doorbell: p.session.sandbox.Arena.GetDoorbell(probeDoorbell)}}
 }
 

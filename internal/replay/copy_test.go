@@ -11,7 +11,7 @@ import (
 func TestEveryFieldOfAProcessIsCopiedOrExempt(t *testing.T) {
 	copied := strings.Fields(`state gap waitStatus outputLimits isOutputRelayed fedCount enteredCount recordedTime timestamp needsResume isLoading rawClockRead
 		hasCompetingThreads memory passedGaps streamWrites files openAccesses hasLeftImage outputTime table thread threads vforkChildren isVforkChild isAwaitingVfork hasParallelThreads`)
-	exempt := strings.Fields(`session poller index summary children output emulation doorbell counter channel hostID firstIndex skippedCount isDiscarded suspended commits gates position core stopCount
+	exempt := strings.Fields(`session poller index summary children output emulation doorbell counter channel hostID firstIndex skippedCount isDiscarded holdTime suspended commits gates position core stopCount
 		events batch isForking isExitSent isQueueFull editor alignment checks polledRound record hasProgress stall barrierEvent isPausedAtExec hasFinishedOutput`)
 	for field := range reflect.TypeFor[process]().Fields() {
 		if !slices.Contains(copied, field.Name) && !slices.Contains(exempt, field.Name) {

@@ -1,9 +1,13 @@
 package replay
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
+
+	"reprise/internal/capture/checkpoint"
+	"reprise/internal/model/event"
 )
 
 // SetSearchTimeout gives each round of a preemptionSearch the same timeout until the end of t, which must not be parallel.
@@ -30,4 +34,16 @@ func (s *Session) FindHostID(processIndex int) int { return s.processes[processI
 func (s *Session) GetUncommittedSize(processIndex int) int {
 	queue := &s.processes[processIndex].commits
 	return int(queue.addedSize - queue.committedSize.Load())
+}
+
+// GetCutTime returns the cut on the clock of a script.
+func (o *Origin) GetCutTime(root int) int64 { return o.Cut.times[root] }
+
+// FindCutAt is FindFailureCut for a replay of one host that is cut at cutTime, and stopped at endTime.
+func FindCutAt(ctx context.Context, log event.Log, store checkpoint.Store, selected []int, cutTime, endTime int64) (*Origin, error) {
+	cut := &Cut{times: map[int]int64{}, endTimes: map[int]int64{}}
+	for _, index := range selected {
+		cut.times[index], cut.endTimes[index] = cutTime, endTime
+	}
+	return findCutOrigin(ctx, log, store, selected, cut)
 }

@@ -90,10 +90,10 @@ func (s *Session) prepareTimeOrder(scripts []*process) {
 	options := &s.options
 	ordersAccesses := options.OrdersAccesses()
 	ordersOutput := s.merger.sorter != nil || options.ForwardOutputTime != nil
-	if ordersAccesses || ordersOutput {
+	if ordersAccesses || ordersOutput || s.isBeforeCut {
 		s.readStartTimes()
 	}
-	if ordersAccesses {
+	if ordersAccesses && !s.isBeforeCut {
 		s.timeOrder = newTimeOrder(s)
 	}
 	if ordersOutput {

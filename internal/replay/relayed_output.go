@@ -30,6 +30,7 @@ type relayedOutput struct {
 // loadRelayedOutput reads the events from firstIndex on. The descriptor table must be that of the exec.
 func (p *process) loadRelayedOutput(firstIndex uint64, startTime int64) (err error) {
 	var chunks []outputChunk
+	startTime = max(startTime, p.getCutTime())
 	ctx, resolver := p.session.lifetime, event.Resolver{Log: p.session.options.Log}
 	scanErr := scanEvents(ctx, p.session.options.Log, p.index, firstIndex, func(e *event.Event) bool {
 		if e.Call != event.CallRelayedOutput {

@@ -85,6 +85,8 @@ type Result struct {
 	Status     Status
 	Processes  []ProcessStatus // in the order of Options.Selected
 	Divergence *Divergence
+	// IsBeforeCut says that the divergence precedes the cut of Options.Origin.
+	IsBeforeCut bool
 }
 
 // ListStatuses returns the states of the selected processes, also after an interrupted Run.
@@ -105,7 +107,13 @@ func (s *Session) buildResult() (*Result, error) {
 	if s.options.IsPartial && divergence == nil {
 		return &Result{Status: StatusStopped, Processes: statuses}, nil
 	}
-	return NewResult(s.options.Log.ListProcesses(), statuses, divergence)
+	result, err := NewResult(s.options.Log.ListProcesses(), statuses, divergence)
+	if err == nil && s.getCut() != nil {
+		if result.IsBeforeCut = s.isBeforeCut; divergence == nil {
+			result.Status = s.getStatusAfterFailures(result)
+		}
+	}
+	return result, err
 }
 
 // NewResult derives the outcome of a replay in which no process advances any more, or

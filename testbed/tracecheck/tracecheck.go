@@ -5,7 +5,7 @@
 // the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
 // it names, which alone counts if the source was entered only because the target had exited; see overtaking.go.
 // An access that never returns, such as exit_group, must be gated at its entry, and `dump` must list it without a result.
-// Scripts must be replayed to their end.
+// Scripts must be replayed from their start to their end, except for CheckPartialTrace.
 //
 // A process enters its accesses in the order of their numbers, but with threads they can exit in any order. A path
 // passes through a process only from an exit to a later entry. A second trace, of the threaded processes, gives
@@ -77,6 +77,22 @@ type process struct {
 	edges, directEdges []edge
 	// latestLines has, for each evaluated edge, the last traced entry with a path to it or to an earlier edge.
 	latestLines []uint32
+	// firstLine is that of the first traced event, and firstPosition its getPosition.
+	firstLine, firstPosition uint32
+	hasTracedEntry           bool
+}
+
+// skipAccesses lets a partial trace start at any access. Until its first entry it may have the exits of earlier ones.
+func (p *process) skipAccesses(access uint32, isExit bool) {
+	for !p.hasTracedEntry && len(p.lineNumbers) < getEventIndex(access, isExit) {
+		p.lineNumbers = append(p.lineNumbers, missingLine, missingLine)
+	}
+	p.hasTracedEntry = p.hasTracedEntry || !isExit
+}
+
+// isUntraced reports whether an event is of a process that is not traced, or precedes the start of a partial trace.
+func (p *process) isUntraced(access uint32, isExit bool) bool {
+	return len(p.lineNumbers) == 0 || p.getPosition(access, isExit) < p.firstPosition
 }
 
 type edge struct {
@@ -121,6 +137,7 @@ type checker struct {
 	listError error
 
 	orderLineCount uint32
+	isPartial      bool
 }
 
 // CheckTrace returns an error only for unreadable input. orderTraces are traces of the threaded
@@ -137,6 +154,12 @@ func CheckTraceWithResults(listAccesses AccessLister, trace, edges io.Reader) (V
 // CheckTraceWithReplies is like CheckTraceWithResults, but can also accept a request that another process has overtaken.
 func CheckTraceWithReplies(listAccesses AccessLister, trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
 	return (&checker{listAccesses: listAccesses, usesReplies: true}).checkTrace(trace, edges, orderTraces...)
+}
+
+// CheckPartialTrace is CheckTraceWithReplies for `replay --from`, where each process has one contiguous part of its events.
+// A path also passes through the skipped events of a process, and one that ends among them must precede its first traced event.
+func CheckPartialTrace(listAccesses AccessLister, trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
+	return (&checker{listAccesses: listAccesses, usesReplies: true, isPartial: true}).checkTrace(trace, edges, orderTraces...)
 }
 
 func (c *checker) checkTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
@@ -211,6 +234,12 @@ func (c *checker) parseTraceLine(line []byte) (owner *process, access uint32, is
 func (c *checker) addTraceLine(line []byte) error {
 	c.LineCount++
 	owner, access, isExit, err := c.parseTraceLine(line)
+	if c.isPartial && err == nil {
+		if owner.firstLine == 0 {
+			owner.firstLine, owner.firstPosition = uint32(c.LineCount), owner.getPosition(access, isExit)
+		}
+		owner.skipAccesses(access, isExit)
+	}
 	if !owner.lineNumbers.addLine(access, isExit, uint32(c.LineCount)) {
 		c.addViolation("line %d, %s, is out of order after %d entries of its process", c.LineCount, line, len(owner.lineNumbers)/2)
 	}
@@ -239,8 +268,12 @@ func (l accessLines) listEvents() (indexes []int) {
 
 // checkProcessOrder requires that the events of a process are a prefix of those in the second trace, or else that they alternate.
 func (c *checker) checkProcessOrder(current *process) {
-	expected := current.orderLines.listEvents()
+	expected, skippedCount := current.orderLines.listEvents(), int(current.firstPosition)
+	if len(expected) > 0 { // firstPosition is then a line of the second trace
+		skippedCount = sort.Search(len(expected), func(index int) bool { return current.orderLines[expected[index]] >= current.firstPosition })
+	}
 	for position, index := range current.lineNumbers.listEvents() {
+		position += skippedCount
 		if len(expected) == 0 && index != position || len(expected) > 0 && (position >= len(expected) || index != expected[position]) {
 			c.addViolation("line %d is not event %d of %s", current.lineNumbers[index], position+1, current.name)
 			return
@@ -249,7 +282,7 @@ func (c *checker) checkProcessOrder(current *process) {
 }
 
 func (c *checker) requireOrder(earlierLine uint32, later *process, access uint32, isExit bool) {
-	if laterLine := later.lineNumbers.findLine(access, isExit); laterLine == missingLine || earlierLine > laterLine {
+	if laterLine := later.lineNumbers.findLine(access, isExit); laterLine == missingLine && !c.isPartial || earlierLine > laterLine {
 		c.addViolation("line %d does not precede line %d, of %s:%d", earlierLine, laterLine, later.name, access)
 	}
 }
@@ -280,7 +313,7 @@ func (c *checker) addEdge(line []byte) error {
 // checkEdge compares an edge between two traced processes, and keeps any other for checkPaths.
 func (c *checker) checkEdge(checked gatedEdge) {
 	from, to := c.processes[checked.fromProcess], c.processes[checked.toProcess]
-	if len(from.lineNumbers) == 0 || len(to.lineNumbers) == 0 {
+	if from.isUntraced(checked.fromAccess, false) || to.isUntraced(checked.toAccess, true) {
 		if len(to.orderLines) > 0 && to.getPosition(checked.toAccess, c.needsExit(to, checked.edge)) == missingLine { // no path would continue from it
 			c.addViolation("the second trace lacks the exit of %s:%d", to.name, checked.toAccess)
 		}
@@ -299,7 +332,7 @@ func (c *checker) checkEdge(checked gatedEdge) {
 // findLatestLine returns the last traced entry with a path to the start of an edge, if that is known yet.
 func (c *checker) findLatestLine(start edge) (line uint32, isKnown bool) {
 	from := c.processes[start.fromProcess]
-	if len(from.lineNumbers) > 0 {
+	if !from.isUntraced(start.fromAccess, false) {
 		return from.lineNumbers.findLine(start.fromAccess, false), true
 	}
 	evaluatedCount := len(from.latestLines)
@@ -355,6 +388,10 @@ func (c *checker) evaluateEdges(current *process) (hasProgress bool) {
 		}
 		if len(current.lineNumbers) > 0 && line > 0 {
 			c.IndirectCount++
+			if current.isUntraced(current.edges[count].toAccess, true) && line > current.firstLine {
+				c.addViolation("line %d does not precede line %d, which follows %s:%d",
+					line, current.firstLine, current.name, current.edges[count].toAccess)
+			}
 			c.requireOrder(line, current, current.edges[count].toAccess, c.needsExit(current, current.edges[count]))
 		}
 		if count > 0 {

@@ -21,12 +21,14 @@ const maxListedCount = 10
 // Summary is the last line of `replay --json`.
 type Summary struct {
 	Status            replay.Status    `json:"status"`
-	IsStopped         bool             `json:"stopped,omitempty"` // --until ended the replay early
+	IsStopped         bool             `json:"stopped,omitempty"` // --until or --from failure ended the replay early
 	IsOutputExact     bool             `json:"output_exact"`      // the unedited scripts ran to their end, and no process has OutputLimits
 	RecordedEdgeCount int              `json:"recorded_edge_count"`
 	InferredEdgeCount int              `json:"inferred_edge_count"`
 	Processes         []ProcessSummary `json:"processes"`
 	Divergence        *Divergence      `json:"divergence"`
+	// Cut is nil without --from failure.
+	Cut *Cut `json:"cut,omitempty"`
 	// Gaps lists every gap of the recording, in replayed processes and elsewhere.
 	Gaps []Gap `json:"gaps"`
 	// UnrecordedProcesses names the processes of the replayed scripts that were not recorded.
@@ -62,10 +64,15 @@ type ProcessSummary struct {
 	Process     string `json:"process"`
 	ExitStatus  *int   `json:"exit_status"` // nil unless the process ended
 	AccessCount uint64 `json:"access_count"`
-	// SkippedCount is the number of accesses before the checkpoint of --from, which AccessCount leaves out.
+	// SkippedCount is the number of accesses before the checkpoint or the cut of --from, which AccessCount leaves out.
 	SkippedCount uint64 `json:"skipped_count,omitempty"`
 	// CheckpointTime is, for a script, the time of the latest checkpoint from which one of its processes started.
 	CheckpointTime time.Time `json:"checkpoint_time,omitzero"`
+	// Verifiers names, for a script, those who compared the skipped calls, in turn. SkipsGap says that they started after a gap.
+	Verifiers []string `json:"verified_by,omitempty"`
+	SkipsGap  bool     `json:"skips_gap,omitempty"`
+	// HasEndedBeforeCut says that nothing of the script was replayed.
+	HasEndedBeforeCut bool `json:"ended_before_cut,omitempty"`
 	// OutputLimits say how the replayed output may differ from the original, although every call is as recorded.
 	OutputLimits []string `json:"output_limits,omitempty"`
 
@@ -108,6 +115,7 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	if result.Status == replay.StatusStopped {
 		summary.Status, summary.IsStopped = replay.StatusReproduced, true
 	}
+	summary.Cut = describeCut(processes, options.Origin)
 	haltingGaps := map[int]event.Gap{}
 	for _, status := range result.Processes {
 		process := &processes[status.Process]
@@ -124,14 +132,15 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 			}
 		case replay.StateAtGap:
 			haltingGaps[status.Process] = status.Gap
-			summary.addGap(process, status.Gap, true)
+			summary.addGap(process, status.Gap, summary.Cut == nil || !summary.IsStopped)
 		default:
 		}
+		added.addVerifiers(processes, options.Origin, &status)
 		if status.HasCompetingThreads {
 			summary.SerializedProcesses = append(summary.SerializedProcesses, process.Name)
 		}
 		added.OutputLimits = describeOutputLimits(status.Output)
-		summary.IsOutputExact = summary.IsOutputExact && len(added.OutputLimits) == 0
+		summary.IsOutputExact = summary.IsOutputExact && len(added.OutputLimits) == 0 && status.SkippedCount == 0
 		summary.Processes = append(summary.Processes, added)
 	}
 	if divergence := result.Divergence; divergence != nil && divergence.Gap != nil {
@@ -212,9 +221,10 @@ func describeDivergence(processName string, divergence *replay.Divergence, forma
 func (s *Summary) WriteText(output io.Writer) error {
 	var text strings.Builder
 	accessCount := uint64(0)
+	s.writeCut(&text)
 	for _, process := range s.Processes {
 		accessCount += process.AccessCount
-		if !process.CheckpointTime.IsZero() {
+		if !process.CheckpointTime.IsZero() && s.Cut == nil {
 			fmt.Fprintf(&text, "reprise: %s started from its checkpoint of %s\n", display.Escape(process.Process), process.CheckpointTime.Format(time.RFC3339Nano))
 		}
 		if process.isScript {

@@ -1,6 +1,6 @@
 // Command checktrace checks a `replay --trace` file of any size against `edges --json`:
 //
-//	reprise edges RUN --json | checktrace [-order THREADED_TRACE] [-run RUN] TRACE
+//	reprise edges RUN --json | checktrace [-from] [-order THREADED_TRACE] [-run RUN] TRACE
 //
 // THREADED_TRACE is that of a replay of all scripts with threads. Package tracecheck says what is checked.
 package main
@@ -15,7 +15,7 @@ import (
 	"reprise/testbed/tracecheck"
 )
 
-func checkFiles(tracePath, orderPath, run string) (tracecheck.Verdict, error) {
+func checkFiles(tracePath, orderPath, run string, isPartial bool) (tracecheck.Verdict, error) {
 	trace, err := os.Open(tracePath)
 	if err != nil {
 		return tracecheck.Verdict{}, err
@@ -36,18 +36,22 @@ func checkFiles(tracePath, orderPath, run string) (tracecheck.Verdict, error) {
 			return exec.Command("reprise", "dump", run, "--json", accessRange).Output()
 		}
 	}
+	if isPartial {
+		return tracecheck.CheckPartialTrace(listAccesses, trace, os.Stdin, orderTraces...)
+	}
 	return tracecheck.CheckTraceWithReplies(listAccesses, trace, os.Stdin, orderTraces...)
 }
 
 func main() {
 	orderPath := flag.String("order", "", "the `trace` of a replay of all scripts with threads")
 	run := flag.String("run", "", "the `run`, in which reprise from PATH looks up the replies to overtaken requests")
+	isPartial := flag.Bool("from", false, "TRACE is that of replay --from")
 	flag.Parse()
 	if flag.NArg() != 1 {
-		fmt.Fprintln(os.Stderr, "usage: reprise edges RUN --json | checktrace [-order THREADED_TRACE] [-run RUN] TRACE")
+		fmt.Fprintln(os.Stderr, "usage: reprise edges RUN --json | checktrace [-from] [-order THREADED_TRACE] [-run RUN] TRACE")
 		os.Exit(2)
 	}
-	verdict, err := checkFiles(flag.Arg(0), *orderPath, *run)
+	verdict, err := checkFiles(flag.Arg(0), *orderPath, *run, *isPartial)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "checktrace:", err)
 		os.Exit(2)
