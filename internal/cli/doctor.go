@@ -82,6 +82,9 @@ func checkHome(ctx context.Context, arguments []string) []doctor.Finding {
 	if identityName == config.ClientName && pki.HasAuthority(configuration.GetAuthorityDirectory()) && !slices.ContainsFunc(storeFindings, lacksQuorum) {
 		storeFindings = append(storeFindings, doctor.RestoreRevocations(ctx, configuration, client)...)
 	}
+	if identityName != config.AgentName && !slices.ContainsFunc(storeFindings, lacksQuorum) { // an agent may not read
+		storeFindings = append(storeFindings, checkTrailingHalts(ctx, client)...)
+	}
 	return append(findings, storeFindings...)
 }
 

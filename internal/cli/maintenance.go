@@ -8,14 +8,10 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime/debug"
-	"strconv"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/atomicfile"
@@ -75,8 +71,7 @@ func newStoreMaintainer(
 // scripts sent and needs gigabytes, so it must not be able to delay or crash the store. logs receives the child's standard output.
 func runChildProcess(ctx context.Context, task *tempspace.Task, storeName, flag, value string, logs io.Writer) error {
 	var output bytes.Buffer
-	child := exec.CommandContext(ctx, "/proc/self/exe", "store", "--name", storeName, "--"+flag+"="+value)
-	child.Args[0], child.SysProcAttr = os.Args[0], &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL}
+	child := newChildCommand(ctx, "store", "--name", storeName, "--"+flag+"="+value)
 	child.Stdout, child.Stderr = logs, &output
 	err := child.Start()
 	if err == nil {
@@ -92,12 +87,8 @@ func runChildProcess(ctx context.Context, task *tempspace.Task, storeName, flag,
 
 // runAsChildProcess calls run in the child of runChildProcess.
 func runAsChildProcess(storeName string, run func(*recording.Catalog) error) error {
-	// A build also works where these are denied. Only a process group names all threads. Linux first divides
-	// the CPU between sessions, so the child has its own, and not the share of the store.
-	const niceness, maxOOMScore = 10, "1000"
-	_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), niceness)
-	_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(niceness)), 0)
-	_ = os.WriteFile("/proc/self/oom_score_adj", []byte(maxOOMScore), 0)
+	const niceness = 10
+	lowerPriority(niceness)
 	configuration, err := loadConfig()
 	if err != nil {
 		return err

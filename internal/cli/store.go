@@ -127,6 +127,9 @@ func runStore(command *cobra.Command, name string) error {
 		})
 		maintenance.Go(func() { budget.Run(ctx) })
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
+		if configuration.Local != nil && name == group.Stores[0].Name { // a local cluster has no worker
+			maintenance.Go(func() { serveTrailing(ctx, configuration, running, name, client) })
+		}
 		opened.Serve(ctx, listener)
 		return nil
 	})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,7 @@ func init() { registerCommand(newWorkerCommand) }
 
 func newWorkerCommand() *cobra.Command {
 	var listenAddress, metricsAddress string
+	var isTrailingJob bool
 	command := &cobra.Command{
 		Use:   "worker",
 		Short: "Run a replay worker in the foreground",
@@ -31,7 +33,10 @@ func newWorkerCommand() *cobra.Command {
 
 'reprise replay --workers' spreads scripts over workers. A worker reads recordings from
 the stores, keeps nothing but a cache, and serves only readers and admins whose
-certificates have not been revoked.`,
+certificates have not been revoked.
+
+At low priority it also replays long scripts while they run, and saves the checkpoints
+from which 'reprise replay --from' starts.`,
 		Example: "  reprise worker --listen :7410",
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
@@ -39,6 +44,9 @@ certificates have not been revoked.`,
 			configuration, err := loadConfig()
 			if err != nil {
 				return err
+			}
+			if isTrailingJob {
+				return serveTrailingJob(command.Context(), configuration, command.InOrStdin(), command.OutOrStdout())
 			}
 			listener, err := node.ListenTCP(listenAddress)
 			if err != nil {
@@ -49,16 +57,18 @@ certificates have not been revoked.`,
 			name := config.WorkerName + "-" + strings.ReplaceAll(listener.Addr().String(), ":", "-")
 			options := node.Options{Role: "worker", Name: name, MetricsAddress: metricsAddress}
 			return runNode(command, configuration, options, func(ctx context.Context, running *node.Node) error {
-				return serveWorker(ctx, configuration, running, listener)
+				return serveWorker(ctx, configuration, running, name, listener)
 			})
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", ":7410", "the `ADDRESS` to listen on")
 	command.Flags().StringVar(&metricsAddress, "metrics", "", "serve /metrics and /health on `ADDRESS`")
+	command.Flags().BoolVar(&isTrailingJob, trailFlag, false, "run the trailing job on standard input and exit")
+	cobra.CheckErr(command.Flags().MarkHidden(trailFlag))
 	return command
 }
 
-func serveWorker(ctx context.Context, configuration *config.Config, running *node.Node, listener net.Listener) error {
+func serveWorker(ctx context.Context, configuration *config.Config, running *node.Node, name string, listener net.Listener) error {
 	identity, err := loadIdentity(configuration, config.WorkerName)
 	if err != nil {
 		return err
@@ -99,6 +109,9 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 	}
 	running.SetHealthCheck(func() error { return nil })
 	running.Logger.Info("listening", "address", listener.Addr().String())
+	var trailing sync.WaitGroup
+	defer trailing.Wait()
+	trailing.Go(func() { serveTrailing(ctx, configuration, running, name, stores) })
 	server.Serve(ctx, listener)
 	return nil
 }

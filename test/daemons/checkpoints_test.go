@@ -102,9 +102,11 @@ func (d *daemon) stop() {
 	}
 }
 
-func (d *daemon) hasMetric(line string) bool {
+func (d *daemon) hasMetric(line string) bool { return d.hasNodeMetric("agent", line) }
+
+func (d *daemon) hasNodeMetric(nodeName, line string) bool {
 	d.t.Helper()
-	request, err := http.NewRequestWithContext(d.t.Context(), http.MethodGet, "http://"+d.cluster.GetNode("agent").MetricsAddress+"/metrics", nil)
+	request, err := http.NewRequestWithContext(d.t.Context(), http.MethodGet, "http://"+d.cluster.GetNode(nodeName).MetricsAddress+"/metrics", nil)
 	if err != nil {
 		d.t.Fatal(err)
 	}

@@ -117,6 +117,8 @@ type Replay struct {
 	// LiveAllowlist holds the hosts, HOST:PORT addresses and CIDR prefixes that live
 	// replay may connect to besides loopback.
 	LiveAllowlist []string `toml:"live_allowlist"`
+	// CheckpointInterval is the least time between two trailing replays of a run, by a worker or the local cluster. 0 turns them off.
+	CheckpointInterval Duration `toml:"checkpoint_interval"`
 }
 
 // Secrets holds the settings of masking.
@@ -139,6 +141,7 @@ func newDefaultConfig(home string) *Config {
 			MaxCheckpointDelay: Duration{time.Millisecond},
 		},
 		Recording: Policy{Enabled: true, Percentage: 100},
+		Replay:    Replay{CheckpointInterval: Duration{time.Minute}},
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"reprise/internal/base/tomlfile"
 )
@@ -73,6 +74,8 @@ func (c *Config) validate(document *tomlfile.Document) error {
 	v := &validator{document: document}
 	v.require(c.Version == Version, "version", "this program reads version %d, found %d", Version, c.Version)
 	v.require(new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, "log_level", "expected debug, info, warn or error, found %q", c.LogLevel)
+	v.require(c.Replay.CheckpointInterval.Duration == 0 || c.Replay.CheckpointInterval.Duration >= time.Second,
+		"replay.checkpoint_interval", "expected 0 or at least 1s, found %v", c.Replay.CheckpointInterval.Duration)
 	if c.Local != nil {
 		const maxFirstPort = math.MaxUint16 + 1 - LocalPortCount
 		v.require(len(c.Groups) == 0, "groups", "a file with a [local] table cannot list groups")

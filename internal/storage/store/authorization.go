@@ -17,7 +17,7 @@ var writableKinds = map[pki.Role][]object.Kind{
 		object.KindExpiry, object.KindTombstone, object.KindGroupList},
 	pki.RoleAdmin: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink,
 		object.KindPin, object.KindExpiry, object.KindRevocation, object.KindTombstone, object.KindGroupList},
-	pki.RoleWorker: {},
+	pki.RoleWorker: {object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink},
 }
 
 // publishedPrefixes begin the names of the packs, indexes and windows that stores publish. Commands show
@@ -26,6 +26,14 @@ var publishedPrefixes = map[object.Kind][]string{object.KindRecord: {"pack", "de
 
 func isPublished(key object.Key) bool {
 	return slices.ContainsFunc(publishedPrefixes[key.Kind], func(prefix string) bool { return strings.HasPrefix(key.Name, prefix) })
+}
+
+// workerPrefixes begin the only records and derived objects that a worker needs, to seal a run and to save its checkpoints.
+var workerPrefixes = map[object.Kind][]string{object.KindRecord: {"seal", "loss", "repack"}, object.KindDerived: {"scan", "memory"}}
+
+func isNeededByWorker(key object.Key) bool {
+	prefixes, isRestricted := workerPrefixes[key.Kind]
+	return !isRestricted || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key.Name, prefix) })
 }
 
 func mayRead(role pki.Role) bool {
@@ -44,6 +52,9 @@ func mayAppend(caller pki.Principal, key object.Key, hasEntries bool) bool {
 		return false
 	}
 	if caller.Role == pki.RoleReader && hasEntries && isPublished(key) {
+		return false
+	}
+	if caller.Role == pki.RoleWorker && hasEntries && !isNeededByWorker(key) {
 		return false
 	}
 	// An append without entries only asks for a confirmation, as a repair does.

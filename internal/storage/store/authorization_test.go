@@ -43,6 +43,9 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 	appendAsOther := func(kind object.Kind) *storerpc.Request {
 		return newAppendRequest(object.Key{Run: "run", Kind: kind, Name: storerpc.GetOwnerPrefix("caller2") + "name"}, nil)
 	}
+	appendNamed := func(kind object.Kind, name string) *storerpc.Request {
+		return newAppendRequest(object.Key{Run: "run", Kind: kind, Name: name}, nil)
+	}
 	readers := []pki.Role{pki.RoleReader, pki.RoleWorker, pki.RoleStore, pki.RoleAdmin}
 	for _, role := range append(readers, pki.RoleAgent) {
 		connection := connect(t, cluster.Groups[0].Stores[0], cluster.IssueIdentity("caller", role))
@@ -51,9 +54,13 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 			allowed []pki.Role
 		}{
 			{appendKind("run", object.KindStream), []pki.Role{pki.RoleAgent, pki.RoleStore, pki.RoleAdmin}},
-			{appendKind("run", object.KindLink), []pki.Role{pki.RoleAgent, pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
+			{appendKind("run", object.KindLink), append([]pki.Role{pki.RoleAgent}, readers...)},
 			{appendAsOther(object.KindStream), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
-			{appendAsOther(object.KindLink), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
+			{appendAsOther(object.KindLink), readers},
+			{appendNamed(object.KindRecord, "seal1/name"), readers},
+			{appendNamed(object.KindDerived, "memory1/name"), readers},
+			{appendNamed(object.KindRecord, "hold1/name"), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
+			{appendNamed(object.KindDerived, "window1/name"), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindRecord), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindPin), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindExpiry), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
