@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/capture/checkpoint"
 	"reprise/internal/recording"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
@@ -43,10 +44,10 @@ func TestExpiryOfOneStartLeavesTheCheckpointsOfAnother(t *testing.T) {
 	f.saveScript("cron", "job", 1, 24*time.Hour)
 	opened := f.openRecording(f.newCatalog(), "cron")
 	expired, failed := opened.ListProcesses()[0].Script, opened.ListProcesses()[8].Script
-	requireNoError(t, errors.Join(opened.SaveCheckpoint(f.ctx, expired, "shim", 1, []byte("memory")), opened.SaveCheckpoint(f.ctx, failed, "shim", 2, []byte("memory"))))
+	requireNoError(t, errors.Join(opened.SaveCheckpoint(f.ctx, expired, "shim", checkpoint.Entry{Time: 1}, []byte("memory")), opened.SaveCheckpoint(f.ctx, failed, "shim", checkpoint.Entry{Time: 2}, []byte("memory"))))
 	f.expireRuns()
 	opened = f.openRecording(f.newCatalog(), "cron")
-	requireEqual(t, "checkpoints", append(opened.ListCheckpoints(expired, "shim"), opened.ListCheckpoints(failed, "shim")...), []int64{2})
+	requireEqual(t, "checkpoints", append(opened.ListCheckpoints(expired, "shim"), opened.ListCheckpoints(failed, "shim")...), []checkpoint.Entry{checkpoint.NewEntry(2, []byte("memory"))})
 }
 
 func TestExpiryOfALaterStartLeavesNoAnnouncementWithoutItsWindows(t *testing.T) {

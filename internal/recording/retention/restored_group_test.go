@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/capture/checkpoint"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
@@ -192,7 +193,7 @@ func TestRestoredCheckpointWaitsForItsStream(t *testing.T) {
 		name := fmt.Sprint("run", index)
 		f.saveStartAsAgent(f.client, name, "first", 0, 0, false)
 		opened := f.openRecording(f.newCatalog(), name)
-		requireNoError(t, opened.SaveCheckpoint(f.ctx, opened.ListProcesses()[0].Script, "shim", 1, []byte("memory")))
+		requireNoError(t, opened.SaveCheckpoint(f.ctx, opened.ListProcesses()[0].Script, "shim", checkpoint.Entry{Time: 1}, []byte("memory")))
 	}
 	f.requireNoDeletionAfterRestore(f.expireRuns, func(key object.Key) bool { return key.Kind == object.KindDerived })
 }
