@@ -213,8 +213,8 @@ static bool is_pipe_marked(uint32_t inode) {
 }
 
 // The page of an entry is allocated before the count includes it, so no reader gets a SIGBUS.
-static void mark_output_pipe(void) {
-  uint32_t inode = get_pipe_inode(1), *inodes = inode ? map_excluded_pipes() : NULL;
+static void mark_pipe(uint32_t inode) {
+  uint32_t *inodes = inode ? map_excluded_pipes() : NULL;
   if (!inode || (inodes && is_pipe_marked(inode)))
     return;
   for (uint32_t count = LOAD(ring->excluded_pipe_count);
@@ -226,6 +226,20 @@ static void mark_output_pipe(void) {
       return;
     }
   STORE(ring->excluded_pipe_count, UINT32_MAX);
+}
+
+// A program such as tee has opened its other outputs before it reads. Those of an interpreter are
+// more likely the saved descriptors of a redirection.
+static void mark_output_pipes(void) {
+  enum { FIRST_OTHER_DESCRIPTOR = 3, DESCRIPTOR_LIMIT = 64 };
+  mark_pipe(get_pipe_inode(1));
+  if (!IS_PERMITTED(QUERIES) || is_interpreter())
+    return;
+  for (int descriptor = FIRST_OTHER_DESCRIPTOR; descriptor < DESCRIPTOR_LIMIT; descriptor++) {
+    uint32_t inode = get_pipe_inode(descriptor);
+    if (inode && (INVOKE(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY)
+      mark_pipe(inode);
+  }
 }
 
 // Follows an open. A program may interpret a script that its arguments name, and an interpreter may
@@ -241,7 +255,7 @@ OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct 
     return;
   // As for "cat FILE" and "cat <FILE". Only through a link does an interpreter's script get here.
   if (!may_interpret || !is_own_script(path) || match_query(QUERY_FILE, path, 0))
-    mark_output_pipe();
+    mark_output_pipes();
   exclude_process(thread, is_argument ? 0 : SOURCED_EXCLUDED_SCRIPT);
 }
 
@@ -255,6 +269,6 @@ OUT_OF_LINE void check_piped_script(struct record_thread *thread, const struct c
   if (!inode || !is_pipe_marked(inode))
     return;
   if (!match_command(QUERY_INPUT) || get_pipe_inode(0) != inode)
-    mark_output_pipe();
+    mark_output_pipes();
   exclude_process(thread, READ_EXCLUDED_PIPE);
 }

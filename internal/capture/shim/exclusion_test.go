@@ -236,6 +236,9 @@ func TestAnyReaderOfAnExcludedPipeIsUnrecorded(t *testing.T) {
 		"cat rot*.sh | sort >/dev/null; sh rot*.sh":                false,
 		`text=$(cat rot*.sh); sh -c "$text"`:                       false,
 
+		"exec 3> >(sh); cat rot*.sh | tee /dev/fd/3 >/dev/null; exec 3>&-; wait $!": false,
+		"cat rot*.sh | tee >(sh) >/dev/null":                                        false,
+
 		"perl -pe1 rot*.sh | sh":  false,
 		"perl -pe 1 rot*.sh | sh": false,
 		"$0 print_script.py | sh": false, "source <(grep -v '^#' rot*.sh)": false, "sed 1d rot*.sh | source /dev/stdin": false,
