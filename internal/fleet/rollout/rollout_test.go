@@ -80,6 +80,9 @@ func TestDropInStartsTheSameProgramOrIsRefused(t *testing.T) {
 		{"a.conf", "RootDirectory=/jail\nExecStart=/sync", "is not recorded: RootDirectory"},
 		{"a.conf", "NoExecPaths=/\nExecStart=/sync", "is not recorded: NoExecPaths"},
 		{"a.conf", "RootImage=/a.raw\nRootImage=\nTemporaryFileSystem=/var:ro\nExecStart=/sync", "/r record -- /sync\n"},
+		{"a.conf", "ExecStart=/sync\\\n --all\nExecStart=/audit", "SyslogIdentifier=sync\nExecStart=/r record -- /audit\n"},
+		{"a.conf", "ExecStart=/sync ; /audit", "has several commands"},
+		{"a.conf", `ExecStart=/bin/sh -c 'a ; b' \;`, `/r record -- /bin/sh -c 'a ; b' \;`},
 		{"zzzz.conf", "ExecStart=\nExecStart=/sync", "is not recorded: zzzz.conf"},
 	} {
 		root, outputDirectory := t.TempDir(), t.TempDir()
