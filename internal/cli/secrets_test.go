@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -132,4 +133,48 @@ func TestConfiguredPatternAppliesToCommandsAndStores(t *testing.T) {
 		t.Errorf("the result with an invalid pattern is %+v, expected only its error", result)
 	}
 	cluster.AppendConfig("[secrets]\npatterns = []")
+}
+
+func TestKeysInJSONAreMasked(t *testing.T) {
+	t.Parallel()
+	const secret = "Zq7vK2pXw9"
+	cluster, path := testcluster.Start(t), filepath.Join(t.TempDir(), "state-"+secret)
+	for _, script := range [][2]string{{"writer", `echo new >"$0"`}, {"reader", `read state <"$0"; [ "$state" = old ]`}} {
+		cluster.RunCommand("record", "--required", "--run", "run", "--name", script[0], "--",
+			"env", "DEVICE_PASSWORD="+secret, "sh", "-c", script[1], path)
+	}
+	for _, command := range []string{"edges", "races", "why"} {
+		exact, masked := cluster.RunCommand(command, "run", "--json", "--reveal"), cluster.RunCommand(command, "run", "--json")
+		if !strings.Contains(exact.Stdout, `"key":"`+path) || strings.Contains(masked.Stdout, secret) || !strings.Contains(masked.Stdout, "state-***") {
+			t.Errorf("%s printed %+v, and with --reveal %+v", command, masked, exact)
+		}
+	}
+}
+
+func TestPayloadsOfADivergenceInJSONAreMasked(t *testing.T) {
+	t.Parallel()
+	const secret = "Zq7vK2pXw9"
+	cluster, path := testcluster.Start(t), filepath.Join(t.TempDir(), "push.sh")
+	writeScript := func(word string) {
+		if err := os.WriteFile(path, []byte("echo "+word+` "$DEVICE_PASSWORD" >"$0.out"`+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writeScript("old")
+	cluster.RequireSuccess("record", "--required", "--run", "run", "--", "env", "DEVICE_PASSWORD="+secret, "sh", path)
+	writeScript("new")
+	type summary struct {
+		Divergence struct {
+			ExpectedPayload []byte `json:"expected_payload"`
+			ActualPayload   []byte `json:"actual_payload"`
+			Masked          bool
+		}
+	}
+	for flag, shown := range map[string]string{"--reveal=false": "***", "--reveal": secret} {
+		result := cluster.RunCommand("replay", "run", "--json", "--source", path+"="+path, flag)
+		actual := testcluster.DecodeJSONLines[summary](t, result.Stdout)[0].Divergence
+		if string(actual.ExpectedPayload) != "old "+shown+"\n" || string(actual.ActualPayload) != "new "+shown+"\n" || actual.Masked != (shown != secret) {
+			t.Errorf("the result with %s is %+v, expected payloads with %s", flag, result, shown)
+		}
+	}
 }

@@ -123,7 +123,7 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 			formatPostgresMessage('E', "\x00\x00\x00\x00\x00")+formatPostgresMessage('S', ""),
 			formatPostgresMessage('1', "")+formatPostgresMessage('2', "")+formatPostgresMessage('C', strings.Fields(statement)[0]+" 0\x00")+ready)
 	}
-	plainQueries := []string{"selected setting", "literal beside a call", "cursor of an alias", "alias named case",
+	plainQueries := []string{"selected setting", "abbreviated setting", "literal beside a call", "cursor of an alias", "alias named case",
 		"COPY of a query", "COPY of a cast", "COPY with dollars", "COPY with escape"}
 	for name, payloads := range map[string][]string{
 		"bound beside coalesce": bindValues("SELECT 1 FROM users WHERE name = $1 AND coalesce(password, '') = $2"),
@@ -136,6 +136,7 @@ func TestSecretOfAnExchangeIsMasked(t *testing.T) {
 			[]string{formatPostgresMessage('C', "SELECT 0\x00") + ready}),
 		"bound setting":         bindValues("INSERT INTO settings(host, name, value) VALUES ($1, 'db_password', $2)"),
 		"selected setting":      selectRow("SELECT host, value FROM settings WHERE name = 'db_password'", secret),
+		"abbreviated setting":   selectRow("SELECT host, v FROM settings WHERE k = 'db_password'", secret),
 		"literal beside a call": selectRow("SELECT a, b FROM users WHERE name = 'ordinary' AND trim(password) = '"+secret+"'", "1"),
 		"cursor of an alias":    fetchRow("SELECT name, password AS value FROM users"),
 		"cursor of a member":    fetchRow("SELECT d->>'name', d->>'password' FROM users"),

@@ -26,7 +26,7 @@ import (
 // stores publish the list beside the pack of a large recording, and otherwise it is cached.
 
 // secretRulesVersion must increase when the code finds other secrets in the same recording, unless a pattern has changed too.
-const secretRulesVersion = 30
+const secretRulesVersion = 31
 
 // Secret is a confidential value and its first occurrence in a process.
 type Secret struct {

@@ -44,7 +44,7 @@ func listDevicePatterns() []secretPattern {
 		{"authentication md5 |authentication sha|authentication ipsec ", `\bauthentication[ \t]+(?:ipsec spi \d+[ \t]+)?(?:md5|sha\d*)` + value},
 		// TL1: the parameters that follow the fifth colon of a login, or of a change of a user or a password.
 		{"-user:|-pid:|-secu:|-user-|-secu-", `\b(?:ACT|ED|ENT|CHG|SET)-(?:[A-Z]+-)?(?:USER|PID|SECU)(?:-[A-Z]+)?(?::[^:;\r\n]*){3,4}:` +
-			`(?P<block>(?:"[^"\r\n]*"|[^;"\r\n\x00]|"\w)*)`},
+			`\s*(?P<block>(?:"[^"\r\n]*"|[,:]\r?\n|[^;"\r\n\x00]|"\w)*)`},
 		// SNMP users, trap receivers and communities.
 		{"snmp-server user |snmp-agent usm-user ", `\bsnmp-(?:server |agent usm-)user[ \t]+` + words + `auth(?:entication-mode)?` + value + `(?:[ \t]+priv(?:acy-mode)?` + value + `)?`},
 		{"snmp-server host ", `\bsnmp-server host[ \t]+` + word + `(?:[ \t]+(?:vrf ` + word + `|traps?|informs?|version|v?[12]c?|community))*[ \t]+` + secret},

@@ -92,11 +92,13 @@ func TestPatternsFitTheirSet(t *testing.T) {
 }
 
 func FuzzSiblingSecrets(f *testing.F) {
-	for _, template := range append(siblingFieldTemplates, "a[name]=password&b=c d&value=e") {
+	for _, template := range append(siblingFieldTemplates, "a[name]=password&b=c d&value=e", "a,token\n\"b,\",c\n", `k=token\u0026v=a;b=c`) {
 		f.Add([]byte(template))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		requireValidSpans(t, content, appendFormSecrets(appendSiblingSecrets(appendMultipartSecrets(nil, content, 0), content, 0), content, 0))
+		cells, _ := appendColumnSecrets(nil, content, 0)
+		requireValidSpans(t, content, cells)
 	})
 }
 
@@ -173,4 +175,52 @@ func TestCustomPatternsAreMaskedAndLearned(t *testing.T) {
 func TestPathWithTheLengthOfAKeyLineIsShown(t *testing.T) {
 	requireMaskedAndLearned(t, "/srv/firmware/"+strings.Repeat("Core1", 10)+"/image", "")
 	requireMaskedAndLearned(t, "§", "/q"+strings.Repeat("Zx9/k", 12)+"Aa")
+}
+
+func TestFormsWithOtherSeparatorsAreMasked(t *testing.T) {
+	for _, template := range []string{
+		"name=password;value=§", "GET /a?value=§;scope=prod;name=api_token HTTP/1.1", "name=region;value=eu-west",
+		`{"url":"/a?name=password\u0026value=§\u0026scope=prod"}`, `{"url":"/a?user=ops\u0026password=§"}`,
+	} {
+		requireMaskedAndLearned(t, template, "Zx9!qv-7")
+	}
+	if learned := ListPayloadSecrets([]byte(`"/a?password=swordfish\u0026next=1"`), false); !slices.Contains(learned, "swordfish") {
+		t.Errorf("the secrets are %q, expected swordfish among them", learned)
+	}
+}
+
+func TestCellsUnderASecretHeaderAreMasked(t *testing.T) {
+	for _, template := range []string{
+		"host,user,password\n" + strings.Repeat("sw1,ops,§\n", 50) + "3 rows, none failed\n",
+		"# inventory\r\n\"Host\",\"Enable Secret\",\"Site\"\r\n\"a,b\",\"§\",ams\r\nsw2,,fra\r\n",
+		"api_token;host\n§;sw1", "name\tpassword\nops\t§\n", "host,password_policy\nsw1,strict\n",
+		"import os, token\nimport re, time\n",
+	} {
+		requireMaskedAndLearned(t, template, "Zx9!qv-7")
+	}
+}
+
+func TestValueThatStartsWithAStatusWordIsMasked(t *testing.T) {
+	for _, template := range []string{
+		`password="§"`, "passphrase: §\n", `{"name": "DB_PASSWORD", "value": "§"}`,
+		"token: expired at noon\npassword: invalid password\nsecret: error: no route\n",
+	} {
+		requireMaskedAndLearned(t, template, "failed horse battery")
+	}
+}
+
+func TestPasswordOfTL1OnItsOwnLineIsMasked(t *testing.T) {
+	for _, template := range []string{"ACT-USER:NODE1:admin:100::\r\n§;\r\n", "ED-PID:NODE1:admin:2::\n§,\n§;\nRTRV-HDR:::3;"} {
+		requireMaskedAndLearned(t, template, "Zx9!qv-7")
+	}
+}
+
+func TestEachQuotingOfAnSQLPasswordIsMasked(t *testing.T) {
+	for _, template := range []string{
+		"alter role ops password E'§'", "alter role ops password $$§$$", "alter role ops password $a$§$a$;",
+		`create user ops identified by "§"`, `mysql -e "create user ops identified by \"§\""`,
+	} {
+		requireMaskedAndLearned(t, template, "Zx9!qv-7")
+	}
+	requireMaskedAndLearned(t, "alter role ops password '§'", "Zx9''qv-7")
 }

@@ -10,9 +10,18 @@ import (
 // appendFormSecrets treats each query or URL-encoded form in content[start:] as one record. In a form that
 // is a whole line or string, a value may have spaces, as curl -d sends them, and so extends to the end of its field.
 func appendFormSecrets(spans [][2]int, content []byte, start int) [][2]int {
-	if bytes.IndexByte(content[start:], '&') < 0 {
-		return spans
+	for _, fieldSeparator := range []string{"&", escapedAmpersand, ";"} {
+		if bytes.Contains(content[start:], viewBytes(fieldSeparator)) {
+			spans = appendSeparatedForms(spans, content, start, fieldSeparator)
+		}
 	}
+	return spans
+}
+
+// escapedAmpersand is how the JSON encoders of Go and Rails write "&".
+const escapedAmpersand = `\u0026`
+
+func appendSeparatedForms(spans [][2]int, content []byte, start int, fieldSeparator string) [][2]int {
 	for start < len(content) {
 		rest := viewString(content[start:])
 		separators := "\r\n\x00\"'<>"
@@ -23,9 +32,9 @@ func appendFormSecrets(spans [][2]int, content []byte, start int) [][2]int {
 			separators += " \t"
 		}
 		end := start + findDelimiter(rest, separators)
-		if form := rest[:end-start]; strings.Contains(form, "&") {
+		if form := rest[:end-start]; strings.Contains(form, fieldSeparator) {
 			isWholeForm = isWholeForm && (start == 0 || content[start-1] != ' ' && content[start-1] != '\t')
-			spans = appendFormFields(spans, content[:end], start, isWholeForm)
+			spans = appendFormFields(spans, content[:end], start, fieldSeparator, isWholeForm)
 		}
 		start = end + 1
 	}
@@ -44,19 +53,20 @@ func findDelimiter(text, delimiters string) int {
 func findKeyStart(text string) int { return strings.LastIndexAny(text, " \t?/:;({") + 1 }
 
 // appendFormFields takes the form content[start:].
-func appendFormFields(spans [][2]int, content []byte, start int, isWholeForm bool) [][2]int {
+func appendFormFields(spans [][2]int, content []byte, start int, fieldSeparator string, isWholeForm bool) [][2]int {
 	var record fieldRecord
-	for field := range strings.SplitSeq(viewString(content[start:]), "&") {
+	for field := range strings.SplitSeq(viewString(content[start:]), fieldSeparator) {
 		key, value, _ := strings.Cut(field, "=")
 		valueStart := start + len(key) + 1
-		if start += len(field) + 1; !isWholeForm {
+		if start += len(field) + len(fieldSeparator); !isWholeForm {
 			value = value[:findDelimiter(value, " \t")]
 		}
 		if value == "" {
 			continue
 		}
 		span, key := [2]int{valueStart, valueStart + len(value)}, trimKey(key[findKeyStart(key):])
-		if strings.Contains(value, " ") && IsSecretName(key) && !isStatusText(viewBytes(value)) {
+		isMissedByPatterns := fieldSeparator == escapedAmpersand || fieldSeparator == "&" && strings.Contains(value, " ")
+		if isMissedByPatterns && IsSecretName(key) && !isStatusText(viewBytes(value)) {
 			spans = append(spans, span)
 		}
 		spans = append(spans, record.addField(content, key, span)...)

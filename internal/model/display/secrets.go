@@ -48,7 +48,7 @@ type secretPattern struct {
 var getItemPatterns = sync.OnceValue(func() map[string]*regexp.Regexp {
 	return map[string]*regexp.Regexp{
 		"rules":   regexp.MustCompile(`\r\n[<>]([^\r]*)|[ '"][<>]([^\s'"&/>][^\s'"]*)`),
-		"block":   regexp.MustCompile(`\\"(.*?)\\"|"([^"]*)"|([^,:"]+)`),
+		"block":   regexp.MustCompile(`\\"(.*?)\\"|"([^"]*)"|([^,:"\r\n]+)`),
 		"strings": regexp.MustCompile(`"((?:[^"\\]|\\.)*)"|'([^']*)'`),
 	}
 })
@@ -121,7 +121,8 @@ func listSecretPatterns() []secretPattern {
 		{`"auth"`, `"auth":\s*"([a-z\d+/]{16,}=*)"`},
 		{"&key=|?key=", `/api/?\?(?:[^\s"']*&)?key=([\w%=+/-]{16,})`},
 		// SQL and XML.
-		{"password|identified ", `(?:\b(?:password|identified(?: with \S+)? by)[ \t]+|\bset password for \S+ ?= ?|\bpassword\(|password ?= ?(?:md5|sha\d*|crypt)\()'([^']*)'`},
+		{"password|identified ", `(?:\b(?:password|identified(?: with \S+)? by)[ \t]+|\bset password for \S+ ?= ?|\bpassword\(|password ?= ?(?:md5|sha\d*|crypt)\()` +
+			`(?:e?'((?:[^']|'')*)'|\$\w*\$(.+?)\$\w*\$)|\bidentified(?: with \S+)? by[ \t]+(?:\\"(.*?)\\"|"([^"\r\n]*)")`},
 		{secretNameHints + "|ascii-text", `<[\w:-]*(?:` + secretName + `|(?:authentication|shared|privacy)-key|ascii-text)(?: [^<>]*)?>` +
 			`(?:\s*<!\[CDATA\[(.*?)\]\]>|([^<]+))`},
 		{"private key-", `BEGIN [A-Z ]*PRIVATE KEY-----\s*((?s:.*?))\s*(?:-----END|\z)`},
@@ -241,7 +242,7 @@ func matchBuiltInPatterns(content []byte) (spans [][2]int) {
 	if line := bytes.TrimRight(content, "\r\n"); isKeyFileLine(line) {
 		return [][2]int{{0, len(line)}}
 	}
-	matcher, finished := getSecretMatcher(), patternSet(0)
+	matcher, finished, tableEnd := getSecretMatcher(), patternSet(0), 0
 	for offset, next := matcher.findHint(content, 0); next != 0; {
 		start, end, lineEnd, patterns := findWindowStart(content, offset, precedingLineCount), offset+1, 0, patternSet(0)
 		mayNameRecord := false
@@ -250,6 +251,9 @@ func matchBuiltInPatterns(content []byte) (spans [][2]int) {
 			if patterns |= next; offset >= lineEnd {
 				lineEnd = skipLines(content, offset, 1)
 				end = skipLines(content, lineEnd, followingLineCount)
+				if offset >= tableEnd {
+					spans, tableEnd = appendColumnSecrets(spans, content, findWindowStart(content, offset, 1))
+				}
 			}
 		}
 		characters := collectCharacters(content[start:end])
@@ -354,8 +358,18 @@ func IsSecretPrompt(received []byte) bool {
 // IsSecretQuery reports whether a sent message ends with the name of a secret, as in "GET sw1/password".
 func IsSecretQuery(sent []byte) bool { return IsSecretName(string(bytes.TrimSpace(GetTail(sent)))) }
 
-// isStatusText keeps messages such as "login failed" and "token: expired" readable.
+// linkingWords continue a message after one of statusWords.
+var linkingWords = strings.Fields("for to with at by in on from after because due or and")
+
+// isStatusText keeps messages such as "login failed: timeout" and "token: expired at noon" readable.
+// Another value that starts with one of statusWords may be a passphrase.
 func isStatusText(value []byte) bool {
-	word, _, _ := bytes.Cut(value, []byte(" "))
-	return slices.Contains(statusWords, strings.ToLower(string(bytes.TrimRight(word, ":.,"))))
+	word, rest, _ := strings.Cut(viewString(value), " ")
+	bareWord := strings.TrimRight(word, ":.,")
+	if !slices.Contains(statusWords, strings.ToLower(bareWord)) {
+		return false
+	}
+	next, _, _ := strings.Cut(strings.ToLower(strings.TrimSpace(rest)), " ")
+	return next == "" || bareWord != word || strings.IndexByte("([-", next[0]) >= 0 ||
+		slices.Contains(linkingWords, next) || isBareSecretName(strings.TrimRight(next, ":.,"))
 }

@@ -40,7 +40,9 @@ func findSecretDatum(values []Datum, visit columnVisitor) string {
 
 // isValueColumn reports whether another column says what column holds, as in a table of names and values.
 func isValueColumn(column string) bool {
-	return strings.EqualFold(column[max(len(column)-len("value"), 0):], "value")
+	column = strings.ToLower(column)
+	lastWord := column[strings.LastIndexByte(column, '_')+1:]
+	return strings.HasSuffix(column, "value") || slices.Contains([]string{"v", "val", "data", "content", "setting"}, lastWord)
 }
 
 // VisitColumnValues passes visit the literals, parameters and results of the statement that may be secrets.
