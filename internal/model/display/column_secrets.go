@@ -12,7 +12,8 @@ func appendColumnSecrets(spans [][2]int, content []byte, start int) (_ [][2]int,
 	const delimiters, maxHeaderSize = ",;\t", 4096
 	line := content[start:skipLines(content[:min(start+maxHeaderSize, len(content))], start, 1)]
 	delimiterIndex := bytes.IndexAny(line, delimiters)
-	if delimiterIndex < 0 || bytes.ContainsAny(line, "=:{[<$'\\\x00") {
+	isIndented := bytes.HasPrefix(bytes.TrimLeft(line, " "), []byte("\t"))
+	if delimiterIndex < 0 || isIndented || bytes.ContainsAny(line, "=:{[<$'\\\x00") {
 		return spans, start
 	}
 	header, end := splitRow(content[:start+len(line)], start, line[delimiterIndex])

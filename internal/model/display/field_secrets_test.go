@@ -194,7 +194,7 @@ func TestCellsUnderASecretHeaderAreMasked(t *testing.T) {
 		"host,user,password\n" + strings.Repeat("sw1,ops,§\n", 50) + "3 rows, none failed\n",
 		"# inventory\r\n\"Host\",\"Enable Secret\",\"Site\"\r\n\"a,b\",\"§\",ams\r\nsw2,,fra\r\n",
 		"api_token;host\n§;sw1", "name\tpassword\nops\t§\n", "host,password_policy\nsw1,strict\n",
-		"import os, token\nimport re, time\n",
+		"import os, token\nimport re, time\n", "\t\"go/token\"\n\t\"strings\"\n",
 	} {
 		requireMaskedAndLearned(t, template, "Zx9!qv-7")
 	}
