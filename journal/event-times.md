@@ -24,6 +24,10 @@ The price, from `cost -rounds 9 -workloads call` on three cores of a busy machin
 | A socket call | 261 ns (61 to 343) | 333 ns (213 to 467) |
 | A write while the ring is new | 288 ns (265 to 302) | 327 ns (314 to 347) |
 
+A second measurement, alternately with release 0.4.0 (`cost -rounds 15 -workloads call`, four cores, load average 107), gave 168 against 222 ns, 280 against 347 ns
+and 305 against 355 ns. Two designs might avoid the cost, and neither is built. One reads the kernel's own rate from the data page of the vDSO, whose layout differs between kernels.
+The other extrapolates only while `CLOCK_MONOTONIC_COARSE` is unchanged, but `adjtimex` can change the rate between two of its steps.
+
 The ring keeps the bytes of the scale, as zeros, which make an older shim read the clock too. No event changes its form.
 `TestEventTimesAgreeWithTheClockWhateverItsRate` writes a wrong scale into the ring, and found an event 15 µs out of order in the old shim.
 
