@@ -94,6 +94,19 @@ func (r References) AddDerivedBlob(hash event.Hash) { r.isDerived[hash] = true }
 // HasBlob reports whether the manifest lists a blob. It omits one that is lost.
 func (t *Content) HasBlob(hash event.Hash) bool { return t.Manifest.hasBlob(hash) }
 
+// PrefetchBlobs brings those of hashes that the recording has into the cache, until stop is called.
+func (t *Content) PrefetchBlobs(hashes []Hash) (stop func()) {
+	downloads := t.catalog.newDownloader(t.Manifest.Runs[0])
+	var contents []storedContent
+	for _, hash := range hashes {
+		if _, isInStores := t.Source.(quorumSource); isInStores && t.HasBlob(event.Hash(hash)) {
+			contents = append(contents, newStoredBlob(event.Hash(hash)))
+		}
+	}
+	downloads.prefetchContents(priorityLater, contents)
+	return downloads.close
+}
+
 // DeriveContent completes manifest with references, and returns it as a temporary recording, whose streams and blobs come from the result of newSource.
 func (t *Content) DeriveContent(manifest *Manifest, references References, newSource func(*archive.Contents) archive.Source) (*Content, error) {
 	manifest.setReferences([]*streamScan{references.scan})

@@ -8,8 +8,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
@@ -54,6 +57,9 @@ func (u *blobUsage) trimContent(content []byte) []byte {
 	return trimmed[:size]
 }
 
+// readConcurrency bounds the streams or blobs that are read at once.
+const readConcurrency = 32
+
 // usageScan is how the events of some scripts use blobs.
 type usageScan struct {
 	blobs          map[event.Hash]*blobUsage
@@ -64,30 +70,41 @@ type usageScan struct {
 func scanUsage(ctx context.Context, content *recording.Content, streamIndexes []int, isSelected func(event.ScriptID) bool) (*usageScan, error) {
 	scan := &usageScan{blobs: map[event.Hash]*blobUsage{}, isCheckpointed: map[event.ProcessKey]bool{}}
 	hasBlobs := func(summary *segment.Range) bool { return len(summary.Blobs) != 0 && isSelected(summary.Key.Script) }
-	for _, index := range streamIndexes {
+	var mutex sync.Mutex
+	err := parallel.RunWithLimit(ctx, len(streamIndexes), readConcurrency, func(ctx context.Context, position int) error {
 		var decoder rangeDecoder
-		err := content.ReadStream(ctx, index, func(stored quorum.Segment, _ quorum.Position) error {
-			_, err := decoder.visitRanges(stored, hasBlobs, scan.addRange)
+		err := content.ReadStream(ctx, streamIndexes[position], func(stored quorum.Segment, _ quorum.Position) error {
+			_, err := decoder.visitRanges(stored, hasBlobs, func(summary *segment.Range, events []event.Event) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				scan.addRange(summary, events)
+			})
 			return err
 		})
 		if err != nil {
-			return nil, content.Manifest.Streams[index].WrapError(err)
+			return content.Manifest.Streams[streamIndexes[position]].WrapError(err)
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	for hash, usage := range scan.blobs {
+	hashes := slices.Collect(maps.Keys(scan.blobs))
+	return scan, parallel.RunWithLimit(ctx, len(hashes), readConcurrency, func(ctx context.Context, index int) error {
 		const maxBlockSize = 1 << 20
+		hash, usage := hashes[index], scan.blobs[hashes[index]]
 		if usage.isWhole || !content.HasBlob(hash) || slices.Contains(usage.extents, event.Extent{Blob: hash, Size: maxBlockSize}) {
-			continue
+			return nil
 		}
 		block, err := content.ReadBlob(ctx, hash)
 		if err != nil {
-			return nil, fmt.Errorf("read blob %s: %w", hash, err)
+			return fmt.Errorf("read blob %s: %w", hash, err)
 		}
 		if trimmed := usage.trimContent(block); !bytes.Equal(trimmed, block) {
 			usage.trimmedHash = sha256.Sum256(trimmed)
 		}
-	}
-	return scan, nil
+		return nil
+	})
 }
 
 func (s *usageScan) addRange(summary *segment.Range, events []event.Event) {

@@ -92,6 +92,7 @@ func writeOnce(ctx context.Context, catalog *recording.Catalog, name string, opt
 		return result, err
 	}
 	defer exported.Close()
+	original := exported
 	if len(options.Patterns) > 0 {
 		inspectContent(ctx, exported, options.InspectWhole)
 		streams, err := catalog.CreateScratchFile()
@@ -104,6 +105,7 @@ func writeOnce(ctx context.Context, catalog *recording.Catalog, name string, opt
 		}
 		defer exported.Close()
 	}
+	defer original.PrefetchBlobs(exported.Manifest.Blobs)()
 	inspectContent(ctx, exported, options.Inspect)
 	if options.ReportUnsearched != nil {
 		options.ReportUnsearched(findUnsearched(ctx, exported))

@@ -1,9 +1,12 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
+	"unicode"
 )
 
 const (
@@ -17,9 +20,16 @@ const (
 type phaseLog struct {
 	isLarge, isMuted bool
 	heldLines        []string
-	// description is the latest of the current phase, or "" if that has lasted less than progressInterval.
-	description         string
-	phaseTime, lineTime time.Time
+	// description is the latest of the current phase, or "" before the first update after Clear.
+	description string
+	// showTime is that of the last Show, unless an update has followed it.
+	phaseTime, showTime, lineTime time.Time
+}
+
+// getPhaseName omits the parts of a description that change within a phase: numbers, and all from a parenthesis on.
+func getPhaseName(description string) string {
+	name, _, _ := strings.Cut(description, "(")
+	return strings.TrimSpace(strings.Join(strings.FieldsFunc(name, unicode.IsDigit), ""))
 }
 
 func (l *phaseLog) getDelay() time.Duration {
@@ -29,16 +39,19 @@ func (l *phaseLog) getDelay() time.Duration {
 	return defaultLogDelay
 }
 
-// startPhase ends the current phase.
-func (l *phaseLog) startPhase(output io.Writer, startTime time.Time) {
+func (l *phaseLog) endPhase(output io.Writer, startTime, endTime time.Time) {
 	if l.description != "" {
-		l.heldLines = append(l.heldLines, fmt.Sprintf("%s: %.1f s", l.description, time.Since(l.phaseTime).Seconds()))
+		l.heldLines = append(l.heldLines, fmt.Sprintf("%s: %.1f s", l.description, endTime.Sub(l.phaseTime).Seconds()))
 		l.writeLines(output, startTime)
 	}
-	l.description, l.phaseTime = "", time.Now()
+	l.description, l.phaseTime = "", endTime
 }
 
 func (l *phaseLog) updatePhase(output io.Writer, startTime time.Time, description string) {
+	if getPhaseName(description) != getPhaseName(l.description) {
+		l.endPhase(output, startTime, cmp.Or(l.showTime, time.Now()))
+	}
+	l.showTime = time.Time{}
 	if l.description = description; time.Since(startTime) >= l.getDelay() && time.Since(l.lineTime) >= logInterval {
 		l.heldLines = append(l.heldLines, fmt.Sprintf("%s: %.1f s so far", description, time.Since(l.phaseTime).Seconds()))
 		l.writeLines(output, startTime)

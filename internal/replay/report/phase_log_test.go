@@ -38,8 +38,10 @@ func TestOnlyASlowCommandLogsItsPhases(t *testing.T) {
 			if test.showsOutput {
 				progress.StopLog()
 			}
+			progress.Show(func() string { return "replaying 1(first part)" })
+			time.Sleep(time.Second)
 			progress.Show(func() string { return "replaying" })
-			time.Sleep(test.duration + time.Millisecond)
+			time.Sleep(test.duration - time.Second + time.Millisecond)
 			progress.Clear()
 			if actual, err := os.ReadFile(output.Name()); err != nil || string(actual) != test.expected {
 				t.Errorf("%s: the log is %q with error %v, expected %q", name, actual, err, test.expected)

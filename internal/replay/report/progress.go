@@ -42,7 +42,7 @@ func (p *Progress) Show(describe func() string) {
 		p.timer.Reset(progressInterval)
 	}
 	if p.describe = describe; p.log != nil {
-		p.log.startPhase(p.Output, p.startTime)
+		p.log.showTime = time.Now()
 	}
 }
 
@@ -111,7 +111,7 @@ func (p *Progress) Suspend(write func() error) error {
 func (p *Progress) Clear() {
 	_ = p.Suspend(func() error {
 		if p.describe = nil; p.log != nil {
-			p.log.startPhase(p.Output, p.startTime)
+			p.log.endPhase(p.Output, p.startTime, time.Now())
 		}
 		return nil
 	})
