@@ -14,7 +14,7 @@ import (
 
 type loopPatterns struct {
 	comment, forHeader, whileHeader, libraryLock, earlyExit, sleep, call, builtinCall *regexp.Regexp
-	numericRange, literalList, operand, definition, update, assignment                *regexp.Regexp
+	numericRange, literalList, operand, definition, update, assignment, result        *regexp.Regexp
 }
 
 var getLoopPatterns = sync.OnceValue(func() *loopPatterns {
@@ -36,6 +36,8 @@ var getLoopPatterns = sync.OnceValue(func() *loopPatterns {
 		// The group that matches is a variable whose next value depends on its last.
 		update: regexp.MustCompile(`(\w+)\]?(?: ?[-+*/]=|\+\+|--[\s;)])|(?:\+\+|\(--|\bincr )\$?(\w+)|` +
 			`(\w+)\.(?:append|pop|popleft|push|shift|add)\(|\bnext\((\w+)`),
+		// result precedes a comprehension, whose loop it does not leave.
+		result:     regexp.MustCompile(`^\s*(?:return|raise|sys\.exit)\b`),
 		assignment: regexp.MustCompile(`(\w+) ?:?= ?([^=].*)`),
 	}
 })
@@ -105,7 +107,7 @@ func (c ownCode) isCountedFor(index, pollLimit int) bool {
 	if !patterns.forHeader.MatchString(header) || patterns.literalList.MatchString(header) {
 		return false
 	}
-	text := c.getLoopText(index)
+	text := patterns.result.ReplaceAllString(c.getLoopText(index), "")
 	if !patterns.earlyExit.MatchString(text) { // a poll that succeeds leaves its loop
 		return false
 	}
