@@ -19,7 +19,7 @@ type loopPatterns struct {
 
 var getLoopPatterns = sync.OnceValue(func() *loopPatterns {
 	return &loopPatterns{
-		comment:     regexp.MustCompile(`(?:^|\s)(?:#|// ).*`),
+		comment:     regexp.MustCompile(`(?i)(?:^|\s)(?:#|// ).*|"(?:select|update|insert) [^"$]*"|'(?:select|update|insert) [^']*'`),
 		forHeader:   regexp.MustCompile(`\bfor(?:each)?\b.*(?:\b(?:in|of)\b|[({])`),
 		whileHeader: regexp.MustCompile(`\b(?:while|until)\b|\bfor\s*\(+\s*;\s*;`),
 		libraryLock: regexp.MustCompile(`\.lock\(`), // redis-py, whose loop ends only at a deadline
@@ -34,7 +34,7 @@ var getLoopPatterns = sync.OnceValue(func() *loopPatterns {
 		operand:     regexp.MustCompile(`, *| +|\.\.`),
 		definition:  regexp.MustCompile(`^\s*(?:\w+ )?\$?(\w+) *= *(.*?)[;\s]*$`),
 		// The group that matches is a variable whose next value depends on its last.
-		update: regexp.MustCompile(`(\w+)\]?(?: ?[-+*/]=|\+\+|--[\s;)])|(?:\+\+|\(--|\bincr )\$?(\w+)|` +
+		update: regexp.MustCompile(`(\w+)\]?(?: ?[-+*/]=|\+\+|--[\s;)])|(?:\+\+|\(--|(?:^|[;{\[])\s*incr )\$?(\w+)|` +
 			`(\w+)\.(?:append|pop|popleft|push|shift|add)\(|\bnext\((\w+)`),
 		// result precedes a comprehension, whose loop it does not leave.
 		result:     regexp.MustCompile(`^\s*(?:return|raise|sys\.exit)\b`),
@@ -42,7 +42,7 @@ var getLoopPatterns = sync.OnceValue(func() *loopPatterns {
 	}
 })
 
-// ownCode is one file, command or standard input of the scripts, without comments.
+// ownCode is one file, command or standard input of the scripts, without comments and SQL statements.
 type ownCode struct {
 	name  string
 	lines []string

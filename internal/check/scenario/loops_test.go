@@ -55,6 +55,8 @@ func TestLoopsWithoutACounterAreEndless(t *testing.T) {
 		"while tries < 3:\n    tries += 1\n",
 		"for vlan in range(100, 4095):\n    if str(vlan) not in used:\n        return vlan\n",
 		"return [read_reply() for _ in range(int(line[1:]))]\n",
+		"run('update pool set used = used + 1 where used < 10 * size')\n",
+		"redis-cli incr count\n[ $count -gt $limit ] && exit\n",
 		"for row in rows:\n    if row.get('name') == name:\n        return row\n",
 		"for host in hosts:\n    send(host)\n    sleep(1)\nsys.exit()\n",
 		"for name in a b; do\n  send $name && break\n  sleep 1\ndone\n",
