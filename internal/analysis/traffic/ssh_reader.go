@@ -2,9 +2,11 @@ package traffic
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 
@@ -15,6 +17,7 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/growing"
 )
 
 // SSHSource opens the SSHReaders of one recording. It is safe for concurrent use.
@@ -22,7 +25,7 @@ type SSHSource struct {
 	source *access.Source
 	mutex  sync.Mutex
 	// started has the descriptions on which a process began SSH. A process is read when a descendant asks.
-	started map[int]map[descriptor.ID]bool
+	started map[int]*startSearch
 	// pipeTunnels caches listPipeTunnels.
 	pipeTunnels map[int][]*pipeTunnel
 	passed      passedSocketTable
@@ -30,12 +33,16 @@ type SSHSource struct {
 
 // NewSSHSource returns the SSHSource of a recording.
 func NewSSHSource(source *access.Source) *SSHSource {
-	return &SSHSource{source: source, started: map[int]map[descriptor.ID]bool{}, pipeTunnels: map[int][]*pipeTunnel{}}
+	return &SSHSource{source: source, started: map[int]*startSearch{}, pipeTunnels: map[int][]*pipeTunnel{}}
 }
 
-// ForgetProcesses drops what has been read, for a log whose processes have grown. No other call may be running.
+// ForgetProcesses says that the processes of the log have grown. No other call may be running.
 func (s *SSHSource) ForgetProcesses() {
-	clear(s.started)
+	maps.DeleteFunc(s.started, func(processIndex int, search *startSearch) bool {
+		wasUsed := search.isCurrent
+		search.isCurrent = false
+		return search.position == nil || !wasUsed && !growing.IsRunning(&s.source.ListProcesses()[processIndex])
+	})
 	clear(s.pipeTunnels)
 	for _, host := range s.passed.hosts {
 		host.sockets = nil
@@ -222,23 +229,49 @@ func (s *SSHSource) readInherited(ctx context.Context, processIndex int, id desc
 	return reader.sockets[id], err
 }
 
+// startSearch is the search of one process for the descriptions on which it began SSH.
+type startSearch struct {
+	isStarted map[descriptor.ID]bool
+	// position is where the search has paused. It is nil before the start and after the end.
+	position *access.Position
+	// isCurrent means that the log has not grown since the search.
+	isCurrent bool
+}
+
 func (s *SSHSource) hasStarted(ctx context.Context, processIndex int, id descriptor.ID) (bool, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.started[processIndex] == nil {
-		started := map[descriptor.ID]bool{}
-		err := s.readEvents(ctx, processIndex, descriptor.ID{Process: -1}, func(current *event.Event, made *access.Access) error {
-			if made != nil && (made.Description.IsSocket() || isOwnPipe(made)) && ssh.IsVersionLine(current.Buffers.Find(event.RolePayload)) {
-				started[made.Description.ID] = true
-			}
-			return nil
-		})
-		if err != nil {
+	search := cmp.Or(s.started[processIndex], &startSearch{isStarted: map[descriptor.ID]bool{}})
+	if !search.isCurrent {
+		delete(s.started, processIndex) // after an error the next call starts again
+		if err := search.readNewEvents(ctx, s.source, processIndex); err != nil {
 			return false, err
 		}
-		s.started[processIndex] = started
+		s.started[processIndex] = search
 	}
-	return s.started[processIndex][id], nil
+	return search.isStarted[id], nil
+}
+
+func (s *startSearch) readNewEvents(ctx context.Context, source *access.Source, processIndex int) error {
+	reader, err := source.OpenAt(ctx, processIndex, s.position)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for {
+		current, made, err := reader.ReadEvent()
+		if errors.Is(err, io.EOF) {
+			if s.position, s.isCurrent = nil, true; errors.Is(err, growing.ErrPaused) {
+				s.position = reader.GetPosition()
+			}
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if made != nil && (made.Description.IsSocket() || isOwnPipe(made)) && ssh.IsVersionLine(current.Buffers.Find(event.RolePayload)) {
+			s.isStarted[made.Description.ID] = true
+		}
+	}
 }
 
 // readEvents reads a process until it releases the description lastID.
