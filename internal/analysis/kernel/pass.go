@@ -52,6 +52,11 @@ type Pass struct {
 // Match adds the edges of all evidence so far.
 func (s *State) Match(ctx context.Context, options PassOptions) (*Pass, error) {
 	p := &Pass{PassOptions: options, state: s, hosts: newHostTable(options.Processes), servers: s.servers.clone()}
+	for _, index := range options.ScanIndexes {
+		if s.scans[index] == nil {
+			s.scans[index] = s.ended[index].expandScan()
+		}
+	}
 	p.loadEvidence()
 	for _, matcher := range &matchers {
 		if err := matcher.Match(ctx, p); err != nil {
@@ -89,5 +94,8 @@ func (p *Pass) Carry(settledTimes []int64) {
 	p.settledTimes, p.state.servers = settledTimes, p.servers
 	for _, matcher := range &matchers {
 		matcher.Carry(p)
+	}
+	for _, index := range p.ScanIndexes {
+		p.state.shrinkScan(index)
 	}
 }

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"reflect"
 	"slices"
 
 	"reprise/internal/model/event"
@@ -15,8 +16,10 @@ type Stage struct {
 
 // State is the evidence of all processes. The zero value is empty.
 type State struct {
-	step  `snapshot:"-"`
+	step `snapshot:"-"`
+	// scans has a nil element for a process of which only its element of ended is left.
 	scans []*processScan
+	ended []endedScan
 	// servers has what the passes that were carried have found.
 	servers serverTable
 }
@@ -44,6 +47,28 @@ type processScan struct {
 	streamEvidence
 }
 
+// endedScan is the part of a processScan that outlasts its evidence. A later pass may need it for a wait or a check of the PID.
+type endedScan struct {
+	span                 span
+	lastEntry, firstExec accessTime
+	unrecordedExec       uint32
+	groupID              int32
+}
+
+func (e *endedScan) expandScan() *processScan {
+	remaining := lifecycle{hasEnded: true, groupID: e.groupID, firstExec: e.firstExec, unrecordedExec: e.unrecordedExec}
+	return &processScan{span: e.span, lastEntry: e.lastEntry, lifecycle: remaining}
+}
+
+// shrinkScan replaces the scan with that index by an endedScan, if that loses nothing.
+func (s *State) shrinkScan(index uint32) {
+	scan := s.scans[index]
+	ended := endedScan{scan.span, scan.lastEntry, scan.lifecycle.firstExec, scan.lifecycle.unrecordedExec, scan.lifecycle.groupID}
+	if !scan.hasEvidence() && reflect.DeepEqual(ended.expandScan(), scan) {
+		s.scans[index], s.ended[index] = nil, ended
+	}
+}
+
 // span is the CLOCK_MONOTONIC of the first and the last timed event of a process.
 type span struct{ firstTime, lastTime int64 }
 
@@ -52,6 +77,7 @@ func (s *State) BeginStep(stage Stage) {
 	if len(stage.Processes) > len(s.Processes) {
 		s.hosts, s.isOutputFile = newHostTable(stage.Processes), listOutputFiles(stage.Processes)
 		s.scans = append(s.scans, make([]*processScan, len(stage.Processes)-len(s.scans))...)
+		s.ended = append(s.ended, make([]endedScan, len(s.scans)-len(s.ended))...)
 	}
 	s.Stage = stage
 }
@@ -68,7 +94,7 @@ func (s *processScan) hasEvidence() bool {
 func (s *State) MarkNeeded(isNeeded []bool) {
 	isNamed := map[int32]bool{1: true} // the first process of a namespace has another PID in its parent's
 	for index, scan := range s.scans {
-		if !scan.hasEvidence() {
+		if scan == nil || !scan.hasEvidence() {
 			continue
 		}
 		isNeeded[index], isNamed[scan.lifecycle.groupID] = true, true

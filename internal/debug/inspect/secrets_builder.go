@@ -50,6 +50,9 @@ func (b *SecretsBuilder) Extend(ctx context.Context, log event.Log) error {
 		}); err != nil {
 			return err
 		}
+		for _, number := range generation {
+			b.log.ReleaseReader(number)
+		}
 	}
 	return nil
 }

@@ -31,7 +31,8 @@ type Log struct {
 	// recorded are the processes of that.
 	recorded  []event.Process `snapshot:"-"`
 	processes []event.Process
-	readers   []*Reader
+	// readers has a nil element after ReleaseReader.
+	readers []*Reader
 	// indexes has the index in the current recording of each added process, and numbers is its inverse, or -1.
 	indexes, numbers []int
 }
@@ -46,6 +47,9 @@ func (l *Log) Advance(next event.Log) error {
 	numbers := slices.Repeat([]int{-1}, len(processes))
 	for number, reader := range l.readers {
 		known := &l.processes[number]
+		if reader == nil {
+			reader = &Reader{nextIndex: known.EventCount, isFinished: true}
+		}
 		index, isPresent := byKey[known.Key]
 		switch {
 		case !isPresent || processes[index].EventCount < reader.nextIndex:
@@ -56,8 +60,8 @@ func (l *Log) Advance(next event.Log) error {
 		indexes[number], numbers[index] = index, number
 	}
 	l.Log, l.recorded, l.indexes, l.numbers = next, processes, indexes, numbers
+	l.Close()
 	for number, index := range indexes {
-		l.readers[number].closeSource()
 		l.processes[number] = l.convertProcess(index)
 	}
 	return nil
@@ -95,8 +99,15 @@ func (l *Log) GetNumber(index int) int { return l.numbers[index] }
 // GetIndex returns the index of an added process in the current recording.
 func (l *Log) GetIndex(number int) int { return l.indexes[number] }
 
-// GetReader returns the only resumable reader of an added process.
+// GetReader returns the only resumable reader of an added process, or nil after ReleaseReader.
 func (l *Log) GetReader(number int) *Reader { return l.readers[number] }
+
+// ReleaseReader frees the reader of a process if that has returned all its events, and no gap.
+func (l *Log) ReleaseReader(number int) {
+	if reader := l.readers[number]; reader != nil && reader.isFinished && len(reader.gaps) == 0 {
+		l.readers[number] = nil
+	}
+}
 
 // ListProcesses implements event.Log.
 func (l *Log) ListProcesses() []event.Process { return l.processes }
@@ -109,7 +120,9 @@ func (l *Log) OpenEvents(ctx context.Context, number int) (event.Reader, error) 
 // Close releases what the readers hold of the current recording.
 func (l *Log) Close() {
 	for _, reader := range l.readers {
-		reader.closeSource()
+		if reader != nil {
+			reader.closeSource()
+		}
 	}
 }
 

@@ -32,6 +32,9 @@ func (l *Log) OpenTransientEvents(ctx context.Context, number int) (event.Reader
 
 // OpenTransientEventsAt implements event.SeekableLog. Its reader ends like that of OpenTransientEvents.
 func (l *Log) OpenTransientEventsAt(ctx context.Context, number int, access uint64) (event.Reader, error) {
-	return &lookahead{Reader{Horizon: l.readers[number].Horizon, Floor: math.MinInt64, ctx: ctx, log: l, number: number,
-		lastAccess: access}}, nil
+	horizon := int64(math.MaxInt64)
+	if resumable := l.readers[number]; resumable != nil {
+		horizon = resumable.Horizon
+	}
+	return &lookahead{Reader{Horizon: horizon, Floor: math.MinInt64, ctx: ctx, log: l, number: number, lastAccess: access}}, nil
 }

@@ -9,7 +9,6 @@ import (
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/base/parallel"
-	"reprise/internal/model/event"
 )
 
 // This file drops what a period has consumed, and bounds the rest. A boundary implies every edge from what is dropped.
@@ -79,20 +78,6 @@ func (f *followedProcess) dropPlacements(firstIndex int64) {
 	}
 	if f.scan != nil && f.scanner == nil && firstIndex == math.MaxInt64 {
 		f.scan.placements = nil
-	}
-}
-
-// retireProcess frees the scan of a child that has ended. Its script takes over its usages.
-func (p *PeriodBuilder) retireProcess(number uint32) {
-	process, root := p.processes[number], int(number)
-	process.positions, process.lastResumePoint, process.open.numbers = nil, nil, slices.Clip(process.open.numbers)
-	p.scan.source.ForgetTables(root)
-	for p.scan.processes[root].Parent != event.NoParent {
-		root = p.scan.processes[root].Parent
-	}
-	if scan := process.scan; scan != nil && root != int(number) && len(scan.gaps)+len(scan.placements)+len(scan.replyEdges) == 0 {
-		p.processes[root].scan.addRetiredUsages(scan, number)
-		process.scan, process.lateExits = nil, nil
 	}
 }
 

@@ -141,6 +141,7 @@ func (p *period) selectProcesses() *periodLog {
 		if number < 0 || !isNeeded[number] {
 			continue
 		}
+		p.owner.restoreProcess(number)
 		process := whole.ListProcesses()[number]
 		process.EventCount = uint64(len(p.owner.processes[number].marks))
 		if process.Parent != event.NoParent {

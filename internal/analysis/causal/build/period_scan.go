@@ -20,7 +20,8 @@ import (
 
 // followedProcess is one process between two steps. Its times are those of its host.
 type followedProcess struct {
-	host   *followedHost
+	host *followedHost
+	// events is nil once the process has been retired.
 	events *growing.Reader
 	// scanner is nil before the first step and after the end. scan and span are what it has found, without the lists below.
 	scanner *scanner
@@ -93,10 +94,13 @@ func (p *PeriodBuilder) prepareStep(ctx context.Context) error {
 	for number := len(p.processes); number < len(b.processes); number++ {
 		host := p.schedule.hosts[b.processes[number].Script.BootID]
 		p.processes = append(p.processes, &followedProcess{host: host, events: p.log.GetReader(number)})
+		p.ended = append(p.ended, endedProcess{})
 	}
 	for _, process := range p.processes {
-		process.events.SetContext(ctx)
-		process.events.Horizon, process.events.Floor = p.getHorizon(process.host.boundary), process.host.floor
+		if process.events != nil {
+			process.events.SetContext(ctx)
+			process.events.Horizon, process.events.Floor = p.getHorizon(process.host.boundary), process.host.floor
+		}
 	}
 	b.kernelState.BeginStep(b.newKernelStage())
 	if p.isInterrupted {

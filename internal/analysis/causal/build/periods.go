@@ -74,8 +74,10 @@ type periodState struct {
 	scan      *builder `snapshot:"-"`
 	schedule  schedule
 	processes []*followedProcess
-	history   history
-	merged    mergedIndex
+	// ended is indexed like processes.
+	ended   []endedProcess
+	history history
+	merged  mergedIndex
 	// stableSize is the size of the blocks of the complete periods.
 	stableSize int64
 	// retryCount is the number of steps in a row at which a period could not end.
@@ -209,7 +211,7 @@ func (p *PeriodBuilder) runStep(ctx context.Context, isFinal bool) (isDone bool,
 		return true, fmt.Errorf("build the causal index: %w", err)
 	}
 	for _, process := range p.processes {
-		if process.events.IsAtHorizon() {
+		if process.events != nil && process.events.IsAtHorizon() {
 			distance = min(distance, uint64(process.events.GetNextTime()-process.events.Horizon))
 		}
 	}

@@ -29,6 +29,8 @@ type followedHost struct {
 	// floor is the horizon of the previous step, which has seen the sampleCount clock samples up to sampleFloor.
 	floor, sampleFloor int64
 	sampleCount        int
+	// endedProcess is nil, or is shared by the processes that have an element of periodState.ended.
+	endedProcess *followedProcess
 }
 
 type schedule struct {
