@@ -72,7 +72,8 @@ as confirmed, consistent or unconfirmed. It also says what it could not see, and
 // addExperimentsFlag adds --experiments and --experiment-timeout, and returns a constructor of explainers that obey them and show their progress.
 func addExperimentsFlag(command *cobra.Command) func(*inspect.Analyzer) *explain.Explainer {
 	runsExperiments := command.Flags().Bool("experiments", true, "test the suspected causes of a failure by replay")
-	timeout := command.Flags().Duration("experiment-timeout", explain.DefaultExperimentTimeout, "stop the experiments after this time")
+	timeout := command.Flags().Duration("experiment-timeout", 0,
+		"stop the experiments after this time (default: 10s, and 10s more per million events of the failed process)")
 	return func(analyzer *inspect.Analyzer) *explain.Explainer {
 		explainer := player.NewExplainer(analyzer)
 		explainer.ExperimentTimeout = *timeout

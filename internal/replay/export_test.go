@@ -47,3 +47,8 @@ func FindCutAt(ctx context.Context, log event.Log, store checkpoint.Store, selec
 	}
 	return findCutOrigin(ctx, log, store, selected, cut)
 }
+
+// CountSkippedAccesses returns the number of accesses before the checkpoint at which the replay of a process has started.
+func (r *TrialRunner) CountSkippedAccesses(processIndex int) uint64 {
+	return r.stops[processIndex].session.processes[processIndex].skippedCount
+}

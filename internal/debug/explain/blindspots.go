@@ -52,7 +52,7 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 		explanation.Caveats = append(explanation.Caveats, fmt.Sprintf(format, arguments...))
 	}
 	if s.ReadCount < len(s.Processes) {
-		addCaveat("Only %d of %d processes were read, those that edges or peers connect to the failure; history --key reads all.",
+		addCaveat("Only %d of %d processes were read, those that keys, edges or peers connect to the failure; history --key reads all.",
 			s.ReadCount, len(s.Processes))
 	}
 	// A confirmed wait leaves open who caused it.

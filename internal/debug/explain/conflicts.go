@@ -74,6 +74,10 @@ type conflictRanker struct {
 	explanation *Explanation
 	// examinedCount is the part of the shared budget of findRace that is used.
 	examinedCount int
+	// window has the periods of a near step, and is otherwise nil.
+	window *graph.Window
+	// minRank is the least rank of a script in the current graph.
+	minRank uint8
 }
 
 func getRank(relevance string) uint8 { return uint8(slices.Index(relevanceOrder, relevance)) }
@@ -107,11 +111,13 @@ func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, err
 	return ranker, err
 }
 
+func (r *conflictRanker) readsAllProcesses() bool { return r.window == nil && r.IsSmall() }
+
 // selectProcesses returns every process or, in a large run that failed, those of the scripts
 // that are relevant to the failure.
 func (r *conflictRanker) selectProcesses() []int {
 	processIndexes := r.ListProcessIndexes()
-	if r.IsSmall() || r.explanation == nil {
+	if r.readsAllProcesses() || r.explanation == nil {
 		return processIndexes
 	}
 	return slices.DeleteFunc(processIndexes, func(index int) bool {
@@ -194,7 +200,13 @@ func (r *conflictRanker) collectConflicts(processIndex int, table conflictTable)
 }
 
 func (r *conflictRanker) visitConflicts(processIndex int, visit causal.EdgeVisitor) error {
-	return r.Index.VisitEdgesTo(processIndex, 0, math.MaxUint64, causal.EdgeFilter{},
+	firstAccess, lastAccess := uint64(0), uint64(math.MaxUint64)
+	if r.window != nil {
+		if firstAccess, lastAccess = r.FindAccessRange(processIndex, *r.window); firstAccess > lastAccess {
+			return nil
+		}
+	}
+	return r.Index.VisitEdgesTo(processIndex, firstAccess, lastAccess, causal.EdgeFilter{},
 		func(edge *causal.Edge, labelNumber uint32) (bool, error) {
 			if !r.isConflict(edge) {
 				return true, nil

@@ -100,12 +100,17 @@ func TestLargeRunDeniesNoUnreadWrite(t *testing.T) {
 	log := eventtest.NewLog()
 	a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
 	b.WriteKey("job", "running")
+	addBusyRounds(30, inspecttest.AddClient(log, "other"))
 	for second := range 3 {
 		script{a.Process}.sleepUntil(float64(second))
 		a.ReadKey("job", "running")
 	}
 	a.ExitProcess(1)
-	requireStatements(t, newLargeExplainer(t, log), "No earlier write of it was found.* Only 1 of 2 processes were read", "No recorded request")
+	explainer := newDividedExplainer(t, log)
+	explainer.reaches = []graph.Reach{{PeriodCount: 5}}
+	requireStatements(t, explainer, "No earlier write of it was found.* only in a part of the run .* Only 1 of 3 processes were read",
+		"No recorded request")
+	requireStatements(t, newLargeExplainer(t, log), "b had written job", "No earlier write")
 }
 
 func TestLargeRunFindsAShortLateListener(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
 )
@@ -114,7 +115,7 @@ func TestPollReportsItsFailedAttempts(t *testing.T) {
 		}
 		a.WritePayload(2, "timed out waiting for job\n").ExitProcess(1)
 		explainer := newTestExplainer(t, log)
-		search := inspecttest.RequireValue(explainer.startSearch(t.Context(), explainer.ListFailures()[0]))
+		search := inspecttest.RequireValue(explainer.startSearch(t.Context(), explainer.ListFailures()[0], graph.Reach{}))
 		if description := search.renderFinding(search.ListInputFindings(t.Context())[0]).Description; !regexp.MustCompile(expected).MatchString(description) {
 			t.Errorf("%q does not match %q", description, expected)
 		}

@@ -117,7 +117,8 @@ func isBetterExplanation(wider, own *Explanation) bool {
 func (s *search) explainInCombination(ctx context.Context, combined *inspect.Analyzer, own *Explanation) (*Explanation, error) {
 	wider := *s.explainer
 	wider.Reader = &graph.Reader{Analyzer: combined.AlignClocks(), OnProgress: s.OnProgress}
-	search, err := wider.startSearch(ctx, s.Failure.ID)
+	reaches := wider.listReaches()
+	search, err := wider.startSearch(ctx, s.Failure.ID, reaches[len(reaches)-1])
 	if err != nil {
 		return nil, err
 	}
@@ -145,5 +146,5 @@ func (s *search) explainInCombination(ctx context.Context, combined *inspect.Ana
 		return nil, err
 	}
 	search.Deadline, search.IsCombined = s.Deadline, true
-	return search.explainFindings(ctx, findings)
+	return search.explainFindings(ctx, findings, wider.getExperimentTimeout(s.Failure.ID.Process))
 }

@@ -6,15 +6,15 @@
 package explain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/parallel"
-	"reprise/internal/debug/explain/detect"
 	"reprise/internal/debug/explain/experiment"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
@@ -34,8 +34,11 @@ type Tools struct {
 type Explainer struct {
 	*graph.Reader
 	Tools Tools
-	// ExperimentTimeout bounds the replays of one explanation. Zero means DefaultExperimentTimeout.
+	// ExperimentTimeout bounds the replays of one explanation. Zero means 10 s, and 10 s more per million events of the process.
 	ExperimentTimeout time.Duration
+
+	// reaches, if not nil, replaces ListReaches in tests.
+	reaches []graph.Reach
 }
 
 // New returns an explainer that replays nothing. See player.NewExplainer.
@@ -71,6 +74,8 @@ type Explanation struct {
 	graph   *raceGraph
 	// isHaltedByGap means that a replay of the failing script halts at a gap.
 	isHaltedByGap bool
+	// hasTimedOut means that the experiments did not finish, so that another execution may give another result.
+	hasTimedOut bool
 }
 
 // Cause is an anomaly or a fault, with the evidence that links it to a failure.
@@ -94,13 +99,24 @@ func (e *Explainer) ExplainFailure(ctx context.Context) (*Explanation, error) {
 	if len(failures) == 0 {
 		return nil, ErrNoFailure
 	}
-	explanation, err := e.ExplainAccess(ctx, failures[0])
-	if err != nil {
+	var explanation *Explanation
+	var others []*graph.Failure
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		explanation, err = e.ExplainAccess(ctx, failures[0])
+		return err
+	})
+	group.Go(func() (err error) {
+		others, err = parallel.MapSlice(ctx, failures[1:min(len(failures), 1+maxOtherCount)],
+			func(ctx context.Context, id causal.AccessID) (*graph.Failure, error) {
+				return e.SelectWindow(e.FindWindow(id, e.listReaches()[0])).ReadFailure(ctx, id)
+			})
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if explanation.OtherFailures, err = parallel.MapSlice(ctx, failures[1:min(len(failures), 1+maxOtherCount)], e.ReadFailure); err != nil {
-		return nil, err
-	}
+	explanation.OtherFailures = others
 	if unlistedCount := len(failures) - 1 - maxOtherCount; unlistedCount > 0 {
 		explanation.Caveats = append(explanation.Caveats,
 			display.FormatCount(unlistedCount, "more script", "more scripts")+" failed; see ps.")
@@ -108,37 +124,36 @@ func (e *Explainer) ExplainFailure(ctx context.Context) (*Explanation, error) {
 	return explanation, nil
 }
 
-// ExplainAccess explains how a process came to an access. Unless the cause lies between recorded
-// actors, it also looks in the other runs that used the same peers at the time.
-func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Explanation, error) {
-	search, err := e.startSearch(ctx, id)
+// explainFindings tests and ranks the findings, and renders the best as the cause.
+func (s *search) explainFindings(ctx context.Context, findings []*finding.Finding, timeout time.Duration) (*Explanation, error) {
+	findings, err := s.TestCandidates(ctx, findings, timeout)
 	if err != nil {
 		return nil, err
 	}
-	findings, err := search.ListCandidates(ctx)
-	if err != nil {
-		return nil, err
-	}
-	explanation, err := search.explainFindings(ctx, findings)
-	if err != nil || e.OpenOverlappingRuns == nil || explanation.involvesOtherActor() {
-		return explanation, err
-	}
-	return search.explainWithOtherRuns(ctx, explanation)
+	return s.renderFindings(ctx, findings)
 }
 
-// explainFindings tests and ranks the findings, and renders the best as the cause.
-func (s *search) explainFindings(ctx context.Context, findings []*finding.Finding) (*Explanation, error) {
-	findings, err := s.TestCandidates(ctx, findings, cmp.Or(s.explainer.ExperimentTimeout, DefaultExperimentTimeout))
-	if err != nil {
-		return nil, err
+// mayBeCause reports whether the best finding is supported well enough to be stated. Otherwise it is only listed.
+func (s *search) mayBeCause(best *finding.Finding) bool {
+	tier := best.GetTier()
+	if best.HasEvidence(finding.TrialSkipped) && best.GetEffect() == finding.EffectUnknown {
+		return best.Fault != nil && tier < finding.TierPreceding // the recording links that error to the failure
 	}
+	// In a fleet, some race between other scripts precedes every failure.
+	isForeign := best.Fault == nil && best.Subject != nil && !s.IsOwn(best.Subject.ID.Process) &&
+		!slices.ContainsFunc(best.ListRequests(), func(part *graph.Request) bool { return s.IsOwn(part.ID.Process) })
+	return tier < finding.TierPreceding || tier == finding.TierPreceding && !isForeign
+}
+
+// renderFindings takes ranked findings.
+func (s *search) renderFindings(ctx context.Context, findings []*finding.Finding) (*Explanation, error) {
 	explanation := &Explanation{Failure: s.Failure, Steps: []*graph.Step{}, Suspects: []*Cause{}, OtherFailures: []*graph.Failure{},
 		Caveats:   []string{},
-		NextSteps: []NextStep{}, graph: &raceGraph{s.Detector}}
+		NextSteps: []NextStep{}, graph: &raceGraph{s.Detector}, hasTimedOut: s.HasTimedOut}
 	for _, found := range findings {
 		s.addAssumptions(found)
 	}
-	if len(findings) > 0 && findings[0].GetTier() <= finding.TierPreceding {
+	if len(findings) > 0 && s.mayBeCause(findings[0]) {
 		explanation.finding, findings = findings[0], findings[1:]
 		explanation.finding.AddRivalAssumptions(findings)
 		s.AddPeerContext(explanation.finding)
@@ -167,7 +182,7 @@ func (s *search) addAssumptions(found *finding.Finding) {
 		found.AddAssumption(finding.Unconfirmed,
 			"The writer may be an unrecorded client, a run that was not searched, an undecoded request or the peer itself.")
 	}
-	if s.HasTimedOut && found.GetTier() == finding.TierLast && found.Subject != nil && !found.Subject.IsEncrypted {
+	if s.HasTimedOut && found.HasEvidence(finding.TrialSkipped) && (found.Fault == nil || found.GetTier() >= finding.TierLast) {
 		found.AddAssumption(finding.Unconfirmed, "A longer --experiment-timeout may test it.")
 	}
 	isGuessedWrite := func(part *graph.Request) bool {
@@ -198,21 +213,4 @@ func (x *Explanation) involvesOtherActor() bool {
 		return x.graph.GetScriptIndex(step.ID.Process) != x.graph.GetScriptIndex(x.Failure.ID.Process)
 	}) || x.finding.IsCycle || x.Cause.Kind == finding.ScriptError && x.finding.HasEvidence(finding.QuotedInMessage) ||
 		slices.ContainsFunc(requests, func(other *graph.Request) bool { return !x.graph.IsSameActor(other, requests[0]) })
-}
-
-// DefaultExperimentTimeout bounds the replays of one explanation.
-const DefaultExperimentTimeout = 10 * time.Second
-
-// search is the explanation of one failure in one recording.
-type search struct {
-	*experiment.Tester
-	explainer *Explainer
-}
-
-func (e *Explainer) startSearch(ctx context.Context, id causal.AccessID) (*search, error) {
-	subject, err := e.StartInvestigation(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	return &search{experiment.NewTester(detect.NewFailureDetector(subject), e.Tools.NewTrialRunner), e}, nil
 }

@@ -15,12 +15,12 @@ func isBytecodePath(filePath string) bool { return strings.Contains(filePath, "_
 // readSharedCodePaths returns the files with the name of code that have an edge, and so were written.
 func (a *Analyzer) readSharedCodePaths() (map[string]bool, error) {
 	isShared := map[string]bool{}
-	_, err := a.Index.NewEdgeFilter(func(key string) bool {
+	keys, err := a.Index.ListLocalKeys()
+	for _, key := range keys {
 		if path.IsAbs(key) && isCodePath(key) && !isBytecodePath(key) {
-			isShared[strings.Clone(key)] = true
+			isShared[key] = true
 		}
-		return false
-	}, nil)
+	}
 	return isShared, err
 }
 

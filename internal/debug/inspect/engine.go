@@ -28,6 +28,8 @@ type Engine struct {
 	Processes []event.Process
 	source    *access.Source
 	sshSource *traffic.SSHSource
+	// openReader returns a transient reader that starts before neededAccess. It is nil except in the result of SkipEarlierRecords.
+	openReader func(ctx context.Context, processIndex int, neededAccess uint64) (*access.Reader, error)
 
 	mappedSecrets *mappedFileSearch[[]string]
 

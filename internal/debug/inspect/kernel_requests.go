@@ -1,8 +1,6 @@
 package inspect
 
 import (
-	"strings"
-
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol"
@@ -15,12 +13,12 @@ import (
 func (a *Analyzer) IncludeKernelRequests() (*Analyzer, error) {
 	including := *a
 	including.isKernelKeyShown = map[string]bool{}
-	_, err := a.Index.NewEdgeFilter(func(key string) bool {
+	keys, err := a.Index.ListLocalKeys()
+	for _, key := range keys {
 		if kernelstate.IsKernelPath(key) || kernelstate.HasTablePrefix(key) {
-			including.isKernelKeyShown[strings.Clone(key)] = true
+			including.isKernelKeyShown[key] = true
 		}
-		return false
-	}, nil)
+	}
 	return &including, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -102,7 +103,17 @@ type recordReader struct {
 }
 
 func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordReader, error) {
-	reader, err := e.source.OpenTransient(ctx, processIndex)
+	return e.openRecordsBefore(ctx, processIndex, math.MaxUint64)
+}
+
+// openRecordsBefore starts before neededAccess, even if the engine skips earlier records.
+func (e *Engine) openRecordsBefore(ctx context.Context, processIndex int, neededAccess uint64) (_ *recordReader, err error) {
+	var reader *access.Reader
+	if e.openReader != nil {
+		reader, err = e.openReader(ctx, processIndex, neededAccess)
+	} else {
+		reader, err = e.source.OpenTransient(ctx, processIndex)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -247,7 +258,11 @@ type recordVisitor func(*Record) (bool, error)
 
 // VisitRecords visits the records of one process.
 func (e *Engine) VisitRecords(ctx context.Context, processIndex int, visit recordVisitor) error {
-	records, err := e.openRecords(ctx, processIndex)
+	return e.visitRecordsBefore(ctx, processIndex, math.MaxUint64, visit)
+}
+
+func (e *Engine) visitRecordsBefore(ctx context.Context, processIndex int, neededAccess uint64, visit recordVisitor) error {
+	records, err := e.openRecordsBefore(ctx, processIndex, neededAccess)
 	if err != nil {
 		return err
 	}
@@ -268,7 +283,7 @@ func (e *Engine) VisitRecords(ctx context.Context, processIndex int, visit recor
 
 // ReadAccess returns one access, or nil if it lies in a gap.
 func (e *Engine) ReadAccess(ctx context.Context, id causal.AccessID) (found *Record, err error) {
-	err = e.VisitRecords(ctx, id.Process, func(record *Record) (bool, error) {
+	err = e.visitRecordsBefore(ctx, id.Process, id.Number, func(record *Record) (bool, error) {
 		if record.Access != nil && record.AccessNumber == id.Number {
 			found = record.CloneRecord()
 		}

@@ -42,7 +42,13 @@ func (t *Tester) runExperiments(ctx context.Context, findings []*finding.Finding
 		for _, found := range series[index] {
 			testedCount++
 			t.ReportProgress(fmt.Sprintf("testing suspect %d of %d by replay", testedCount, len(findings)))
-			if t.testFinding(ctx, found); isLong && found.GetEffect() >= finding.EffectAvoided {
+			if isLong {
+				t.prepareTrials(ctx, found)
+			}
+			if t.testFinding(ctx, found); ctx.Err() == nil {
+				found.RemoveEvidence(finding.TrialSkipped)
+			}
+			if isLong && found.GetEffect() >= finding.EffectAvoided {
 				return
 			}
 		}

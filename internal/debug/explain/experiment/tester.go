@@ -17,6 +17,9 @@ import (
 	"reprise/internal/replay/counterfactual"
 )
 
+// maxTestedCount bounds the findings that have trials.
+const maxTestedCount = 16
+
 // Tester runs the trials of one failure.
 type Tester struct {
 	*detect.FailureDetector
@@ -48,8 +51,7 @@ func NewTester(origin *detect.FailureDetector, newRunner func(*inspect.Analyzer)
 
 // TestCandidates runs the experiments, and returns the findings with the best supported first. timeout applies unless there is a deadline.
 func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding, timeout time.Duration) ([]*finding.Finding, error) {
-	const maxTestedCount = 16
-	if t.newRunner == nil || t.Failure.IsChosen || t.Failure.IsKilled || t.Processes[t.Failure.ID.Process].WaitStatus <= 0 {
+	if t.newRunner == nil || !t.IsFailedExit(t.Failure.ID) {
 		return findings, nil
 	}
 	if t.Deadline.IsZero() {
@@ -57,6 +59,7 @@ func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding
 	}
 	trialContext, cancel := context.WithDeadline(ctx, t.Deadline)
 	defer cancel()
+	markUntested(findings)
 	t.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
 	t.testExitStatuses(trialContext, findings[:min(len(findings), maxTestedCount)])
 	if len(findings) > maxTestedCount {
@@ -88,6 +91,22 @@ func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding
 		t.RankFindings(findings)
 	}
 	return findings, ctx.Err()
+}
+
+// TestRaces runs only the trials of the given findings, and ranks them.
+func (t *Tester) TestRaces(ctx context.Context, findings []*finding.Finding, timeout time.Duration) {
+	trialContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	markUntested(findings)
+	t.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
+	t.RankFindings(findings)
+}
+
+// markUntested adds finding.TrialSkipped to the findings that a trial can test. runExperiments removes it from those that it has tested.
+func markUntested(findings []*finding.Finding) {
+	for _, found := range findings {
+		found.SetEvidence(finding.TrialSkipped, found.GetTrialStart().Number != 0 && (found.Subject == nil || !found.Subject.IsEncrypted))
+	}
 }
 
 // isInconclusive reports whether a mutation of an input may show more than best does.

@@ -23,6 +23,35 @@ type TrialRunner interface {
 	Close() error
 }
 
+// trialPreparer is a TrialRunner that can replay several processes at once, each up to the access at which its next trial starts.
+type trialPreparer interface {
+	PrepareTrials(ctx context.Context, startAccesses map[int]uint64)
+}
+
+// prepareTrials replays the writer of a cycle and the reader of its result in parallel. Their trials then run in turn.
+func (t *Tester) prepareTrials(ctx context.Context, found *finding.Finding) {
+	preparer, isPreparer := ctx.Value(runnerKey{}).(trialPreparer)
+	if !isPreparer || found.Final == nil || found.Stale == nil || found.Fault != nil {
+		return
+	}
+	startAccesses := map[int]uint64{}
+	for _, start := range []causal.AccessID{found.GetTrialStart(), found.Stale.GetStart()} {
+		startAccesses[start.Process] = t.getStartAccess(start)
+	}
+	t.mutex.Unlock()
+	defer t.mutex.Lock()
+	preparer.PrepareTrials(ctx, startAccesses)
+}
+
+// getStartAccess returns the access from which a trial runs that changes start.
+func (t *Tester) getStartAccess(start causal.AccessID) uint64 {
+	const maxStartDistance = 8192
+	if common := t.commonStarts[start.Process]; common != 0 && common < start.Number && start.Number-common < maxStartDistance {
+		return common
+	}
+	return start.Number
+}
+
 // trialOutcome is the result of following one change through the processes that it reaches.
 type trialOutcome struct {
 	effect finding.Effect
@@ -49,10 +78,7 @@ type comparison struct{ control, result *counterfactual.Result }
 
 // runWithControl returns nil unless the trial without changes ends as the recording does.
 func (t *Tester) runWithControl(ctx context.Context, trial counterfactual.Trial) *comparison {
-	const maxStartDistance = 8192
-	if start := t.commonStarts[trial.Process]; start != 0 && start < trial.StartAccess && trial.StartAccess-start < maxStartDistance {
-		trial.StartAccess = start
-	}
+	trial.StartAccess = t.getStartAccess(causal.AccessID{Process: trial.Process, Number: trial.StartAccess})
 	key, processIndex := fmt.Sprint(trial.Process, trial.StartAccess, trial.Descendants), getLastProcess(&trial)
 	if trial.Respond == nil {
 		trial.Respond = t.answerRequest

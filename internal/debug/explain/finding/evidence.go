@@ -68,6 +68,7 @@ const (
 	UnfollowedChange                                     // the trial could not carry the change to the failure
 	LaterConflictUntested                                // a later input, which no trial could test, has a conflict
 	InventedReply                                        // the reply of the best trial does not follow from a recorded request
+	TrialSkipped                                         // it could be tested, but the timeout or the number of suspects prevented that
 	ExitStatusIgnored                                    // the script fails in the same way if the child that met the fault exits with 0
 	SentInFailedRequest                                  // the value is part of the request of the symptom that it feeds
 )

@@ -212,6 +212,11 @@ func (r *Reader) isChosen(id causal.AccessID) bool {
 	return id.Number < recording.GetLastAccess(&r.Processes[id.Process]) || r.Processes[id.Process].WaitStatus == 0
 }
 
+// IsFailedExit reports whether an access is the last of a process that exited with a code other than 0. Only that has experiments.
+func (r *Reader) IsFailedExit(id causal.AccessID) bool {
+	return !r.isChosen(id) && r.Processes[id.Process].WaitStatus > 0 && !IsSignaled(&r.Processes[id.Process])
+}
+
 // ReadFailure reads a process up to an access. The message of a child whose failure it passed on is part of the failure.
 func (r *Reader) ReadFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
 	process := &r.Processes[id.Process]

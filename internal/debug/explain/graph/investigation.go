@@ -27,14 +27,19 @@ type Investigation struct {
 	codeFiles []*CodeFile
 }
 
-// StartInvestigation reads what a failure may depend on.
-func (r *Reader) StartInvestigation(ctx context.Context, id causal.AccessID) (i *Investigation, err error) {
+// StartInvestigation reads what a failure may depend on, within reach.
+func (r *Reader) StartInvestigation(ctx context.Context, id causal.AccessID, reach Reach) (i *Investigation, err error) {
+	if reach.IsNear() {
+		r = r.SelectWindow(r.FindWindow(id, reach))
+	}
 	i = &Investigation{}
 	r.ReportProgress("reading the failed script")
 	if i.Failure, err = r.ReadFailure(ctx, id); err != nil {
 		return nil, err
 	}
-	if i.Ancestors, err = r.ListAncestors(i.Failure); err != nil {
+	if i.Ancestors, err = r.listAncestors(i.Failure, func(processIndex int) bool {
+		return !reach.IsNear() || r.GetScriptIndex(processIndex) == r.GetScriptIndex(id.Process)
+	}); err != nil {
 		return nil, err
 	}
 	var limits SearchLimits
@@ -45,7 +50,10 @@ func (r *Reader) StartInvestigation(ctx context.Context, id causal.AccessID) (i 
 	if err != nil {
 		return nil, err
 	}
-	processIndexes, err := r.selectProcesses(observations)
+	if reach.IsNear() {
+		observations = keepNearest(observations, reach.ObservationCount)
+	}
+	selecting, processIndexes, err := r.selectSections(ctx, observations, id, reach, &limits)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +65,7 @@ func (r *Reader) StartInvestigation(ctx context.Context, id causal.AccessID) (i 
 	if len(observations) > 0 {
 		scope.Focus = observations[0].SendTime
 	}
-	if i.Graph, err = r.LoadGraph(ctx, scope); err != nil {
+	if i.Graph, err = selecting.LoadGraph(ctx, scope); err != nil {
 		return nil, err
 	}
 	i.ReadCount, i.hasReportedTimeout = len(processIndexes), i.ReportsTimeout()
@@ -71,12 +79,24 @@ func (r *Reader) StartInvestigation(ctx context.Context, id causal.AccessID) (i 
 			}
 		}
 	}
-	if limits&(LimitObservations|LimitAncestors) != 0 {
+	if limits&(LimitObservations|LimitAncestors) != 0 && !reach.IsNear() {
 		i.Observations = append(i.Observations, i.listEarlierSharedReads()...)
 	}
 	i.Observations = append(i.Observations, i.listBatchLoopStarts()...)
 	slices.SortStableFunc(i.Observations, func(first, second *Request) int { return second.SendTime.Compare(first.SendTime) })
 	return i, nil
+}
+
+// keepNearest returns the first observations, up to count of those that are on a key of a peer.
+func keepNearest(observations []*Request, count int) []*Request {
+	for index, observed := range observations {
+		if !observed.IsFile && len(observed.Operations) > 0 {
+			if count--; count == 0 {
+				return observations[:index+1]
+			}
+		}
+	}
+	return observations
 }
 
 // listEarlierSharedReads returns the last few reads of the failing script that are not observations, and whose footprints another script

@@ -16,6 +16,7 @@ const (
 	LimitHolders
 	limitSenders
 	LimitOperations
+	limitPeriods
 )
 
 // limitCaveats is indexed by the bit number of a limit.
@@ -35,6 +36,7 @@ var limitCaveats = [...]string{
 		"history --key lists fewer requests.",
 	"The longest processes were not searched for the sender of the signal.",
 	"The requests have so many keys or conditions that not all were examined, so an anomaly on the others may be missed.",
+	"Other scripts' requests on the keys in question were read only in a part of the run around the failure; history --key reads all.",
 }
 
 // AddSearchLimit records that a search reached the bounds in added.

@@ -22,7 +22,7 @@ const (
 	maxAncestorEvents   = 3_000_000
 	MaxObservationCount = 256 // last requests of those processes
 	maxRecentEdgeCount  = 48
-	// MaxScanEventCount bounds the events that are read for a conflict graph. In a larger run, edges select the processes.
+	// MaxScanEventCount bounds the events that are read for a conflict graph. In a larger run, keys and edges select sections.
 	MaxScanEventCount = 10_000_000
 	// maxGraphAccessCount is shared by the processes of a graph. Within its share of accesses around the failure,
 	// every request of a process is kept. Further away only those on the footprints in question are, up to MaxKeyedCount.
@@ -55,7 +55,26 @@ func (r *Reader) ListRecentEdges(id causal.AccessID, accessCount uint64, isSelec
 
 // ListAncestors follows the latest recorded edges back from the failure, breadth first.
 func (r *Reader) ListAncestors(failure *Failure) ([]*Ancestor, error) {
+	return r.listAncestors(failure, func(int) bool { return true })
+}
+
+// listPrecedingEdges is ListRecentEdges for the recorded edges that lead to the Entry of an access. In a process with threads, an edge to
+// the Exit of an earlier access can end after that. With includesLateExits it counts all the same.
+func (r *Reader) listPrecedingEdges(id causal.AccessID, includesLateExits bool, isSelected func(processIndex int) bool) ([]causal.Edge, error) {
 	const maxAccessDistance = 4096
+	isLate := map[causal.AccessID]bool{}
+	if !includesLateExits && id.Number > 0 {
+		if err := r.Index.VisitRecordedWaits(id.Process, id.Number-min(id.Number, maxAccessDistance), id.Number-1,
+			func(wait causal.RecordedWait) { isLate[wait.From] = wait.FirstAccess > id.Number }); err != nil {
+			return nil, err
+		}
+	}
+	return r.ListRecentEdges(id, maxAccessDistance, func(edge *causal.Edge) bool {
+		return edge.FromRequest.Number == 0 && !isLate[edge.From] && isSelected(edge.From.Process)
+	})
+}
+
+func (r *Reader) listAncestors(failure *Failure, isSelected func(processIndex int) bool) ([]*Ancestor, error) {
 	ancestors, eventCount := []*Ancestor{{ID: failure.ID}}, uint64(0)
 	addAncestor := func(added *Ancestor) {
 		size := r.Processes[added.ID.Process].EventCount
@@ -66,8 +85,8 @@ func (r *Reader) ListAncestors(failure *Failure) ([]*Ancestor, error) {
 		}
 	}
 	for index := 0; index < len(ancestors) && len(ancestors) < maxAncestorCount; index++ {
-		edges, err := r.ListRecentEdges(ancestors[index].ID, maxAccessDistance,
-			func(edge *causal.Edge) bool { return edge.FromRequest.Number == 0 })
+		isOwn := r.GetScriptIndex(ancestors[index].ID.Process) == r.GetScriptIndex(failure.ID.Process)
+		edges, err := r.listPrecedingEdges(ancestors[index].ID, isOwn, isSelected)
 		if err != nil {
 			return nil, err
 		}
@@ -131,72 +150,6 @@ func (r *Reader) loadObservations(ctx context.Context, failure *Failure, ancesto
 		}
 		return isDropped
 	}), err
-}
-
-// IsSmall reports whether every process of the run can be read.
-func (r *Reader) IsSmall() bool {
-	var eventCount uint64
-	for index := range r.Processes {
-		eventCount += r.Processes[index].EventCount
-	}
-	return eventCount <= MaxScanEventCount
-}
-
-// selectProcesses returns the processes whose requests may have influenced the observations. In a large run those
-// are the ones that inferred edges lead back to, and then the clients of the components with the fewest clients.
-func (r *Reader) selectProcesses(observations []*Request) ([]int, error) {
-	const maxFollowedCount, maxVisitCount, maxEdgeCount, maxDistance = 8, 64, 3, 64
-	if r.IsSmall() {
-		return r.ListProcessIndexes(), nil
-	}
-	var selected []int
-	var eventCount uint64
-	addProcess := func(index int) bool {
-		if size := r.Processes[index].EventCount; !slices.Contains(selected, index) &&
-			(eventCount+size <= MaxScanEventCount || len(selected) == 0) {
-			selected, eventCount = append(selected, index), eventCount+size
-		}
-		return slices.Contains(selected, index)
-	}
-	type visit struct {
-		id  causal.AccessID
-		key string
-	}
-	var queue []visit
-	for index, observed := range observations {
-		if addProcess(observed.ID.Process); index < maxFollowedCount {
-			queue = append(queue, visit{id: observed.GetAccessID()})
-		}
-	}
-	for index := 0; index < len(queue) && index < maxVisitCount; index++ {
-		current := queue[index]
-		edges, err := r.ListRecentEdges(current.id, maxDistance, func(edge *causal.Edge) bool {
-			return edge.IsInferred() && (edge.To == current.id || edge.Key == current.key)
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, edge := range edges[:min(len(edges), maxEdgeCount)] {
-			if next := (visit{edge.From, edge.Key}); addProcess(edge.From.Process) && !slices.Contains(queue, next) {
-				queue = append(queue, next)
-			}
-		}
-	}
-	components := slices.DeleteFunc(slices.Clone(r.Index.ListComponents()), func(component causal.Component) bool {
-		return !slices.ContainsFunc(observations, func(observed *Request) bool { return observed.ChannelID == component.ChannelID })
-	})
-	slices.SortStableFunc(components, func(first, second causal.Component) int { return len(first.Processes) - len(second.Processes) })
-	for _, component := range components {
-		for _, index := range component.Processes {
-			// A few of very many long clients would be an arbitrary choice.
-			if len(component.Processes) <= maxAncestorCount ||
-				r.Processes[index].EventCount < MaxScanEventCount/uint64(len(component.Processes)) {
-				addProcess(index)
-			}
-		}
-	}
-	slices.Sort(selected)
-	return selected, nil
 }
 
 // GraphScope selects the requests of a conflict graph.

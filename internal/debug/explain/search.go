@@ -1,0 +1,100 @@
+package explain
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/explain/detect"
+	"reprise/internal/debug/explain/experiment"
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
+)
+
+// search is one step of the explanation of one failure in one recording.
+type search struct {
+	*experiment.Tester
+	explainer *Explainer
+}
+
+func (e *Explainer) startSearch(ctx context.Context, id causal.AccessID, reach graph.Reach) (*search, error) {
+	subject, err := e.StartInvestigation(ctx, id, reach)
+	if err != nil {
+		return nil, err
+	}
+	return &search{experiment.NewTester(detect.NewFailureDetector(subject), e.Tools.NewTrialRunner), e}, nil
+}
+
+func (e *Explainer) listReaches() []graph.Reach {
+	if e.reaches != nil {
+		return e.reaches
+	}
+	return e.ListReaches()
+}
+
+// getExperimentTimeout allows by default for a replay of the process from its start, as is needed without a checkpoint.
+func (e *Explainer) getExperimentTimeout(processIndex int) time.Duration {
+	const baseTimeout, eventTimeout = 10 * time.Second, 10 * time.Microsecond
+	if e.ExperimentTimeout != 0 {
+		return e.ExperimentTimeout
+	}
+	return baseTimeout + time.Duration(e.Processes[processIndex].EventCount)*eventTimeout
+}
+
+// ExplainAccess explains how a process came to an access. The search widens until its result is final: from the last requests to
+// the whole run and then, unless the cause lies between recorded actors, to the other runs that used the same peers at the time.
+func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Explanation, error) {
+	reaches, timeout := e.listReaches(), e.getExperimentTimeout(id.Process)
+	for _, reach := range reaches[:len(reaches)-1] {
+		if explanation, err := e.explainNearby(ctx, id, reach, &timeout); explanation != nil || err != nil {
+			return explanation, err
+		}
+	}
+	search, err := e.startSearch(ctx, id, reaches[len(reaches)-1])
+	if err != nil {
+		return nil, err
+	}
+	findings, err := search.ListCandidates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	explanation, err := search.explainFindings(ctx, findings, timeout)
+	if err != nil || e.OpenOverlappingRuns == nil || explanation.involvesOtherActor() {
+		return explanation, err
+	}
+	return search.explainWithOtherRuns(ctx, explanation)
+}
+
+// mayBeFinal reports whether no other finding can rank above found once a replay has confirmed it.
+func mayBeFinal(found *finding.Finding) bool {
+	return found.IsCycle && found.Fault == nil && found.GetGenerality() <= 1
+}
+
+// explainNearby returns nil unless a near step confirms a race, on which no wider one can improve. It subtracts the time of its
+// experiments from timeout, of which it leaves a third to the wider steps.
+func (e *Explainer) explainNearby(ctx context.Context, id causal.AccessID, reach graph.Reach,
+	timeout *time.Duration) (*Explanation, error) {
+	if e.Tools.NewTrialRunner == nil || !e.IsFailedExit(id) {
+		return nil, nil
+	}
+	search, err := e.startSearch(ctx, id, reach)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := search.ListCandidates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	findings = slices.DeleteFunc(findings, func(found *finding.Finding) bool { return !mayBeFinal(found) })
+	startTime := time.Now()
+	search.TestRaces(ctx, findings, *timeout*2/3)
+	if *timeout -= time.Since(startTime); len(findings) == 0 || findings[0].GetEffect() != finding.EffectPassed {
+		return nil, ctx.Err()
+	}
+	explanation, err := search.renderFindings(ctx, findings)
+	if err != nil || explanation.Cause == nil || explanation.Cause.Confidence != finding.Confirmed {
+		return nil, err
+	}
+	return explanation, nil
+}
