@@ -27,7 +27,7 @@ var (
 	duration      = flag.Duration("duration", 10*time.Second, "length of the load")
 	codeSize      = flag.Int("code", 0, "bytes of new code, in 8 blobs, that every host saves before its first segments")
 	fault         = flag.String("fault", "", "after half of the duration: kill, erase or freeze the first store")
-	storeCores    = flag.Int("store-cores", 3, "cores of each store; the hosts get the remaining ones")
+	storeCores    = flag.Int("store-cores", 3, "cores of each store; the hosts get the remaining ones. With 0 all share all cores")
 	profilePrefix = flag.String("profile", "", "write CPU profiles to files with this prefix")
 	servedIndex   = flag.Int("serve", -1, "internal: run the store with this index")
 )

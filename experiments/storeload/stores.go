@@ -88,6 +88,9 @@ func (g *group) startStore(index int) error {
 		return err
 	}
 	cores := strings.Join(g.cores[index**storeCores:][:*storeCores], ",")
+	if *storeCores == 0 {
+		cores = strings.Join(g.cores, ",")
+	}
 	arguments := []string{"-c", cores, executable, "-serve", fmt.Sprint(index), "-profile", *profilePrefix, g.directory}
 	process := &storeProcess{Cmd: exec.Command("taskset", append(arguments, g.addresses...)...)}
 	input, inputErr := process.StdinPipe() // the store ends when this is closed
@@ -164,7 +167,9 @@ func serveStore(index int, directory string, addresses []string) error {
 		seconds := time.Since(start).Seconds()
 		stopProfile()
 		processorTime := time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
-		fmt.Printf("one store: %.2f cores, %d MB at most, %s\n", processorTime.Seconds()/seconds, after.Maxrss>>10, describeMetrics(registry))
+		writeRate := float64(after.Oublock-before.Oublock) * 512 / 1e6 / seconds // without the file system's own journal
+		fmt.Printf("one store: %.2f cores, %.1f MB/s to its disk, %d MB at most, %s\n",
+			processorTime.Seconds()/seconds, writeRate, after.Maxrss>>10, describeMetrics(registry))
 	}
 	return nil
 }

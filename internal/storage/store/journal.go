@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
@@ -29,12 +30,19 @@ const (
 	// minBusyFileCount is the number of files in the journal from which every small append is buffered.
 	minBusyFileCount = 64
 	maxSpareSize     = 32 << 20 // of a buffer that is kept for the next flush
+	// A sync writes about 16 KiB besides its records, and wakes several threads. From minPacedFileCount files on, later segments
+	// of streams therefore wait for pacedSyncInterval after the previous sync, or for maxPacedSize (journal/store-cost.md).
+	minPacedFileCount = 16
+	pacedSyncInterval = 10 * time.Millisecond
+	maxPacedSize      = 64 << 10
 )
 
 // journal makes small appends to any number of files durable with one sync.
 type journal struct {
 	repository       *repository
 	checkpointWakeup signal
+	// urgentWakeup ends the wait of a paced flush.
+	urgentWakeup signal
 	// isBusy is set while the journal covers at least minBusyFileCount files.
 	isBusy atomic.Bool
 
@@ -42,12 +50,15 @@ type journal struct {
 	buffer     []byte
 	waiters    []journalWaiter
 	isFlushing bool
+	isUrgent   bool        // buffer must not wait for pacedSyncInterval
 	soleFile   *objectFile // the file of all records since isFlushing was set, or nil
 	current    *journalFile
 
 	// Only the running flush uses these, which are the buffers of the previous one.
 	spareBuffer  []byte
 	spareWaiters []journalWaiter
+	// nextSyncTime is until when the next flush waits, unless it is urgent.
+	nextSyncTime time.Time
 
 	checkpointed []*objectFile // the files of the previous checkpoint, which have kept their buffers
 }
@@ -100,6 +111,11 @@ func (j *journal) addRecord(file *objectFile, from object.Position, entries []by
 	defer j.mutex.Unlock()
 	j.buffer = appendJournalRecord(j.buffer, file.key, from, entries)
 	j.waiters = append(j.waiters, journalWaiter{file: file, startSize: from.Size, end: file.written, onDurable: onDurable})
+	// A script waits for the first segment of a stream, and a command or a segment for any other object.
+	if !j.isUrgent && (file.key.Kind != object.KindStream || from.Size == 0 || len(j.buffer) >= maxPacedSize) {
+		j.isUrgent = true
+		j.urgentWakeup.notify()
+	}
 	if !j.isFlushing {
 		j.isFlushing, j.soleFile = true, file
 		j.repository.tasks.running.Go(j.flushRecords)
@@ -130,16 +146,32 @@ func (r *repository) markDirtyLocked(file *objectFile) {
 	}
 }
 
+func (j *journal) waitUntilSyncIsDue() {
+	if delay := time.Until(j.nextSyncTime); delay > 0 {
+		select {
+		case <-j.urgentWakeup:
+		case <-time.After(delay):
+		}
+	}
+}
+
 // flushRecords is the group commit: what arrives during one sync shares the next.
 func (j *journal) flushRecords() {
 	for {
+		j.waitUntilSyncIsDue()
 		j.mutex.Lock()
 		if j.isFlushing = len(j.waiters) > 0; !j.isFlushing {
 			j.mutex.Unlock()
 			return
 		}
 		buffer, waiters, target := j.buffer, j.waiters, j.current
-		j.buffer, j.waiters = j.spareBuffer, j.spareWaiters
+		if j.buffer, j.waiters = j.spareBuffer, j.spareWaiters; j.isUrgent {
+			j.isUrgent = false
+			select {
+			case <-j.urgentWakeup:
+			default:
+			}
+		}
 		j.repository.mutex.Lock()
 		for _, waiter := range waiters {
 			j.repository.markDirtyLocked(waiter.file)
@@ -148,6 +180,9 @@ func (j *journal) flushRecords() {
 		j.repository.mutex.Unlock()
 		j.isBusy.Store(fileCount >= minBusyFileCount)
 		j.mutex.Unlock()
+		if fileCount >= minPacedFileCount {
+			j.nextSyncTime = time.Now().Add(pacedSyncInterval)
+		}
 		if target.err == nil {
 			target.err = cmp.Or(context.Cause(j.repository.ctx), j.writeRecords(target, buffer))
 		}

@@ -107,7 +107,7 @@ func newRepository(shared *environment) *repository {
 	r.revocations.Store(&map[string]bool{})
 	r.savedRevocations.Store(&pki.Revocations{})
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
-	r.journal = &journal{repository: r, checkpointWakeup: newSignal()}
+	r.journal = &journal{repository: r, checkpointWakeup: newSignal(), urgentWakeup: newSignal()}
 	return r
 }
 
