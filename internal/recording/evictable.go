@@ -7,12 +7,12 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-// ListEvictable returns the objects of run that hold or announce a published pack or derived file. A command computes
-// what they hold from the segments if it finds none, so the stores remove them when space runs low.
+// ListEvictable returns the objects of run that hold or announce a published pack or derived file, and its memory checkpoints.
+// A command computes what they hold from the segments if it finds none, so the stores remove them when space runs low.
 func ListEvictable(run *quorum.Run) []quorum.Object {
 	published := slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
 		_, isOfRecording := getRecordingID(listed)
-		return !isOfRecording || !isPublishedObject(listed)
+		return (!isOfRecording || !isPublishedObject(listed)) && getCheckpointTag(listed) == ""
 	})
 	return append(published, ListWindows(run)...)
 }

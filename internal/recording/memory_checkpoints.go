@@ -132,5 +132,8 @@ func (r *Recording) SaveCheckpoint(ctx context.Context, script *event.Script, ve
 	}
 	name := getMemoryPrefix(script, version) + getStreamTag(r.manifest.Streams[index].Name) + "-" +
 		fmt.Sprintf(memoryNameFormat, entry.Time, len(content), sha256.Sum256(content), entry.BaseID, entry.Work)
+	if err := r.catalog.client.CheckRoomForDerived(ctx); err != nil {
+		return err
+	}
 	return r.catalog.client.PutDerived(ctx, run.Name, name, quorum.NewBytesContent(content))
 }

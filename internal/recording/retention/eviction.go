@@ -58,7 +58,7 @@ func (m *Maintainer) evictRun(ctx context.Context, name string) error {
 	}
 	evicted := recording.ListEvictable(run)
 	if err = m.client.RemoveGarbage(ctx, name, evicted); err == nil && len(evicted) > 0 {
-		m.logger.Warn("a store is 90% full, so the pack and the index of a run were removed; opening it will be slower", "run", name)
+		m.logger.Warn("a store is 90% full, so the pack, the index and the checkpoints of a run were removed; opening it will be slower", "run", name)
 	}
 	return err
 }

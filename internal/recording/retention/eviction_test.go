@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/capture/checkpoint"
+	"reprise/internal/fleet/pki"
 	"reprise/internal/recording"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/tempspace"
@@ -43,6 +45,13 @@ func (f *fixture) countEvictable(name string) int {
 	return len(recording.ListEvictable(run))
 }
 
+func (f *fixture) saveMemoryCheckpoint(name string) error {
+	options := f.newCatalog().GetOptions()
+	options.Client = f.NewClient(pki.RoleAdmin) // without an earlier status of the stores
+	opened := f.openRecording(recording.NewCatalog(options), name)
+	return opened.SaveCheckpoint(f.ctx, opened.ListProcesses()[0].Script, "shim", checkpoint.Entry{Time: 1}, []byte("memory"))
+}
+
 func TestOldestPublishedDataMakesRoomForSaves(t *testing.T) {
 	const windowSize = 1 << 20
 	f := startFixture(t)
@@ -56,6 +65,7 @@ func TestOldestPublishedDataMakesRoomForSaves(t *testing.T) {
 		rand.Read(window)
 		windowName := "window1/follower/" + recording.FormatID(recording.Hash(sha256.Sum256([]byte(run.Streams[0].Name)))) + "-1"
 		requireNoError(t, f.client.PutDerived(f.ctx, name, windowName, quorum.NewBytesContent(window)))
+		requireNoError(t, f.saveMemoryCheckpoint(name))
 	}
 	requireNoError(t, f.client.Pin(f.ctx, "older"))
 	f.runMaintenance()
@@ -71,6 +81,8 @@ func TestOldestPublishedDataMakesRoomForSaves(t *testing.T) {
 	})
 	f.runMaintenance()
 	requireEqual(t, "published objects", []int{f.countEvictable("older"), f.countEvictable("newer")}, []int{0, publishedCount})
+	older := f.openRecording(f.newCatalog(), "older")
+	requireEqual(t, "checkpoints", len(older.ListCheckpoints(older.ListProcesses()[0].Script, "shim")), 0)
 	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "older"), []string{"job"})
 }
 
@@ -102,4 +114,5 @@ func TestNothingIsPublishedOrFollowedInAStoreThatIsNearlyFull(t *testing.T) {
 		requireEqual(t, "publications", f.publishRecordings(), 0)
 	}
 	requireEqual(t, "later followers", len(started), 0)
+	requireError(t, f.saveMemoryCheckpoint("run"), "saves no derived data")
 }

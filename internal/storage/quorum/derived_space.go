@@ -1,10 +1,12 @@
 package quorum
 
 import (
+	"context"
 	"slices"
 	"strings"
 
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
 )
 
 // PackLabelSuffix ends the label of the links of published packs and derived files.
@@ -23,6 +25,16 @@ func (g *group) hasRoomForDerived() bool {
 // HasRoomForDerived reports whether the stores of some group that takes new data all had room for derived data in their latest status.
 func (c *Client) HasRoomForDerived() bool {
 	return slices.ContainsFunc(c.listGroupsWithRoom(), (*group).hasRoomForDerived)
+}
+
+// CheckRoomForDerived returns an error unless HasRoomForDerived holds, for a client that does not ask for the status regularly.
+func (c *Client) CheckRoomForDerived(ctx context.Context) error {
+	for _, group := range c.listGroupsWithRoom() {
+		if c.probeRoom(ctx, group, c.timeout/10); group.hasRoomForDerived() {
+			return nil
+		}
+	}
+	return storerpc.CodeFull.Errorf("each group has a store that is over 80%% full, and saves no derived data")
 }
 
 // GetDerivedExcess returns, by group name, the bytes of derived data that the fullest store asked to have evicted in its latest status.
