@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/recording"
@@ -36,13 +37,66 @@ func (i *index) listEvictedRuns(groupName string, excessBytes uint64) (names []s
 	return names
 }
 
+// releaseDelay exceeds the time from a removal until every store has swept the blobs and erased them from its bundles.
+const releaseDelay = 10 * time.Second
+
+// releaseLog has the derived data that was removed within releaseDelay, which a store's status may still count.
+type releaseLog struct {
+	mutex    sync.Mutex
+	releases []release
+	// isStarted is set by the first pass, which cannot see what another store has just removed.
+	isStarted atomic.Bool
+}
+
+type release struct {
+	groupName string
+	size      uint64
+	time      time.Time
+}
+
+// noteChange follows the change of a run's entry from previous to next. Either may be nil.
+func (l *releaseLog) noteChange(previous, next *entry) {
+	if previous == nil {
+		return
+	}
+	for groupName, size := range previous.EvictableBytes {
+		if next != nil {
+			size -= min(size, next.EvictableBytes[groupName])
+		}
+		if size > 0 {
+			l.mutex.Lock()
+			l.releases = append(l.releases, release{groupName, size, time.Now()})
+			l.mutex.Unlock()
+		}
+	}
+}
+
+// sumRecentBytes returns the released bytes by group name, and forgets older releases.
+func (l *releaseLog) sumRecentBytes() map[string]uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.releases = slices.DeleteFunc(l.releases, func(old release) bool { return time.Since(old.time) > releaseDelay })
+	sizes := map[string]uint64{}
+	for _, recent := range l.releases {
+		sizes[recent.groupName] += recent.size
+	}
+	return sizes
+}
+
 // evictDerivedData does this store's share of the evictions that the stores' latest statuses ask for.
 func (p *pass) evictDerivedData(ctx context.Context) (err error) {
 	if !p.client.HasRoomForDerived() {
 		p.derivedTasks.cancelTasks()
 	}
+	if !p.releases.isStarted.Swap(true) {
+		return nil
+	}
+	releasedBytes := p.releases.sumRecentBytes()
 	for groupName, excessBytes := range p.client.GetDerivedExcess() {
-		for _, name := range p.current.listEvictedRuns(groupName, excessBytes) {
+		if excessBytes <= releasedBytes[groupName] {
+			continue
+		}
+		for _, name := range p.current.listEvictedRuns(groupName, excessBytes-releasedBytes[groupName]) {
 			if slices.Index(rankStores(p.storeNames, name), p.storeName) == 0 {
 				err = cmp.Or(err, p.evictRun(ctx, name))
 			}

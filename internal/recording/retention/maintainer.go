@@ -56,6 +56,7 @@ type Maintainer struct {
 	runFollower     func(ctx context.Context, runName string, task *tempspace.Task) error
 	temporaryBudget *tempspace.Budget
 	derivedTasks    taskSet
+	releases        releaseLog
 	followers       followerTable
 	lostRuns        lostRunSet
 	storeName       string

@@ -137,6 +137,7 @@ func (p *pass) visitRuns(ctx context.Context, runs []*quorum.Run, marks map[stri
 				next[index], indexErrs[index] = p.updateEntry(ctx, p.current, known[index], run, p.startTime)
 			}
 			p.current.replaceEntry(run.Name, known[index], next[index])
+			p.releases.noteChange(known[index], next[index])
 		}
 		return nil
 	})
