@@ -48,6 +48,9 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Retention: what is kept, and in which units](retention.md)
 - [One relation between runs, and holds](related-runs.md)
 - [Noticing that a run has lost scripts](lost-groups.md)
+- [Reading and saving while a group is down](absent-groups.md)
+- [Derived and temporary data give way to saves](derived-budget.md)
+- [What a store spends on a start and on a segment](store-cost.md)
 
 ## Recordings
 
