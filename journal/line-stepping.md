@@ -77,3 +77,16 @@ That is four passes at about the speed of the replay: to the report, to count, t
 
 bash exports its functions for loadable builtins, so a copy runs `parse_and_execute` on commands that print `FUNCNAME`, `BASH_LINENO` and the variables. Three things failed at first.
 `declare -p` of all variables crashed the copy, which leaving out those of bash itself cured. Within a pipeline, bash waited for its children after the first builtin. And while it waits for a child, `line_number` is already that of the enclosing function.
+
+## The port onto release 0.4.0
+
+The figures above were taken before it. Three things had changed meanwhile:
+
+| Difference | Effect | Now |
+|---|---|---|
+| The locals of `eval` may be any mapping | The search for secrets failed in each frame below one | It skips such a scope |
+| Secrets are also learned from the script's own modules | The port searched only the frames, so an imported password was shown under another name | It searches both |
+| The player orders by the common clock, and shows the wall clock | Both are `time.Time`, and a stop at a line gave the former to the prompt, the editor and `time.time()` | `Position.Time` is always the wall clock |
+
+An earlier trial of the port had failed three tests once, and its output was not kept. The failure did not recur in five concurrent runs of the line and editor tests on four cores.
+Two sets of exactly three tests could explain it: those of module sources and added imports, which were in the port without their feature, and the editor tests, each of which ran `npm install`. The first are now beside their feature or absent, and the second share one installation.

@@ -28,7 +28,12 @@ Three alternating rounds of ten runs of `python3 -c "import requests, paramiko"`
 The guess was that the standard library would have to be left out. At this cost it was saved too, at first.
 Those figures leave out the stores, where each source is one more blob of every start, and a start imports hundreds of modules. So only the modules outside the libraries are saved now.
 
+For a start that imports `requests` and five own modules, that adds 5 blobs to 427 files of code, and 0.13% to its export of 25.3 MB.
+Three alternating rounds of five starts took 225, 180 and 225 ms with release 0.4.0, and 195, 255 and 215 ms with the sources, on four cores of a busy machine.
+
 ## Added imports
+
+This part is in commit 37dadcc8, and not in the product: an edit that imports a module which the recording lacks still diverges.
 
 An import makes dozens of calls, and its first ones equal those of the next recorded import, so it cannot be cut out as a block. Each call is decided alone. One on a module, a library or a directory of `sys.path` that the
 recording does not have next is answered from the same file elsewhere in the recording, or else from this machine. A recorded call on a file that was served so may then be left out.

@@ -6,4 +6,4 @@
 
 **Fix.** Those sources are searched. Each inspection learns the secrets of all frames, and cuts values last.
 
-**Test.** `TestSecretsInVariablesAreMasked` and `TestScriptState` in `test/debugger`.
+**Test.** `TestSecretsInVariablesAreMasked`, `TestScriptState` and `TestModulesLoadedFromBytecode` in `test/debugger`.
