@@ -182,7 +182,13 @@ func (f *Follower) pollRun(ctx context.Context, listings chan followerListing) {
 	var isProbing atomic.Bool
 	var probes sync.WaitGroup
 	defer probes.Wait()
+	var latest followerListing
 	for err := error(nil); err == nil; err = retry.SleepFor(ctx, followerPollInterval) {
+		if latest.run != nil && time.Since(latest.time) < getListingInterval(latest.run) { // only a request is urgent
+			if names, err := f.catalog.client.ListRecordNames(ctx, f.runName); err == nil && slices.Equal(names, latest.run.ListRecordNames()) {
+				continue
+			}
+		}
 		requestTime, savedWindowCount := time.Now(), f.savedWindowCount.Load()
 		run, err := f.catalog.client.GetRun(ctx, f.runName)
 		if err != nil || !run.IsVerified {
@@ -193,7 +199,8 @@ func (f *Follower) pollRun(ctx context.Context, listings chan followerListing) {
 		case <-listings:
 		default:
 		}
-		listings <- followerListing{run, requestTime, savedWindowCount}
+		latest = followerListing{run, requestTime, savedWindowCount}
+		listings <- latest
 		// The probe runs beside the work, so that its sync delays no request.
 		isProbeDue := false
 		for _, request := range pending {

@@ -7,6 +7,7 @@ package recording
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 
 	"reprise/internal/capture/segment"
@@ -181,6 +182,27 @@ func (r *Recording) prefetchProcesses(ctx context.Context, source *pack.Pack, pr
 		}
 	}
 	r.downloads.prefetchContents(priorityLater, contents)
+}
+
+var _ event.PrefetchingLog = (*Recording)(nil)
+
+// PrefetchAccesses implements event.PrefetchingLog.
+func (r *Recording) PrefetchAccesses(processIndex int, accesses []uint64) {
+	source := r.pack.Load()
+	if source.File != nil || len(accesses) == 0 {
+		return
+	}
+	r.downloads.startTask(func(ctx context.Context) {
+		blocks, _ := r.listBlocks(ctx, source, processIndex) // the reader of the process reports an error
+		var contents []storedContent
+		for _, access := range accesses {
+			next := sort.Search(len(blocks), func(index int) bool { return blocks[index].FirstAccess > access })
+			for index := max(next-1, 0); index < min(next+2, len(blocks)); index++ {
+				contents = append(contents, r.locateBlock(source, &blocks[index], false))
+			}
+		}
+		r.downloads.prefetchContents(priorityLater, contents)
+	})
 }
 
 // noteBlobs follows the read of the encoded block.

@@ -53,10 +53,11 @@ type Recording struct {
 	history   readHistory
 	// scanCache is set by BeginScan.
 	scanCache atomic.Pointer[windowCache]
-	// listing has the latest snapshot of the first run. isAbandoned means that its follower does not answer.
+	// listing has a snapshot of the first run, and the latest names of its records. isAbandoned means that its follower does not answer.
 	listing struct {
 		sync.Mutex
 		run         *quorum.Run
+		recordNames []string
 		isAbandoned bool
 	}
 

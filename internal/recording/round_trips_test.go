@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -207,8 +208,21 @@ func (r *shellRun) countCommandRounds(t *testing.T) map[string]int {
 			}))
 		},
 		"dump of one script": func(t *testing.T, opened *Recording) { readSelection(t, opened, "script3") },
-		"scan of all":        func(t *testing.T, opened *Recording) { readSelection(t, opened) },
-		"derived file":       func(t *testing.T, opened *Recording) { requireCountedFile(t, opened) },
+		"every fourth block of a script": func(t *testing.T, opened *Recording) {
+			var accesses []uint64
+			for access := uint64(1); access < opened.processes[0].AccessCount; access += 16 {
+				accesses = append(accesses, access)
+			}
+			opened.PrefetchAccesses(0, accesses)
+			for _, access := range accesses {
+				reader, err := opened.OpenEventsAt(t.Context(), 0, access)
+				requireNoError(t, err)
+				_, err = reader.ReadBatch()
+				requireNoError(t, errors.Join(err, reader.Close()))
+			}
+		},
+		"scan of all":  func(t *testing.T, opened *Recording) { readSelection(t, opened) },
+		"derived file": func(t *testing.T, opened *Recording) { requireCountedFile(t, opened) },
 	} {
 		rounds[name] = r.countRounds(t, func(t *testing.T, catalog *Catalog) {
 			opened, err := catalog.OpenRecording(t.Context(), shellRunName)
@@ -228,7 +242,7 @@ func TestSequentialRoundTripsOfColdCommands(t *testing.T) {
 	t.Logf("small: %v, large: %v", small, large)
 	for name, limits := range map[string]struct{ total, growth int }{
 		"seal": {10, 0}, "open": {5, 0}, "replay of two scripts": {12, 2}, "dump of one script": {14, 3}, "derived file": {12, 2},
-		"scan of all": {120, 40},
+		"every fourth block of a script": {8, 1}, "scan of all": {80, 25},
 	} {
 		if large[name] > limits.total || large[name]-small[name] > limits.growth {
 			t.Errorf("%s takes %d sequential round trips in the small run and %d in the large one, expected at most %d, and %d more",

@@ -142,7 +142,7 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 				return manifest, nil
 			}
 		}
-		err := retry.SleepFor(ctx, pollInterval)
+		err := retry.SleepFor(ctx, max(pollInterval, min(getListingInterval(runs...), timeouts.settle-time.Since(startTime))))
 		if elapsed = time.Since(startTime); err == nil {
 			runs, err = s.catalog.getRuns(ctx, getRunNames(runs))
 		}

@@ -32,7 +32,7 @@ const (
 	// A store syncs a window at once, and the segments of all runs wait behind that. maxWindowSize keeps it short.
 	maxWindowSize                     = 8 << 20
 	windowPauseFactor, maxWindowPause = 2, 200 * time.Millisecond
-	// requestPollInterval is how often a waiting reader lists the run.
+	// requestPollInterval is how often a waiting reader lists the run's records.
 	requestPollInterval = 40 * time.Millisecond
 )
 
@@ -120,40 +120,41 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 	r.listing.Lock()
 	defer r.listing.Unlock()
 	if r.listing.run == nil {
-		r.listing.run = r.runs[0]
+		r.listing.run, r.listing.recordNames = r.runs[0], r.runs[0].ListRecordNames()
 	}
 	request, progressTime, progressCount := repackPrefix+r.ID.String(), time.Now(), 0
 	record, deadline := request, time.Now().Add(r.getPublicationTimeout())
 	if r.catalog.options.RequestsOnlyPack && prefix == getPackRecordPrefix(r.ID) {
 		record += packOnlySuffix
 	}
-	for run := r.listing.run; ; run = r.listing.run {
-		if suffix, isPresent := findRecord(run, prefix); isPresent {
-			return suffix, nil
+	for run := r.listing.run; ; {
+		names := r.listing.recordNames
+		if found := selectNames(names, prefix); len(found) > 0 {
+			return strings.TrimPrefix(found[0], prefix), nil
 		}
 		timeout := r.catalog.timeouts.follower
-		if count := countRecords(run, request+"/"); count > progressCount {
+		if count := len(selectNames(names, request+"/")); count > progressCount {
 			progressTime, progressCount = time.Now(), count
 		} else if count > 0 {
 			timeout += 2 * progressInterval
 		}
 		r.listing.isAbandoned = r.listing.isAbandoned || time.Since(progressTime) > timeout || time.Now().After(deadline)
-		if r.listing.isAbandoned || len(r.runs) > 1 || r.saveErr != nil || hasRecord(run, request+doneSuffix) || len(ListWindows(run)) == 0 {
+		if r.listing.isAbandoned || len(r.runs) > 1 || r.saveErr != nil || len(selectNames(names, request+doneSuffix)) > 0 || len(ListWindows(run)) == 0 {
 			return "", errNotPublished
 		}
-		if hasRecordNamed(run, record) {
+		if slices.Contains(names, record) {
 			err = retry.SleepFor(ctx, requestPollInterval)
 		} else {
 			err = r.catalog.client.PutRecord(ctx, run.Name, record, nil)
 		}
 		if err == nil {
-			run, err = r.catalog.client.GetRun(ctx, run.Name)
+			names, err = r.catalog.client.ListRecordNames(ctx, run.Name)
 		}
 		if err != nil {
 			r.listing.isAbandoned = true
 			return "", errors.Join(errNotPublished, fmt.Errorf("ask the stores for recording %s: %w", FormatID(r.ID), err))
 		}
-		r.listing.run = run
+		r.listing.recordNames = names
 	}
 }
 
@@ -168,13 +169,17 @@ func (r *Recording) getPublicationTimeout() time.Duration {
 	return timeout
 }
 
-func countRecords(run *quorum.Run, prefix string) (count int) {
-	for _, record := range run.Records {
-		if strings.HasPrefix(record.Name, prefix) {
-			count++
-		}
+func selectNames(names []string, prefix string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+}
+
+// getListingInterval returns how often a poller may list all objects of runs, which takes about 600 bytes for each.
+func getListingInterval(runs ...*quorum.Run) (interval time.Duration) {
+	const timePerObject = 400 * time.Microsecond
+	for _, run := range runs {
+		interval += time.Duration(run.CountObjects()) * timePerObject
 	}
-	return count
+	return min(interval, time.Second)
 }
 
 func hasRecordNamed(run *quorum.Run, name string) bool {

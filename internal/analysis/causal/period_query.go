@@ -97,18 +97,22 @@ func (p *Period) GetOrderLog() OrderLog {
 
 // Prefetch starts to fetch the order log of the period, if the index is read from the stores.
 func (p *Period) Prefetch() {
-	published, isPublished := p.index.file.Published.(*io.SectionReader)
-	if !isPublished {
-		return
-	}
 	start, end := int64(math.MaxInt64), int64(0)
 	log := p.GetOrderLog()
 	for _, block := range p.index.metadata.Order[log.firstBlock:][:log.blockCount] {
 		start, end = min(start, block.Offset), max(end, block.Offset+block.Size)
 	}
-	file, _, _ := published.Outer()
-	if remote, canPrefetch := file.(interface{ Prefetch(offset, size int64) }); canPrefetch && start < end {
-		remote.Prefetch(start, end-start)
+	if start < end {
+		p.index.prefetchRange(start, end-start)
+	}
+}
+
+func (i *Index) prefetchRange(offset, size int64) {
+	if published, isPublished := i.file.Published.(*io.SectionReader); isPublished {
+		file, _, _ := published.Outer()
+		if remote, canPrefetch := file.(interface{ Prefetch(offset, size int64) }); canPrefetch {
+			remote.Prefetch(offset, size)
+		}
 	}
 }
 

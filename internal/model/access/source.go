@@ -57,6 +57,13 @@ func (s *Source) AddProcesses() {
 // ListProcesses returns the processes of the log.
 func (s *Source) ListProcesses() []event.Process { return s.processes }
 
+// PrefetchAccesses is that of the log, if it is an event.PrefetchingLog.
+func (s *Source) PrefetchAccesses(processIndex int, accesses []uint64) {
+	if log, canPrefetch := s.log.(event.PrefetchingLog); canPrefetch {
+		log.PrefetchAccesses(processIndex, accesses)
+	}
+}
+
 // Open returns a reader at the start of a process.
 func (s *Source) Open(ctx context.Context, processIndex int) (*Reader, error) {
 	return s.openReader(ctx, processIndex, nil, s.log.OpenEvents)

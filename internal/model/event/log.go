@@ -165,6 +165,12 @@ type ScannableLog interface {
 	BeginScan() (end func())
 }
 
+// PrefetchingLog is a Log that saves round trips for a reader of scattered parts of a process.
+type PrefetchingLog interface {
+	// PrefetchAccesses starts to fetch the events around each of accesses.
+	PrefetchAccesses(processIndex int, accesses []uint64)
+}
+
 // Reader iterates over the events of one process.
 type Reader interface {
 	// ReadBatch returns at least one event, or io.EOF after the last. The events and

@@ -76,6 +76,28 @@ func (c *Client) getRun(ctx context.Context, name string, allowsAbsentGroups boo
 	return batch.runs[0], nil
 }
 
+// ListRecordNames returns the sorted names of a run's records. It is for polling: a long run has far more other objects.
+// It may name a record that GetRun omits since it is being expired.
+func (c *Client) ListRecordNames(ctx context.Context, run string) (names []string, _ error) {
+	request := storerpc.Request{Run: run, Key: object.Key{Run: run, Kind: object.KindRecord}, Limit: storerpc.ListOneKind}
+	batch, err := c.listRuns(ctx, listRequest{Request: request, allowsAbsentGroups: c.allowsAbsentGroups})
+	for _, listed := range batch.runs {
+		names = listed.ListRecordNames()
+	}
+	return names, err
+}
+
+// ListRecordNames returns the names of Records.
+func (r *Run) ListRecordNames() (names []string) {
+	for _, record := range r.Records {
+		names = append(names, record.Name)
+	}
+	return names
+}
+
+// CountObjects returns the length of ListObjects.
+func (r *Run) CountObjects() int { return len(r.objects) }
+
 // ScanRuns visits all runs, also empty ones that have some object, in batches of a few thousand and sorted by name, with the data of
 // the records whose names start with one of recordPrefixes. isVerified also says that a batch lacks no run.
 func (c *Client) ScanRuns(ctx context.Context, recordPrefixes []string, visit func(runs []*Run, isVerified bool)) error {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"reprise/internal/fleet/pki"
@@ -77,6 +78,19 @@ func TestLargeObjectsAreReadInParallelBatches(t *testing.T) {
 		count, err := client.ReadDerived(t.Context(), "run", "derived", buffer, int64(offset))
 		if !bytes.Equal(buffer[:count], expected) || (err == nil) != (count == len(buffer)) || err != nil && !errors.Is(err, io.EOF) {
 			t.Errorf("read %d bytes at offset %d with error %v, expected %d", count, offset, err, len(expected))
+		}
+	}
+}
+
+func TestRecordNamesAreThoseOfTheWholeListing(t *testing.T) {
+	t.Parallel()
+	client, content := storetest.Start(t).NewClient(pki.RoleAdmin), quorum.NewBytesContent(nil)
+	err := errors.Join(client.PutRecord(t.Context(), "run", "b", nil), client.PutRecord(t.Context(), "run", "a", []byte("data")),
+		client.PutRecord(t.Context(), "run2", "other", nil), client.PutDerived(t.Context(), "run", "window", content),
+		client.PutDerived(t.Context(), "no records", "window", content))
+	for run, expected := range map[string][]string{"run": {"a", "b"}, "no records": nil, "absent": nil} {
+		if names, listErr := client.ListRecordNames(t.Context(), run); errors.Join(err, listErr) != nil || !slices.Equal(names, expected) {
+			t.Errorf("run %q has the records %q with error %v, expected %q", run, names, errors.Join(err, listErr), expected)
 		}
 	}
 }

@@ -98,6 +98,9 @@ func (r *repository) listObjects(request *storerpc.Request, response *storerpc.R
 	}
 	defer release()
 	page := listPage{repository: r, prefixes: request.Prefixes, response: response, remainingSize: maxListPageSize}
+	if request.Method == storerpc.MethodList && request.Limit == storerpc.ListOneKind {
+		page.onlyKind = request.Key.Kind
+	}
 	for _, run := range runs {
 		switch after := request.Key; {
 		case response.HasMore:
@@ -118,6 +121,7 @@ type listPage struct {
 	prefixes      []string
 	response      *storerpc.Response
 	remainingSize int
+	onlyKind      object.Kind // 0 for all
 }
 
 // addRuns starts a run again if one of its objects is removed meanwhile, because the page would otherwise show a part of a removed run.
@@ -133,6 +137,9 @@ func (p *listPage) addRuns(after object.Key, isSingleRun bool) {
 		}
 		canContinue := true
 		p.repository.visitFiles(after, isSingleRun, func(file *objectFile) bool {
+			if p.onlyKind != 0 && file.key.Kind != p.onlyKind {
+				return false
+			}
 			if len(files) > 0 && (files[0].key.Run != file.key.Run || len(files)*listedSize > maxListPageSize) {
 				canContinue = finishRun()
 			}

@@ -175,6 +175,9 @@ type DerivedSpace struct {
 	ExcessBytes uint64 `json:"excess_bytes,omitempty"`
 }
 
+// ListOneKind is the Limit with which MethodList ends after the objects of Key.Kind in Run. Release 0.4.0 ignores it.
+const ListOneKind = 1
+
 // IncludeLineage is the Limit with which MethodGetStatus sets Status.Lineage.
 const IncludeLineage = 1
 
