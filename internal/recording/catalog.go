@@ -75,11 +75,12 @@ type timeouts struct {
 
 // Catalog finds, seals and manages recordings. It is safe for concurrent use.
 type Catalog struct {
-	options     Options
-	client      *quorum.Client
-	cache       *cache.Cache
-	imports     importDirectory
-	blobFetches singleflight.Group
+	options      Options
+	client       *quorum.Client
+	cache        *cache.Cache
+	imports      importDirectory
+	blobFetches  singleflight.Group
+	manifestMemo manifestMemo
 	// repackedSize of repackTotalSize bytes of segments have been read to build packs.
 	repackedSize, repackTotalSize atomic.Uint64
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
 	"reprise/internal/model/resource"
 	"reprise/internal/storage/object"
@@ -247,6 +248,19 @@ func (c *Catalog) listCoverages(ctx context.Context, run *quorum.Run) ([]quorum.
 	})
 }
 
+// estimateMinDeltaSize counts the processes of the running scripts. A delta has those whole, since their gaps name the time of the seal.
+func (m *Manifest) estimateMinDeltaSize() (size int) {
+	const minProcessJSONSize = 150
+	isRunning := make([]bool, len(m.Scripts))
+	for index := range m.Processes {
+		process := &m.Processes[index]
+		if isRunning[process.Script] = isRunning[process.Script] || process.isRunning(); isRunning[process.Script] {
+			size += minProcessJSONSize
+		}
+	}
+	return size
+}
+
 // SaveDeltas saves a delta for each superseded manifest of run whose delta is less than half its size.
 // SelectGarbage then selects the manifest.
 func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
@@ -265,14 +279,28 @@ func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
 			return !slices.ContainsFunc(target.Streams, isUncovered) && slices.ContainsFunc(base.Streams, isUncovered)
 		})
 	}
-	return forEach(ctx, supersededCount, func(ctx context.Context, index int) error {
+	concurrency := runConcurrency
+	if history[len(history)-1].ProcessCount >= minTableProcessCount { // the lists of each pair take hundreds of MB
+		concurrency = 2
+	}
+	return parallel.RunWithLimit(ctx, supersededCount, concurrency, func(ctx context.Context, index int) error {
 		id, baseID := history[index].Recording, history[index+1].Recording
-		if deltas[id] != nil || !hasManifest(run, id) {
+		if facts, isKnown := c.manifestMemo.getFacts(id); isKnown && facts.oversizedBase == baseID || deltas[id] != nil || !hasManifest(run, id) {
 			return nil
 		}
 		target, err := c.fetchManifest(ctx, event.Hash(id))
 		if err != nil {
 			return err
+		}
+		isOversized := func(deltaSize int) bool {
+			isOversized := deltaSize > min(len(target.encoded)/2, object.MaxDataSize)
+			if isOversized {
+				c.manifestMemo.addFacts(target, baseID)
+			}
+			return isOversized
+		}
+		if isOversized(target.estimateMinDeltaSize()) {
+			return nil
 		}
 		base, err := c.fetchManifest(ctx, event.Hash(baseID))
 		if errors.Is(err, quorum.ErrNotFound) {
@@ -285,7 +313,7 @@ func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
 			return nil
 		}
 		encoded, err := json.Marshal(computeDelta(target, base))
-		if err != nil || len(encoded) > min(len(target.encoded)/2, object.MaxDataSize) {
+		if err != nil || isOversized(len(encoded)) {
 			return err
 		}
 		// A store that saw other recordings may have chosen another base.
@@ -296,7 +324,22 @@ func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
 	})
 }
 
-// selectSuperseded returns the manifests that deltas have replaced, with their packs and derived files.
+// selectSupersededPacks returns the packs of the superseded recordings that only a trailing worker has opened. It seals
+// every minute, and no delta replaces a manifest that consists mostly of running scripts.
+func selectSupersededPacks(run *quorum.Run) []quorum.Object {
+	history, supersededCount := listHistory(run)
+	isUnused := map[Hash]bool{}
+	for _, summary := range history[:supersededCount] {
+		request := repackPrefix + summary.Recording.String()
+		isUnused[summary.Recording] = summary.IsRunning && hasRecordNamed(run, request+packOnlySuffix) && !hasRecordNamed(run, request)
+	}
+	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
+		id, isFound := getRecordingID(listed)
+		return !isFound || !isUnused[id] || !isPublishedObject(listed)
+	})
+}
+
+// selectSuperseded returns the manifests that deltas have replaced, with their packs and derived files, and selectSupersededPacks.
 func (c *Catalog) selectSuperseded(ctx context.Context, run *quorum.Run) ([]quorum.Object, error) {
 	history, supersededCount := listHistory(run)
 	deltas, ranks := listDeltas(run), map[Hash]int{}
@@ -329,6 +372,11 @@ func (c *Catalog) selectSuperseded(ctx context.Context, run *quorum.Run) ([]quor
 	// A delta that only one store has must not replace a manifest that is saved.
 	if len(replaced) > 0 {
 		err = c.client.Repair(ctx, run)
+	}
+	for _, listed := range selectSupersededPacks(run) {
+		if !slices.ContainsFunc(replaced, func(other quorum.Object) bool { return other.Key == listed.Key }) {
+			replaced = append(replaced, listed)
+		}
 	}
 	return replaced, err
 }

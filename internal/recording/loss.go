@@ -214,11 +214,11 @@ func (c *Catalog) loadSealedLengths(ctx context.Context, sealed *sealedLengths, 
 	if sealed.id == longest.Recording {
 		return nil
 	}
-	manifest, err := c.fetchManifest(ctx, event.Hash(longest.Recording))
+	streams, err := c.listSealedStreams(ctx, run, longest.Recording)
 	lengths := map[string]uint64{}
 	switch {
 	case err == nil:
-		for _, stream := range manifest.Streams {
+		for _, stream := range streams {
 			lengths[stream.Name] = stream.SegmentCount
 		}
 	case !errors.Is(err, quorum.ErrNotFound):

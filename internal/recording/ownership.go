@@ -20,7 +20,6 @@ import (
 	"strings"
 	"time"
 
-	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
@@ -91,7 +90,7 @@ func (c *Catalog) selectRecordingObjects(ctx context.Context, run *quorum.Run, i
 // isRecordingRemoved reports whether a stream or the manifest of one of the run's recordings has been removed on purpose.
 func (c *Catalog) isRecordingRemoved(ctx context.Context, run *quorum.Run, id Hash) (bool, error) {
 	var parts []object.Info
-	manifest, err := c.fetchManifest(ctx, event.Hash(id))
+	streams, err := c.listSealedStreams(ctx, run, id)
 	switch {
 	case errors.Is(err, quorum.ErrNotFound) && !hasManifest(run, id):
 		for _, name := range getManifestLinkNames(id) {
@@ -101,7 +100,7 @@ func (c *Catalog) isRecordingRemoved(ctx context.Context, run *quorum.Run, id Ha
 	case err != nil:
 		return false, err
 	default:
-		for _, stream := range manifest.Streams {
+		for _, stream := range streams {
 			if stream.Run != run.Name || !hasStream(run, stream.Name) {
 				parts = append(parts, object.Info{Key: object.Key{Run: stream.Run, Kind: object.KindStream, Name: stream.Name}, Position: stream.getEnd()})
 			}

@@ -5,6 +5,7 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,9 +33,18 @@ func WithSharedSeal(ctx context.Context, patterns []string) context.Context {
 	return context.WithValue(ctx, sharedSealKey{}, patterns)
 }
 
-// findFailureSeal returns the latest recording of run, if that has a failure and running scripts.
+// listPreparedSeals returns, oldest first, the recordings of run that are final, or of which all derived files have been asked for.
+// It omits those of a trailing worker: the follower's index may have passed them.
+func listPreparedSeals(run *quorum.Run) []Summary {
+	history, _ := listHistory(run)
+	return slices.DeleteFunc(history, func(sealed Summary) bool {
+		return sealed.IsRunning && !hasRecordNamed(run, repackPrefix+sealed.Recording.String())
+	})
+}
+
+// findFailureSeal returns the last of listPreparedSeals. isFound says that it has a failure and running scripts.
 func findFailureSeal(run *quorum.Run) (latest Summary, isFound bool) {
-	if history, _ := listHistory(run); len(history) > 0 {
+	if history := listPreparedSeals(run); len(history) > 0 {
 		latest = history[len(history)-1]
 	}
 	return latest, latest.HasFailed && latest.IsRunning && !latest.isOutdated && hasManifest(run, latest.Recording)
@@ -180,7 +190,7 @@ func (s *sealer) isFailureSealDue(ctx context.Context, run *quorum.Run) bool {
 		return false
 	}
 	current := s.buildManifest(isAlwaysLive)
-	history, _ := listHistory(run)
+	history := listPreparedSeals(run)
 	countSeals := func(period time.Duration) int {
 		return len(slices.DeleteFunc(slices.Clone(history), func(sealed Summary) bool { return current.getLastTime().Sub(sealed.EndTime) > period }))
 	}
@@ -188,11 +198,14 @@ func (s *sealer) isFailureSealDue(ctx context.Context, run *quorum.Run) bool {
 	if failedCount == 0 || current.countGaps(event.GapStillRunning) == 0 || countSeals(failureSealPeriod) >= maxFailureSealCount {
 		return false
 	}
-	latest, isFound := findFailureSeal(run)
-	if !isFound {
+	latest, _ := findFailureSeal(run)
+	if !latest.HasFailed {
 		return true
 	}
 	sealed, err := s.catalog.fetchManifest(ctx, event.Hash(latest.Recording))
+	if errors.Is(err, quorum.ErrNotFound) { // the seals of a trailing worker have superseded it
+		sealed, err = s.catalog.rebuildManifest(ctx, run, listDeltas(run), latest.Recording)
+	}
 	if err != nil {
 		return false
 	}

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
 )
 
 // failingRun is a followed run of three scripts, each on its own host. They end with the statuses 1, 0 and 1.
@@ -108,6 +111,79 @@ func TestStoresSealEachFailureAndCommandsShareThatRecording(t *testing.T) {
 	if fresh := run.sealRun(); fresh == second {
 		t.Error("a seal without WithSharedSeal gave the old recording")
 	}
+}
+
+// sealAsWorker seals the run, and asks for its pack alone.
+func (r *failingRun) sealAsWorker(elapsed time.Duration) Hash {
+	runs, err := r.newCatalog().getRuns(r.ctx, []string{growingRunName})
+	requireNoError(r.t, err)
+	r.advanceTime(elapsed)
+	catalog := r.newCatalog()
+	catalog.timeouts.silence = time.Hour
+	sealed, err := catalog.sealRuns(r.ctx, runs)
+	requireNoError(r.t, err)
+	requireNoError(r.t, r.client.PutRecord(r.ctx, growingRunName, repackPrefix+sealed.id.String()+packOnlySuffix, nil))
+	return Hash(sealed.id)
+}
+
+func TestOldSealsOfATrailingWorkerLoseTheirPacksAndAreReadOnce(t *testing.T) {
+	t.Parallel()
+	run := newFailingRun(t)
+	shell := run.log.AddScript("shell", "10.0.0.1")
+	for range minTableProcessCount {
+		shell.ForkChild()
+	}
+	run.streams = append(run.streams, recordingtest.NewStream("shell", shell))
+	run.advanceTime(0)
+	follower, ids := run.newFollower(), []Hash{}
+	for index := range fullManifestCount + 2 {
+		ids = append(ids, run.sealAsWorker(time.Duration(index)*time.Minute))
+		if index < 3 {
+			requireNoError(t, follower.publishRecording(run.ctx, ids[index], nil))
+		}
+	}
+	requireNoError(t, run.client.PutRecord(run.ctx, growingRunName, repackPrefix+ids[1].String(), nil)) // a user has opened it
+	listed, err := run.client.GetRun(run.ctx, growingRunName)
+	requireNoError(t, err)
+	garbage, err := run.newCatalog().SelectGarbage(run.ctx, listed, nil)
+	requireNoError(t, err)
+	requireNoError(t, run.client.RemoveObjects(run.ctx, garbage))
+	listed, err = run.client.GetRun(run.ctx, growingRunName)
+	requireNoError(t, err)
+	for index, id := range ids[:3] {
+		requireEqual(t, "whether the pack remains", hasRecord(listed, getPackRecordPrefix(event.Hash(id))), index > 0)
+		requireEqual(t, "whether the manifest remains", hasManifest(listed, id), true)
+	}
+
+	var readCount atomic.Int64
+	catalog := run.newEditedCatalog(func(request storerpc.Request) (storerpc.Request, func(*storerpc.Response)) {
+		if request.Key.Kind == object.KindBlob {
+			readCount.Add(1)
+		}
+		return request, nil
+	})
+	catalog.cache.HoldsNoBlobs = true
+	for _, readsManifests := range []bool{true, false} {
+		requireNoError(t, catalog.SaveDeltas(run.ctx, listed))
+		_, err = catalog.SelectGarbage(run.ctx, listed, nil)
+		requireNoError(t, err)
+		requireEqual(t, "whether a pass reads manifests", readCount.Swap(0) > 0, readsManifests)
+	}
+}
+
+func TestSealsOfATrailingWorkerAreNeitherSharedNorCounted(t *testing.T) {
+	t.Parallel()
+	run := newFailingRun(t)
+	for index := range maxFailureSealCount {
+		run.sealAsWorker(time.Duration(index) * time.Second)
+	}
+	run.advanceTime(20*time.Second, 0)
+	run.sealAsWorker(20 * time.Second)
+	requireEqual(t, "shared recording before the store's seal", run.findShared(), Hash{})
+	prepared := run.maintainRun(21 * time.Second)
+	requireEqual(t, "whether the failure is sealed", prepared != Hash{}, true)
+	run.sealAsWorker(22 * time.Second)
+	requireEqual(t, "shared recording", run.findShared(), prepared)
 }
 
 func TestRecordingIsNotSharedIfAHostWasBehind(t *testing.T) {
