@@ -97,6 +97,11 @@ func runTrailingJob(ctx context.Context, configuration *config.Config, request t
 		return trailer.Outcome{}, err
 	}
 	defer client.Close()
+	if err := client.CheckWritable(ctx); err != nil { // it also fetches the statuses
+		return trailer.Outcome{}, err
+	} else if !client.HasRoomForDerived() { // the run then has no published pack either
+		return trailer.Outcome{}, errors.New("a store is 80% full, so no checkpoint is saved")
+	}
 	catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: request.CacheDirectory,
 		CacheSize: int64(configuration.CacheSize), RequestsOnlyPack: true})
 	opened, err := catalog.OpenListedRun(ctx, &recording.RunStatus{Name: request.Run})
@@ -105,7 +110,7 @@ func runTrailingJob(ctx context.Context, configuration *config.Config, request t
 	}
 	defer opened.Close()
 	job := trailer.Job{
-		Log: opened, Store: opened, SegmentSize: int64(opened.GetSummary().StoredBytes), CheckpointSize: opened.SumCheckpointSizes(),
+		Log: opened, Store: opened, SegmentSize: int64(opened.GetSummary().StoredBytes),
 		Lag: request.Lag, CoreCount: min(max(1, runtime.GOMAXPROCS(0)/2), maxCoreCount), Verifier: describeVerifier("a trailing replay"),
 		Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("role", "trailer", "run", request.Run),
 	}

@@ -10,6 +10,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/model/event"
@@ -69,12 +71,37 @@ func parseCheckpointName(derived quorum.Object) (parsed storedCheckpoint, isVali
 	return parsed, true
 }
 
-func (r *Recording) getCheckpointTable() checkpointTable {
-	r.checkpointsOnce.Do(func() { r.checkpoints = newCheckpointTable(r.runs...) })
-	return r.checkpoints
+// checkpointListing is the latest checkpointTable of a Recording. The table is replaced, and never modified.
+type checkpointListing struct {
+	sync.Mutex
+	table       checkpointTable
+	refreshTime time.Time
 }
 
-// ListCheckpoints returns the checkpoints that the run had when it was opened. An export file has none.
+func (r *Recording) getCheckpointTable() checkpointTable {
+	r.checkpoints.Lock()
+	defer r.checkpoints.Unlock()
+	if r.checkpoints.table == nil {
+		r.checkpoints.table = newCheckpointTable(r.runs...)
+	}
+	return r.checkpoints.table
+}
+
+// RefreshCheckpoints lists the checkpoints again, unless it did so within maxAge, and reports whether it has.
+func (r *Recording) RefreshCheckpoints(ctx context.Context, maxAge time.Duration) (isRefreshed bool, _ error) {
+	r.checkpoints.Lock()
+	defer r.checkpoints.Unlock()
+	if time.Since(r.checkpoints.refreshTime) < maxAge {
+		return false, nil
+	}
+	runs, err := r.catalog.getRuns(ctx, getRunNames(r.runs))
+	if err == nil {
+		r.checkpoints.table, r.checkpoints.refreshTime = newCheckpointTable(runs...), time.Now()
+	}
+	return err == nil, err
+}
+
+// ListCheckpoints returns the checkpoints that the run had when it was opened or last refreshed. An export file has none.
 func (r *Recording) ListCheckpoints(script *event.Script, version string) (entries []checkpoint.Entry) {
 	for _, stored := range r.getCheckpointTable()[getMemoryPrefix(script, version)] {
 		entries = append(entries, stored.Entry)
@@ -82,7 +109,7 @@ func (r *Recording) ListCheckpoints(script *event.Script, version string) (entri
 	return entries
 }
 
-// SumCheckpointSizes returns the size of one copy of all the checkpoints that the run had when it was opened.
+// SumCheckpointSizes returns the size of one copy of the listed checkpoints of all scripts.
 func (r *Recording) SumCheckpointSizes() (size int64) {
 	for _, stored := range r.getCheckpointTable() {
 		for index := range stored {

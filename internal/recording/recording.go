@@ -61,8 +61,7 @@ type Recording struct {
 		isAbandoned bool
 	}
 
-	checkpointsOnce sync.Once
-	checkpoints     checkpointTable
+	checkpoints checkpointListing
 
 	mutex sync.Mutex
 	// cleanups run in Close. They close every pack, since a reader may still use a replaced one.

@@ -11,8 +11,14 @@ import (
 	"strings"
 	"testing"
 
+	"reprise/internal/capture/checkpoint"
+	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/testcluster"
+	"reprise/internal/model/event"
+	"reprise/internal/recording"
+	"reprise/internal/replay"
 	"reprise/internal/replay/report"
+	"reprise/internal/storage/quorum"
 	"reprise/testbed/kvstore"
 	"reprise/testbed/stub"
 	"reprise/testbed/tracecheck"
@@ -128,4 +134,41 @@ func TestReplayFromFailureOfAShortRun(t *testing.T) {
 	requireResult(2, "", "no script has failed", "exit0", "--from", "failure")
 	requireResult(2, "", `expected "failure" or`, "exit3", "--from", "failure+1m")
 	requireResult(2, "", "--until excludes", "exit3", "--from", "failure", "--until", "sh:1")
+}
+
+// The memory of the last checkpoint before the cut lacks the stack, so its process crashes at once.
+func TestReplayFromFailureIsRepeatedWithoutABadCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "[replay]\ncheckpoint_interval = \"0s\"")
+	recordRace(t, cluster, func([]*daemon) {}).stop()
+	cluster.RequireSuccess("checkpoint", "race", "--interval", "1000", "-p", "loser")
+	client, err := quorum.DialCluster(cluster.LoadConfig(), config.ClientName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	opened, err := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: t.TempDir()}).OpenRecording(t.Context(), "race")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.Close()
+	loser := slices.IndexFunc(opened.ListProcesses(), func(process event.Process) bool { return process.Name == "loser" })
+	script, version := opened.ListProcesses()[loser].Script, replay.GetCheckpointVersion()
+	entries := opened.ListCheckpoints(script, version)
+	last := entries[len(entries)-1]
+	content, readErr := opened.ReadCheckpoint(t.Context(), script, version, last)
+	saved, err := checkpoint.Decode(content)
+	if err = errors.Join(readErr, err); err != nil {
+		t.Fatal(err)
+	}
+	process := saved.Processes[0]
+	process.Chunks = slices.DeleteFunc(process.Chunks, func(chunk checkpoint.Chunk) bool { return chunk.Address >= process.Layout.StackStart })
+	last.Time++
+	if err := opened.SaveCheckpoint(t.Context(), script, version, last, saved.Encode()); err != nil {
+		t.Fatal(err)
+	}
+	result := cluster.RunCommand("replay", "race", "--from", "failure-4s", "-p", "loser")
+	if result.ExitStatus != 0 || !strings.Contains(result.Stderr, "is repeated without them") || strings.Count(result.Stderr, "a VLAN is missing") != 1 {
+		t.Errorf("the replay gives %+v, expected a second attempt that shows the failure once", result)
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +27,8 @@ const (
 	minWork = 750 * time.Millisecond
 	// minRunBudget is what the checkpoints of any run may take. A larger run gets half the size of its segments.
 	minRunBudget = 256 << 20
+	// maxListingAge is how old the list of checkpoints may be when a script is taken.
+	maxListingAge = 2 * time.Second
 	// retryDivisor divides the work of a script at an attempt that saved nothing into the further work after which it is repeated.
 	retryDivisor = 4
 )
@@ -38,24 +42,35 @@ func getAttemptVersion() string { return replay.GetCheckpointVersion() + "-attem
 // Outcome is the result of a Job.
 type Outcome struct {
 	CheckpointCount, HaltCount int
+	// NoteCount is the number of other objects that were saved.
+	NoteCount int
 	// OmittedCount is the number of scripts that the run's budget left without a new checkpoint.
 	OmittedCount int
+}
+
+// Store is a checkpoint.Store to which other nodes may add during a Job.
+type Store interface {
+	checkpoint.Store
+	RefreshCheckpoints(ctx context.Context, maxAge time.Duration) (isRefreshed bool, err error)
+	SumCheckpointSizes() int64
 }
 
 // Job trails the scripts of one recording.
 type Job struct {
 	Log   event.Log
-	Store checkpoint.Store
-	// SegmentSize and CheckpointSize are the bytes that one store has of the run.
-	SegmentSize, CheckpointSize int64
+	Store Store
+	// SegmentSize is the bytes that one store has of the run's events.
+	SegmentSize int64
 	// Lag is the age of the events at a new checkpoint, so that it precedes the cut of the next failure.
 	Lag       time.Duration
 	CoreCount int
 	Verifier  string
 	Logger    *slog.Logger
 
-	mutex   sync.Mutex // guards outcome and CheckpointSize
+	mutex   sync.Mutex // guards the rest
 	outcome Outcome
+	// unlistedSize is that of the checkpoints that were saved after the last listing.
+	unlistedSize int64
 }
 
 // task is the work on one script.
@@ -82,6 +97,7 @@ func (j *Job) RunJob(ctx context.Context) (Outcome, error) {
 }
 
 // listTasks returns those with the most remaining work first, since the budget may not cover all.
+// Nodes that trail a run at once take those of similar length in different orders, and so share the work.
 func (j *Job) listTasks() (tasks []task) {
 	processes := j.Log.ListProcesses()
 	all := make([]int, len(processes))
@@ -93,12 +109,16 @@ func (j *Job) listTasks() (tasks []task) {
 			tasks = append(tasks, planned)
 		}
 	}
-	slices.SortStableFunc(tasks, func(first, second task) int { return cmp.Compare(second.remainingWork, first.remainingWork) })
+	rand.Shuffle(len(tasks), func(first, second int) { tasks[first], tasks[second] = tasks[second], tasks[first] })
+	slices.SortStableFunc(tasks, func(first, second task) int {
+		return bits.Len64(uint64(second.remainingWork)) - bits.Len64(uint64(first.remainingWork))
+	})
 	return tasks
 }
 
 func (j *Job) planTask(members []int) (planned task, isDue bool) {
 	processes, isRunning := j.Log.ListProcesses(), false
+	planned.members = members
 	for _, index := range members {
 		planned.work += replay.EstimateWork(processes[index].AccessCount, 1)
 		isRunning = isRunning || slices.ContainsFunc(processes[index].Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapStillRunning })
@@ -111,7 +131,7 @@ func (j *Job) planTask(members []int) (planned task, isDue bool) {
 	if len(samples) == 0 {
 		return planned, false
 	}
-	planned.members, planned.stopTime = members, samples[len(samples)-1].Monotonic-int64(j.Lag)
+	planned.stopTime = samples[len(samples)-1].Monotonic - int64(j.Lag)
 	planned.remainingWork, planned.hasCheckpoint = planned.work-last.Work, last.Time != 0
 	halt, attempt := j.findLastEntry(script, GetHaltVersion()), j.findLastEntry(script, getAttemptVersion())
 	planned.hasHalted = halt.Time > last.Time
@@ -139,21 +159,30 @@ func (j *Job) isWithinBudget(current *task) bool {
 	if !current.hasCheckpoint {
 		budget -= budget / 4
 	}
-	if j.CheckpointSize >= budget {
+	size := j.Store.SumCheckpointSizes() + j.unlistedSize
+	if size >= budget {
 		j.outcome.OmittedCount++
 	}
-	return j.CheckpointSize < budget
+	return size < budget
 }
 
 func (j *Job) runTask(ctx context.Context, current *task) error {
-	if !j.isWithinBudget(current) {
+	if isRefreshed, err := j.Store.RefreshCheckpoints(ctx, maxListingAge); err != nil {
+		return err
+	} else if isRefreshed {
+		j.mutex.Lock()
+		j.unlistedSize = 0
+		j.mutex.Unlock()
+	}
+	var isDue bool
+	if *current, isDue = j.planTask(current.members); !isDue || !j.isWithinBudget(current) {
 		return nil
 	}
 	isSaved := false
 	checkpointer := replay.Checkpointer{Log: j.Log, Store: j.Store, Verifier: j.Verifier, Report: func(saved replay.SavedCheckpoint) error {
 		j.mutex.Lock()
 		defer j.mutex.Unlock()
-		isSaved, j.CheckpointSize, j.outcome.CheckpointCount = true, j.CheckpointSize+saved.Size, j.outcome.CheckpointCount+1
+		isSaved, j.unlistedSize, j.outcome.CheckpointCount = true, j.unlistedSize+saved.Size, j.outcome.CheckpointCount+1
 		return nil
 	}}
 	halt, err := checkpointer.TrailScript(ctx, current.members, current.stopTime)
@@ -180,5 +209,8 @@ func (j *Job) reportHalt(ctx context.Context, current *task, halt error) error {
 func (j *Job) saveNote(ctx context.Context, current *task, version, text string) error {
 	entry := checkpoint.NewEntry(current.stopTime, []byte(text))
 	entry.Work = current.work
+	j.mutex.Lock()
+	j.outcome.NoteCount++
+	j.mutex.Unlock()
 	return j.Store.SaveCheckpoint(ctx, j.Log.ListProcesses()[current.members[0]].Script, version, entry, []byte(text))
 }

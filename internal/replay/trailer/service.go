@@ -46,7 +46,7 @@ func (s *Service) Serve(ctx context.Context) {
 	checkpoints := newCounter("checkpoints_total", "Checkpoints that trailing replays have saved.")
 	halts := newCounter("halts_total", "Running scripts whose trailing replay diverged or halted at a gap.")
 	failures := newCounter("errors_total", "Listings and jobs that failed.")
-	runs, wasCandidate, pollInterval := newSchedule(s.Interval), map[string]bool{}, s.Interval/pollsPerInterval
+	runs, wasCandidate, pollInterval := newSchedule(s.Interval, rand.New(rand.NewPCG(rand.Uint64(), 0))), map[string]bool{}, s.Interval/pollsPerInterval
 	errorCount := 0
 	// Workers do not know each other. With different phases, one starts a job, and the others then see its checkpoints.
 	for retry.SleepFor(ctx, pollInterval/2+rand.N(pollInterval)) == nil {
@@ -72,6 +72,7 @@ func (s *Service) Serve(ctx context.Context) {
 				break
 			}
 			outcome, err := s.RunJob(ctx, name, lag)
+			runs.countSavedObjects(name, outcome.CheckpointCount+outcome.NoteCount)
 			checkpoints.Add(float64(outcome.CheckpointCount))
 			halts.Add(float64(outcome.HaltCount))
 			if err == nil {
@@ -89,6 +90,7 @@ func (s *Service) Serve(ctx context.Context) {
 // schedule is the policy of a Service. It has no I/O and no clock.
 type schedule struct {
 	interval time.Duration
+	random   *rand.Rand
 	runs     map[string]*scheduledRun
 }
 
@@ -97,12 +99,12 @@ type scheduledRun struct {
 	// trailedSizes are the StreamSizes at the last job.
 	trailedSizes map[string]uint64
 	nextTime     time.Time
-	// hasRunJob says that new checkpoints in the next listing are this node's.
-	hasRunJob bool
+	// savedCount is the number of objects that this node has added since the listing.
+	savedCount int
 }
 
-func newSchedule(interval time.Duration) *schedule {
-	return &schedule{interval: interval, runs: map[string]*scheduledRun{}}
+func newSchedule(interval time.Duration, random *rand.Rand) *schedule {
+	return &schedule{interval: interval, random: random, runs: map[string]*scheduledRun{}}
 }
 
 // observeRuns forgets the runs that listed lacks.
@@ -111,14 +113,22 @@ func (s *schedule) observeRuns(listed []recording.LongRun, now time.Time) {
 	s.runs = map[string]*scheduledRun{}
 	for _, run := range listed {
 		state := previous[run.Name]
-		if state == nil {
-			state = &scheduledRun{nextTime: now.Add(s.interval)}
-		} else if run.CheckpointCount > state.CheckpointCount && !state.hasRunJob {
-			state.nextTime = now.Add(2 * s.interval) // another node trails it, and is due sooner
+		jitter := time.Duration(s.random.Int64N(int64(s.interval)))
+		switch {
+		case state == nil:
+			state = &scheduledRun{nextTime: now.Add(s.interval + jitter/2)}
+		case run.CheckpointCount <= state.CheckpointCount+state.savedCount:
+		case state.savedCount > 0: // several nodes have trailed it, and the one that is due first goes on
+			state.nextTime = now.Add(s.interval + jitter)
+		default: // another node trails it, and is due sooner
+			state.nextTime = now.Add(2*s.interval + jitter)
 		}
-		state.LongRun, state.hasRunJob, s.runs[run.Name] = run, false, state
+		state.LongRun, state.savedCount, s.runs[run.Name] = run, 0, state
 	}
 }
+
+// countSavedObjects follows each job.
+func (s *schedule) countSavedObjects(name string, count int) { s.runs[name].savedCount += count }
 
 func (r *scheduledRun) hasGrown() bool {
 	for name, size := range r.StreamSizes {
@@ -140,7 +150,7 @@ func (s *schedule) takeRun(now time.Time) (name string, isFound bool) {
 	if first == nil {
 		return "", false
 	}
-	first.trailedSizes, first.nextTime, first.hasRunJob = maps.Clone(first.StreamSizes), now.Add(s.interval), true
+	first.trailedSizes, first.nextTime = maps.Clone(first.StreamSizes), now.Add(s.interval)
 	return first.Name, true
 }
 
