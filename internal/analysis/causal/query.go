@@ -134,9 +134,17 @@ func (i *Index) CountRejected() int { return len(i.metadata.Rejections) }
 
 // ListRejected returns the first maxCount of those edges, with their cycles.
 func (i *Index) ListRejected(maxCount int) ([]Edge, error) {
+	return i.ListRejectedAt(func(int) bool { return true }, maxCount)
+}
+
+// ListRejectedAt is ListRejected for the edges that start or end in a process for which isSelected is true.
+func (i *Index) ListRejectedAt(isSelected func(processIndex int) bool, maxCount int) ([]Edge, error) {
 	var edges []Edge
 	cycleBlocks := blockCache{}
-	for _, rejected := range i.metadata.Rejections[:min(maxCount, i.CountRejected())] {
+	for _, rejected := range i.metadata.Rejections {
+		if len(edges) >= maxCount || !isSelected(int(rejected.From)) && !isSelected(int(rejected.Cycle[0].Process)) {
+			continue
+		}
 		cycle, err := i.readCycle(cycleBlocks, rejected.Cycle)
 		if err != nil {
 			return nil, err

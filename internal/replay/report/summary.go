@@ -36,7 +36,7 @@ type Summary struct {
 	// SerializedProcesses names the processes whose threads computed in turns, where natively they may have raced.
 	SerializedProcesses []string `json:"serialized_processes,omitempty"`
 	// RejectedEdgeCount is the number of inferred edges that are not enforced. RejectedCycles has, for
-	// the first maxListedCount of them, the edges of the cycle that it would close, itself first.
+	// the first maxListedCount that start or end in a replayed process, the edges of the cycle that it would close, itself first.
 	RejectedEdgeCount int        `json:"rejected_edge_count,omitempty"`
 	RejectedCycles    [][]string `json:"rejected_cycles,omitempty"`
 	// LiveRequestCount is the number of requests that scratch services answered as recorded.
@@ -105,6 +105,7 @@ type Gap struct {
 	HasHalted   bool          `json:"halted"`
 
 	description string
+	isReplayed  bool
 }
 
 // NewSummary describes the result of a replay.
@@ -132,7 +133,7 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 			}
 		case replay.StateAtGap:
 			haltingGaps[status.Process] = status.Gap
-			summary.addGap(process, status.Gap, summary.Cut == nil || !summary.IsStopped)
+			summary.addGap(process, status.Gap, summary.Cut == nil || !summary.IsStopped, true)
 		default:
 		}
 		added.addVerifiers(processes, options.Origin, &status)
@@ -145,7 +146,7 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	}
 	if divergence := result.Divergence; divergence != nil && divergence.Gap != nil {
 		haltingGaps[divergence.Process] = *divergence.Gap
-		summary.addGap(&processes[divergence.Process], *divergence.Gap, true)
+		summary.addGap(&processes[divergence.Process], *divergence.Gap, true, true)
 	}
 	for _, index := range options.Selected {
 		if process := &processes[index]; !process.Recorded {
@@ -155,7 +156,7 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	for index := range processes {
 		for _, gap := range processes[index].Gaps {
 			if halting := haltingGaps[index]; halting.Kind != gap.Kind || halting.EventIndex != gap.EventIndex {
-				summary.addGap(&processes[index], gap, false)
+				summary.addGap(&processes[index], gap, false, containsSorted(options.Selected, index))
 			}
 		}
 	}
@@ -181,12 +182,12 @@ func hasMappedSharedMemory(processes []event.Process, index int, access uint64) 
 // RejectionSource is the part of a causal.Index that has the rejected edges.
 type RejectionSource interface {
 	CountRejected() int
-	ListRejected(maxCount int) ([]causal.Edge, error)
+	ListRejectedAt(isSelected func(processIndex int) bool, maxCount int) ([]causal.Edge, error)
 }
 
-// AddRejectedEdges reports the inferred edges that the plan leaves out.
-func (s *Summary) AddRejectedEdges(processes []event.Process, source RejectionSource) error {
-	rejected, err := source.ListRejected(maxListedCount)
+// AddRejectedEdges counts the inferred edges that the plan leaves out, and lists those of selected, which is sorted.
+func (s *Summary) AddRejectedEdges(processes []event.Process, selected []int, source RejectionSource) error {
+	rejected, err := source.ListRejectedAt(func(processIndex int) bool { return containsSorted(selected, processIndex) }, maxListedCount)
 	s.RejectedEdgeCount = source.CountRejected()
 	for index := range rejected {
 		var cycle []string
@@ -198,8 +199,36 @@ func (s *Summary) AddRejectedEdges(processes []event.Process, source RejectionSo
 	return err
 }
 
-func (s *Summary) addGap(process *event.Process, gap event.Gap, hasHalted bool) {
-	s.Gaps = append(s.Gaps, Gap{process.Name, gap.Kind, gap.FirstAccess, hasHalted, display.FormatGap(gap)})
+func containsSorted(sorted []int, value int) bool {
+	_, isFound := slices.BinarySearch(sorted, value)
+	return isFound
+}
+
+func (s *Summary) addGap(process *event.Process, gap event.Gap, hasHalted, isReplayed bool) {
+	s.Gaps = append(s.Gaps, Gap{process.Name, gap.Kind, gap.FirstAccess, hasHalted, display.FormatGap(gap), isReplayed})
+}
+
+// writeGaps lists those of the replayed processes, and counts the others. A process that is still running has one only if it has halted there.
+func (s *Summary) writeGaps(text *strings.Builder) {
+	listedCount, unlistedCount, runningCount := 0, 0, 0
+	for _, gap := range s.Gaps {
+		switch {
+		case gap.Kind == event.GapStillRunning && !gap.HasHalted:
+			runningCount++
+		case !gap.isReplayed || listedCount == maxListedCount:
+			unlistedCount++
+		default:
+			verb := map[bool]string{false: "has", true: "halted at"}[gap.HasHalted]
+			fmt.Fprintf(text, "reprise: %s %s a gap: %s\n", display.Escape(gap.Process), verb, gap.description)
+			listedCount++
+		}
+	}
+	if unlistedCount > 0 {
+		fmt.Fprintf(text, "reprise: the recording has %s; see 'reprise ps'\n", display.FormatCount(unlistedCount, "other gap", "other gaps"))
+	}
+	if runningCount > 0 {
+		fmt.Fprintf(text, "reprise: %s still running at the end of the recording\n", display.FormatCount(runningCount, "process was", "processes were"))
+	}
 }
 
 func describeDivergence(processName string, divergence *replay.Divergence, formatter *display.Formatter) *Divergence {
@@ -240,22 +269,13 @@ func (s *Summary) WriteText(output io.Writer) error {
 			display.Escape(strings.Join(names[:min(len(names), maxListedCount)], ", ")))
 	}
 	s.writeOutputLimits(&text)
-	for index, gap := range s.Gaps {
-		if index == maxListedCount {
-			fmt.Fprintf(&text, "reprise: %d more gaps; see 'reprise ps'\n", len(s.Gaps)-index)
-			break
-		}
-		verb := "has"
-		if gap.HasHalted {
-			verb = "halted at"
-		}
-		fmt.Fprintf(&text, "reprise: %s %s a gap: %s\n", display.Escape(gap.Process), verb, gap.description)
-	}
+	s.writeGaps(&text)
 	for _, cycle := range s.RejectedCycles {
 		fmt.Fprintf(&text, "reprise: rejected the first edge of this cycle: %s\n", display.Escape(strings.Join(cycle, ", ")))
 	}
 	if unlistedCount := s.RejectedEdgeCount - len(s.RejectedCycles); unlistedCount > 0 {
-		fmt.Fprintf(&text, "reprise: %d more rejected edges; see 'reprise edges --rejected'\n", unlistedCount)
+		fmt.Fprintf(&text, "reprise: the recording has %s; see 'reprise edges --rejected'\n",
+			display.FormatCount(unlistedCount, "other rejected edge", "other rejected edges"))
 	}
 	if s.LiveRequestCount > 0 {
 		fmt.Fprintf(&text, "reprise: scratch services answered %s as recorded\n", display.FormatCount(s.LiveRequestCount, "request", "requests"))

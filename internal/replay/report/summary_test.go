@@ -2,6 +2,8 @@ package report_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,22 +75,44 @@ func TestSummaryNamesUnrecordedChildren(t *testing.T) {
 	}
 }
 
-// rejectionSource has that many rejected edges.
+// rejectionSource has that many rejected edges in each of the processes 0 and 1.
 type rejectionSource int
 
-func (s rejectionSource) CountRejected() int { return int(s) }
+func (s rejectionSource) CountRejected() int { return 2 * int(s) }
 
-func (s rejectionSource) ListRejected(maxCount int) ([]causal.Edge, error) {
-	return make([]causal.Edge, min(maxCount, int(s))), nil
+func (s rejectionSource) ListRejectedAt(isSelected func(int) bool, maxCount int) (edges []causal.Edge, _ error) {
+	for index := range s.CountRejected() {
+		if isSelected(index%2) && len(edges) < maxCount {
+			edges = append(edges, causal.Edge{})
+		}
+	}
+	return edges, nil
 }
 
 func TestRejectedEdgesAreCountedAndFewAreListed(t *testing.T) {
-	var summary report.Summary
-	var text strings.Builder
-	if err := errors.Join(summary.AddRejectedEdges(nil, rejectionSource(20_000)), summary.WriteText(&text)); err != nil {
-		t.Fatal(err)
+	for selected, expectedCount := range map[int]int{1: 10, 2: 0} {
+		var summary report.Summary
+		var text strings.Builder
+		if err := errors.Join(summary.AddRejectedEdges(nil, []int{selected}, rejectionSource(10_000)), summary.WriteText(&text)); err != nil {
+			t.Fatal(err)
+		}
+		if summary.RejectedEdgeCount != 20_000 || len(summary.RejectedCycles) != expectedCount ||
+			!strings.Contains(text.String(), fmt.Sprint(20_000-expectedCount, " other rejected edges")) {
+			t.Errorf("counted %d edges and listed %d, expected 20000 and %d:\n%s", summary.RejectedEdgeCount, len(summary.RejectedCycles), expectedCount, &text)
+		}
 	}
-	if summary.RejectedEdgeCount != 20_000 || len(summary.RejectedCycles) != 10 || !strings.Contains(text.String(), "19990 more rejected edges") {
-		t.Errorf("counted %d edges and listed %d, expected 20000 and 10:\n%s", summary.RejectedEdgeCount, len(summary.RejectedCycles), &text)
+}
+
+func TestGapsOfOtherProcessesAreOnlyCounted(t *testing.T) {
+	var log processLog
+	for index, kind := range []event.GapKind{event.GapConcurrentThreads, event.GapOverflow, event.GapStillRunning} {
+		log.processes = append(log.processes, event.Process{Name: fmt.Sprint("p", index), Parent: event.NoParent, Recorded: true, Gaps: []event.Gap{{Kind: kind}}})
+	}
+	summary := report.NewSummary(log, &replay.Options{Plan: &plan.Plan{}, Selected: []int{0}}, &replay.Result{Status: replay.StatusReproduced}, &display.Formatter{})
+	var text strings.Builder
+	err := summary.WriteText(&text)
+	isMissing := func(part string) bool { return !strings.Contains(text.String(), part) }
+	if err != nil || len(summary.Gaps) != 3 || !isMissing("p1") || slices.ContainsFunc([]string{"p0 has a gap", "1 other gap", "1 process was still running"}, isMissing) {
+		t.Errorf("the summary has %d gaps, the text %q and the error %v", len(summary.Gaps), text.String(), err)
 	}
 }
