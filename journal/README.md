@@ -88,6 +88,8 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Replay at scale](replay-scale.md)
 - [Replay on a busy machine](replay-load.md)
 - [The replay engine without reserved cores](replay-engine.md)
+- [Chain clocks, running ahead by default, and idle pollers](replay-gains.md)
+- [Replay from a cut before the failure, and trailing replays](failure-cuts.md)
 - [Workers](workers.md)
 - [Checking a fix](fix-check.md)
 - [Live replay](live-replay.md)
