@@ -42,6 +42,9 @@ Workers had no right to write. They may now save seals and checkpoints, as a rea
 **What failed.** In the first mixed run, on saturated cores, the first job showed no checkpoint for over a minute, so all three workers started one. They saved 87 checkpoints of about 50 scripts, which used up the budget.
 Each then took every new checkpoint for its own, and none ever stopped. A node now counts what it has saved, takes scripts of similar length in random order, and lists the checkpoints again before each.
 
+The first budget was half of the run's segments, or 256 MiB. A quarter of an hour into the typical run it covered 111 scripts and left out 213. By the end it would have covered them all,
+so it saved no space and only delayed them. The least budget is now 2 GiB.
+
 ## Not done
 
 - The estimate counts accesses and processes. A script that computes much between few calls gets no checkpoint.

@@ -25,8 +25,8 @@ import (
 const (
 	// minWork is the estimated replay that a checkpoint must replace. Fetching and restoring one takes about half as long.
 	minWork = 750 * time.Millisecond
-	// minRunBudget is what the checkpoints of any run may take. A larger run gets half the size of its segments.
-	minRunBudget = 256 << 20
+	// minRunBudget is what the checkpoints of any run may take: a first one of 400 Python scripts. A larger run gets half the size of its segments.
+	minRunBudget = 2 << 30
 	// maxListingAge is how old the list of checkpoints may be when a script is taken.
 	maxListingAge = 2 * time.Second
 	// retryDivisor divides the work of a script at an attempt that saved nothing into the further work after which it is repeated.

@@ -81,14 +81,14 @@ func TestScriptIsTrailedAfterEnoughNewWork(t *testing.T) {
 }
 
 func TestBudgetIsKeptForScriptsThatHaveACheckpoint(t *testing.T) {
-	job := Job{Log: newRunningLog(true), Store: listedStore{size: 1800 << 20}, SegmentSize: 4 << 30, CoreCount: 1}
+	job := Job{Log: newRunningLog(true), Store: listedStore{size: 3600 << 20}, SegmentSize: 8 << 30, CoreCount: 1}
 	if outcome, err := job.RunJob(t.Context()); err != nil || outcome != (Outcome{OmittedCount: 1}) {
 		t.Errorf("RunJob returned %+v and %v, expected one omitted script", outcome, err)
 	}
 	if !job.isWithinBudget(&task{hasCheckpoint: true}) {
-		t.Error("a delta is refused at 1800 of 2048 MiB")
+		t.Error("a delta is refused at 3600 of 4096 MiB")
 	}
-	if job.unlistedSize = 248 << 20; job.isWithinBudget(&task{hasCheckpoint: true}) {
+	if job.unlistedSize = 496 << 20; job.isWithinBudget(&task{hasCheckpoint: true}) {
 		t.Error("a delta is accepted at half of the segments' size")
 	}
 }
