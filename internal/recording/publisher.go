@@ -53,6 +53,18 @@ func (p *Publisher) ListPublications(run *quorum.Run, status *RunStatus) (public
 	return publications
 }
 
+// PrefersFollower reports whether a Follower should publish a sealed run: one that was lost has left its state, or the run is so large
+// that the Publisher's local copies of its pack and files would take gigabytes.
+func (p *Publisher) PrefersFollower(run *quorum.Run, status *RunStatus) bool {
+	const minSizeFactor = 8
+	if countStreamBytes(run) < minSizeFactor*p.catalog.largeRunSize && !slices.ContainsFunc(ListWindows(run), isStateWindow) {
+		return false
+	}
+	return slices.ContainsFunc(p.ListPublications(run, status), func(next Publication) bool {
+		return len(next.summary.Runs) == 1 && !hasRecord(run, repackPrefix+next.summary.Recording.String()+doneSuffix)
+	})
+}
+
 // listMissingFiles returns the names of the derived files that are still to be published.
 func (p *Publisher) listMissingFiles(candidate *Publication) []string {
 	summary := &candidate.summary

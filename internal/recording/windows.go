@@ -43,11 +43,14 @@ func ListWindows(run *quorum.Run) []quorum.Object {
 
 // NeedsFollower reports whether a run is so large that building its pack and index after a failure would keep a reader waiting.
 func (c *Catalog) NeedsFollower(run *quorum.Run) bool {
-	size := uint64(0)
+	return countStreamBytes(run) >= c.largeRunSize/4
+}
+
+func countStreamBytes(run *quorum.Run) (size uint64) {
 	for _, stream := range run.Streams {
 		size += stream.Size
 	}
-	return size >= c.largeRunSize/4
+	return size
 }
 
 // saveWindow returns the name of a new window. It is random, since a removed name cannot be saved again.

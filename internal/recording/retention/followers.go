@@ -33,6 +33,8 @@ type followerTable struct {
 
 type followedRun struct {
 	isRunning bool
+	// hasFollowedSealed means that the last follower was started after the run had been sealed.
+	hasFollowedSealed bool
 	retryTime time.Time
 	// windowTime is the time at which the run's windows were first seen to number windowCount.
 	windowCount int
@@ -40,7 +42,8 @@ type followedRun struct {
 }
 
 // followRun starts a follower if a run needs one. It reports whether the run has one on any store.
-func (m *Maintainer) followRun(run *quorum.Run, isGrowing bool) bool {
+// isUnpublished is recording.Publisher.PrefersFollower of a sealed run, which gets one follower before the Publisher takes it.
+func (m *Maintainer) followRun(run *quorum.Run, isGrowing, isUnpublished bool) bool {
 	if m.runFollower == nil || m.followers.ctx == nil || !m.catalog.NeedsFollower(run) {
 		return false
 	}
@@ -58,10 +61,11 @@ func (m *Maintainer) followRun(run *quorum.Run, isGrowing bool) bool {
 	if state.isRunning || state.windowCount > 0 && now.Sub(state.windowTime) < recording.FollowerIdleTimeout {
 		return true
 	}
-	if !isGrowing || now.Before(state.retryTime) || table.count == maxFollowerCount || !m.canStartTask(getFollowerTaskName(run.Name)) {
+	isNeeded := isGrowing && !now.Before(state.retryTime) || isUnpublished && !state.hasFollowedSealed
+	if !isNeeded || table.count == maxFollowerCount || !m.canStartTask(getFollowerTaskName(run.Name)) {
 		return false
 	}
-	state.isRunning, table.count = true, table.count+1
+	state.isRunning, state.hasFollowedSealed, table.count = true, !isGrowing, table.count+1
 	table.running.Go(func() {
 		err := m.runTask(table.ctx, getFollowerTaskName(run.Name), func(ctx context.Context, task *tempspace.Task) error {
 			return m.runFollower(ctx, run.Name, task)

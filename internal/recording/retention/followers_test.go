@@ -23,3 +23,19 @@ func TestFollowerStartsOnlyForARunThatHasGrown(t *testing.T) {
 		requireEqual(t, "followers", followerCount.Load(), expectedCount)
 	}
 }
+
+func TestVeryLargeSealedRunGetsOneFollowerBeforeThePublisher(t *testing.T) {
+	f := startFixture(t)
+	var followerCount atomic.Int64
+	f.saveScript("run", "job", 1, 0)
+	_, err := f.newCatalog().SealRun(f.ctx, "run")
+	requireNoError(t, err)
+	f.replaceMaintainers(func(context.Context, string, *tempspace.Task) error { followerCount.Add(1); return nil })
+	for _, expectedCount := range []int{0, 1} {
+		requireEqual(t, "recordings that the Publisher has published", f.publishRecordings(), expectedCount)
+		for _, maintainer := range f.maintainers {
+			maintainer.followers.running.Wait()
+		}
+		requireEqual(t, "followers", followerCount.Load(), 1)
+	}
+}

@@ -245,7 +245,8 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 		return nil, false, firstErr
 	}
 	isClean, garbageErr := m.collectGarbage(ctx, current, look)
-	isFollowed := look.rank == 0 && m.followRun(run, isUnsealed && look.known.HasStreams && look.known.Input != look.next.Input)
+	isGrowing := isUnsealed && look.known.HasStreams && look.known.Input != look.next.Input
+	isFollowed := look.rank == 0 && m.followRun(run, isGrowing, !isUnsealed && m.publisher.PrefersFollower(run, &status))
 	if firstErr = cmp.Or(firstErr, garbageErr); isUnsealed {
 		return nil, false, cmp.Or(m.catalog.AdvanceRun(ctx, run, look.known.Input == look.next.Input), firstErr)
 	}
