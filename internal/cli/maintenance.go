@@ -103,8 +103,9 @@ func runAsChildProcess(storeName string, run func(*recording.Catalog) error) err
 
 // followRun extends the pack, the list of secrets and the index of a run until that has ended.
 func followRun(ctx context.Context, catalog *recording.Catalog, runName string) error {
-	// Without a limit the heap grows to twice its live size, which has some kilobytes for each process of the run.
-	const heapLimit = 3 << 30
+	// By default the heap grows to twice its live size, which is mostly arrays without pointers and so costs little to mark.
+	const gcPercent, heapLimit = 40, 3 << 30
+	debug.SetGCPercent(gcPercent)
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heapLimit))
 	inference, err := loadInferenceConfig()
 	if err != nil {

@@ -35,7 +35,7 @@ type followedRun struct {
 	isRunning bool
 	// hasFollowedSealed means that the last follower was started after the run had been sealed.
 	hasFollowedSealed bool
-	retryTime time.Time
+	retryTime         time.Time
 	// windowTime is the time at which the run's windows were first seen to number windowCount.
 	windowCount int
 	windowTime  time.Time
