@@ -23,3 +23,14 @@ With one threshold, what was evicted would be published again at once. Any store
 The first version evicted too much. A store's status counts removed data for some seconds, and the next pass took another run for the same excess. A pass now subtracts what went in the last 10 s.
 
 Eviction takes one or two passes of 5 s. Saves that fill the last tenth of a store faster than that are refused meanwhile, and wait in their agents.
+
+## On a small disk
+
+A script saved 110 MB in 38 s to three stores that each had room for 160 MiB above their reserve, on tmpfs. One execution each, at the same time.
+
+| | The follower | Stores that refused writes |
+|---|---|---|
+| 0.4.0 | Kept retrying | From second 18 until the end of the test, with up to 56 MiB of the reserve gone |
+| With the budget | Canceled at second 16 with 33 MB, and not started again | At about second 30, and its windows were evicted 2 s later |
+
+Both runs were saved without a gap. The second still misses "never": a tenth of that disk is 5 s of its load. A threshold that follows the rate of saves would close that.

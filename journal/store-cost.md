@@ -21,7 +21,9 @@ each start a new incarnation, which starts without it. A store that has not caug
 | Each store, for each start | No module | 400 modules | Ratio |
 |---|---|---|---|
 | 0.4.0 | 9.6 ms | 60.4 ms | 6.3 |
+| 0.4.0, again | 9.1 ms | 56.9 ms | 6.3 |
 | With both | 5.6 ms | 13.0 ms | 2.3 |
+| With both, on a later build | 6.3 ms | 15.6 ms | 2.5 |
 
 The load of the machine differed between executions, so only the ratio compares. The two maps were not measured apart, and what remains was not profiled.
 
