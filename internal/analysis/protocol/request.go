@@ -90,6 +90,7 @@ const (
 	RoleChallengeAnswer      // an authentication step that no other server would accept
 	RoleCancellation         // a connection of its own that cancels the statement of another
 	RoleDisconnect           // the close of a connection; it has no bytes and no reply, and its operations release locks
+	RoleTruncated            // an HTTP/1 request without a response, whose end was never sent
 )
 
 // ReplyEnd says how the end of a Reply was found.

@@ -99,6 +99,8 @@ type Connection struct {
 	IsTLS bool
 	// IsSSH is true if they are the data of an SSH channel.
 	IsSSH bool
+	// LacksExitStatus is true while an SSH channel emits its last request, if only its EOF stands for the end of its command.
+	LacksExitStatus bool `snapshot:"-"`
 	// ClientProcess is the ssh process for which a ControlMaster opened the channel, and otherwise nil.
 	ClientProcess *int
 	// SharedID is that of the socket if several processes transferred bytes on it, and otherwise zero.

@@ -60,6 +60,7 @@ func (d *Decoder) endSSH(connection *Connection) {
 	}
 	for _, channel := range sortConnections(slices.Collect(maps.Values(state.channels))) {
 		if tag := outputEnds[channel]; tag != nil {
+			channel.LacksExitStatus = true
 			channel.endCommand(*tag)
 		}
 		d.closeChannel(channel)
@@ -150,6 +151,7 @@ func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ss
 	case message.Kind != ssh.KindClose && message.Channel.Program == "exec":
 		connection.endCommand(message.Tag)
 	case d.hasEndedWithOutput(parent, message.Channel):
+		connection.LacksExitStatus = true
 		connection.endCommand(*message.Channel.OutputEnd)
 	}
 	d.closeChannel(connection)

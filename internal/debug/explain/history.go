@@ -102,6 +102,10 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 		if slices.ContainsFunc(current.Operations, func(own *graph.Operation) bool { return own.MayBeRolledBack }) {
 			entries[index].Note = cmp.Or(entries[index].Note, "an earlier lock timeout may have rolled back its writes")
 		}
+		if current.LacksExitStatus && current.Outcome == protocol.OutcomeAcknowledged {
+			entries[index].Outcome = protocol.OutcomeUnknown.String()
+			entries[index].Note = cmp.Or(entries[index].Note, "its output ended, but no exit status was read")
+		}
 		pairings.completeEntry(&entries[index], current)
 		if isIndirect[current.ID] {
 			entries[index].Note = cmp.Or(entries[index].Note, "may change it")

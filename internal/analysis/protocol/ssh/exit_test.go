@@ -1,7 +1,6 @@
 package ssh_test
 
 import (
-	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -11,8 +10,9 @@ import (
 	"testing"
 
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/debug/explain"
+	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/access"
-	"reprise/testbed/knownissue"
 )
 
 // startShellServer serves each loopback connection with an sshd that admits only a new key. In a script
@@ -109,14 +109,21 @@ func TestCommandEndsWithItsExitStatus(t *testing.T) {
 	}
 }
 
-// A client that is descheduled for a second after the EOF gets the right outcome.
 func TestDisconnectAfterTheOutputLeavesTheOutcomeUnknown(t *testing.T) {
 	t.Parallel()
 	port, prelude := startShellServer(t)
-	lines, _ := decodeRequests(t, recordScript(t, prelude+`client paramiko_exec $key "$remote" 0`, port, isNotRandom), port)
-	var err error
-	if !slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, "unknown exec ") }) {
-		err = fmt.Errorf("decoded %q, expected the outcome unknown", lines)
+	for script, expected := range map[string]string{
+		`client paramiko_exec $key "$remote" 0`:     "unknown",
+		`client asyncssh_exec $key "exec true" 600`: "acknowledged",
+	} {
+		explainer := explain.New(inspecttest.NewAnalyzer(t, recordScript(t, prelude+script, port, isNotRandom)))
+		options := explain.HistoryOptions{Peers: []string{"127.0.0.1:" + port}, Processes: explainer.ListProcessIndexes()}
+		var outcomes []string
+		for _, entry := range inspecttest.RequireValue(explainer.ListHistory(t.Context(), options)) {
+			if strings.HasPrefix(entry.Request, "exec ") {
+				outcomes = append(outcomes, entry.Outcome)
+			}
+		}
+		inspecttest.RequireLines(t, outcomes, expected)
 	}
-	knownissue.ExpectIntermittentFailure(t, "ssh-early-disconnect-acknowledges-command", "acknowledged exec ", err)
 }

@@ -117,7 +117,7 @@ func (d *Detector) newRetryCycle(change *graph.Operation, attempt, retry *graph.
 // at each component saw, and where the same change was acknowledged. waited describes the wait, and may be empty.
 func (d *Detector) findUnknownOutcome(change *graph.Operation, waited ...finding.Statement) *finding.Finding {
 	if !change.IsWrite() || change.Outcome != protocol.OutcomeUnknown || change.IsAccepted() || change.Kind == protocol.KindPop ||
-		change.Kind == protocol.KindLock && change.IsBlocking {
+		change.Kind == protocol.KindLock && change.IsBlocking || change.IsTruncated && len(waited) > 0 {
 		return nil
 	}
 	if !change.IsCumulative() && slices.ContainsFunc(d.ListOverlapping(change), func(other *graph.Operation) bool {

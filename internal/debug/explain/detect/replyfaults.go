@@ -168,13 +168,19 @@ func (d *FailureDetector) explainDisconnect(subject *graph.Request, socket *insp
 		opening = finding.NewStatement("%s closed the connection, which %s noticed when it sent %s and got no reply.",
 			display.Escape(subject.Channel), name, subject.Text.Sent)
 	}
+	note := "gets no reply"
+	if subject.IsTruncated {
+		note, opening = "is cut off", finding.NewStatement(
+			"%s closed the connection before %s had sent all of %s. The script read no reply, although the peer may have sent one.",
+			display.Escape(subject.Channel), name, subject.Text.Sent)
+	}
 	found, hasBlocker := d.explainWait(d.NewRequestWait(subject, socket.Disconnect), opening)
 	if !hasBlocker {
 		if found = d.findUnknownOutcome(graph.GetMainOperation(subject), opening); found == nil {
 			found = &finding.Finding{Kind: finding.KindError, Channel: subject.Channel, Statements: []finding.Statement{opening},
-				Notes: map[*graph.Request]string{subject: "gets no reply"}}
+				Notes: map[*graph.Request]string{subject: note}}
 		}
-		if mayHaveBeenClosed {
+		if mayHaveBeenClosed && !subject.IsTruncated {
 			d.addIdleTime(found, socket, subject.SendTime)
 		}
 	}

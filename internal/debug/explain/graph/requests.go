@@ -67,6 +67,8 @@ type Request struct {
 	ResultCount, ErrorCount int
 	// HasExitStatus marks an SSH command that ended with a non-zero status. It may have had an effect before that.
 	HasExitStatus bool
+	// LacksExitStatus is traffic.Connection.LacksExitStatus, and IsTruncated marks protocol.RoleTruncated.
+	LacksExitStatus, IsTruncated bool
 	// IsCheck marks a call that is no access, such as stat. Access is then the number of the next one.
 	IsCheck bool
 	// MayBeImport marks a listing that the interpreter may have made, and that is therefore no check by the script.
@@ -252,6 +254,7 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
 	kept.Summary = kept.Text.String()
 	kept.isSSHChannel, kept.IsCheck = connection.IsSSH, decoded.File.IsCheck
+	kept.LacksExitStatus, kept.IsTruncated = connection.LacksExitStatus, decoded.Role == protocol.RoleTruncated
 	kept.isExitStatus, kept.ResultCount, kept.ErrorCount = decoded.IsExitStatus, decoded.ResultCount, decoded.ErrorCount
 	kept.MayBeImport = decoded.File.IsListing && string(decoded.Operations[0].Key) == getImportDirectory(&r.Processes[decoded.ID.Process])
 	if decoded.IsEventStream {
