@@ -46,8 +46,8 @@ func (e *Explainer) getExperimentTimeout(processIndex int) time.Duration {
 // the whole run and then, unless the cause lies between recorded actors, to the other runs that used the same peers at the time.
 func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Explanation, error) {
 	reaches, timeout := e.listReaches(), e.getExperimentTimeout(id.Process)
-	for _, reach := range reaches[:len(reaches)-1] {
-		if explanation, err := e.explainNearby(ctx, id, reach, &timeout); explanation != nil || err != nil {
+	if e.Tools.NewTrialRunner != nil && e.IsFailedExit(id) {
+		if explanation, err := e.explainNearby(ctx, id, reaches[:len(reaches)-1], &timeout); explanation != nil || err != nil {
 			return explanation, err
 		}
 	}
@@ -71,30 +71,30 @@ func mayBeFinal(found *finding.Finding) bool {
 	return found.IsCycle && found.Fault == nil && found.GetGenerality() <= 1
 }
 
-// explainNearby returns nil unless a near step confirms a race, on which no wider one can improve. It subtracts the time of its
-// experiments from timeout, of which it leaves a third to the wider steps.
-func (e *Explainer) explainNearby(ctx context.Context, id causal.AccessID, reach graph.Reach,
+// explainNearby returns nil unless one of the near steps reaches confirms a race, on which no wider one can improve.
+// It subtracts the time of its experiments from timeout. Each step leaves at least a third of that to the wider ones.
+func (e *Explainer) explainNearby(ctx context.Context, id causal.AccessID, reaches []graph.Reach,
 	timeout *time.Duration) (*Explanation, error) {
-	if e.Tools.NewTrialRunner == nil || !e.IsFailedExit(id) {
-		return nil, nil
+	for _, reach := range reaches {
+		search, err := e.startSearch(ctx, id, reach)
+		if err != nil {
+			return nil, err
+		}
+		findings, err := search.ListCandidates(ctx)
+		// An error that the message quotes is more likely the cause than the races on a busy key, so they get no time before it.
+		if err != nil || len(findings) > 0 && findings[0].GetTier() <= finding.TierQuotedError {
+			return nil, err
+		}
+		findings = slices.DeleteFunc(findings, func(found *finding.Finding) bool { return !mayBeFinal(found) })
+		startTime := time.Now()
+		search.TestRaces(ctx, findings, *timeout*2/3)
+		if *timeout -= time.Since(startTime); len(findings) == 0 || findings[0].GetEffect() != finding.EffectPassed {
+			continue
+		}
+		explanation, err := search.renderFindings(ctx, findings)
+		if err != nil || explanation.Cause != nil && explanation.Cause.Confidence == finding.Confirmed {
+			return explanation, err
+		}
 	}
-	search, err := e.startSearch(ctx, id, reach)
-	if err != nil {
-		return nil, err
-	}
-	findings, err := search.ListCandidates(ctx)
-	if err != nil {
-		return nil, err
-	}
-	findings = slices.DeleteFunc(findings, func(found *finding.Finding) bool { return !mayBeFinal(found) })
-	startTime := time.Now()
-	search.TestRaces(ctx, findings, *timeout*2/3)
-	if *timeout -= time.Since(startTime); len(findings) == 0 || findings[0].GetEffect() != finding.EffectPassed {
-		return nil, ctx.Err()
-	}
-	explanation, err := search.renderFindings(ctx, findings)
-	if err != nil || explanation.Cause == nil || explanation.Cause.Confidence != finding.Confirmed {
-		return nil, err
-	}
-	return explanation, nil
+	return nil, ctx.Err()
 }
