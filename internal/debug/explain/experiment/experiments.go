@@ -42,9 +42,7 @@ func (t *Tester) runExperiments(ctx context.Context, findings []*finding.Finding
 		for _, found := range series[index] {
 			testedCount++
 			t.ReportProgress(fmt.Sprintf("testing suspect %d of %d by replay", testedCount, len(findings)))
-			if isLong {
-				t.prepareTrials(ctx, found)
-			}
+			t.prepareTrials(ctx, found)
 			if t.testFinding(ctx, found); ctx.Err() == nil {
 				found.RemoveEvidence(finding.TrialSkipped)
 			}

@@ -30,8 +30,10 @@ type trialPreparer interface {
 
 // prepareTrials replays the writer of a cycle and the reader of its result in parallel. Their trials then run in turn.
 func (t *Tester) prepareTrials(ctx context.Context, found *finding.Finding) {
+	const minEventCount = 20_000 // a shorter replay is too quick to wait for
 	preparer, isPreparer := ctx.Value(runnerKey{}).(trialPreparer)
-	if !isPreparer || found.Final == nil || found.Stale == nil || found.Fault != nil {
+	if !isPreparer || found.Final == nil || found.Stale == nil || found.Fault != nil ||
+		t.Processes[found.Stale.ID.Process].EventCount < minEventCount {
 		return
 	}
 	startAccesses := map[int]uint64{}
