@@ -3,7 +3,6 @@ package explain
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"runtime"
@@ -70,8 +69,9 @@ type conflictRanker struct {
 	// scripts and ranks are indexed by process. A rank is that of the process's script.
 	scripts []int
 	ranks   []uint8
-	// explanation is nil if the run passed.
-	explanation *Explanation
+	// failure is the first one, or nil if the run passed. getExplanation waits for its explanation, or returns ErrNoFailure.
+	failure        *graph.Failure
+	getExplanation func() (*Explanation, error)
 	// examinedCount is the part of the shared budget of findRace that is used.
 	examinedCount int
 	// window has the periods of a near step, and is otherwise nil.
@@ -82,22 +82,22 @@ type conflictRanker struct {
 
 func getRank(relevance string) uint8 { return uint8(slices.Index(relevanceOrder, relevance)) }
 
-func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, error) {
-	ranker, relevanceByScript := &conflictRanker{Explainer: e}, map[int]string{}
-	explanation, err := e.ExplainFailure(ctx)
-	if err == nil {
-		var ancestors []*graph.Ancestor
-		ancestors, err = e.ListAncestors(explanation.Failure)
+func (e *Explainer) newConflictRanker(ctx context.Context, getExplanation func() (*Explanation, error)) (_ *conflictRanker, err error) {
+	ranker, relevanceByScript := &conflictRanker{Explainer: e, getExplanation: getExplanation}, map[int]string{}
+	if failures := e.ListFailures(); len(failures) > 0 {
+		if ranker.failure, err = e.readRecentFailure(ctx, failures[0]); err != nil {
+			return nil, err
+		}
+		ancestors, err := e.ListAncestors(ranker.failure)
+		if err != nil {
+			return nil, err
+		}
 		for _, found := range ancestors {
 			relevanceByScript[e.GetScriptIndex(found.ID.Process)] = RelevanceUpstream
 		}
-		for _, failure := range e.ListFailures() {
+		for _, failure := range failures {
 			relevanceByScript[failure.Process] = RelevanceFailedScript
 		}
-		ranker.explanation = explanation
-	}
-	if err != nil && !errors.Is(err, ErrNoFailure) {
-		return nil, err
 	}
 	for processIndex := range e.Processes {
 		script := e.GetScriptIndex(processIndex)
@@ -114,15 +114,23 @@ func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, err
 func (r *conflictRanker) readsAllProcesses() bool { return r.window == nil && r.IsSmall() }
 
 // selectProcesses returns every process or, in a large run that failed, those of the scripts
-// that are relevant to the failure.
-func (r *conflictRanker) selectProcesses() []int {
+// that are relevant to the failure. Only the last step waits for the explanation, and adds its scripts.
+func (r *conflictRanker) selectProcesses() ([]int, error) {
 	processIndexes := r.ListProcessIndexes()
-	if r.readsAllProcesses() || r.explanation == nil {
-		return processIndexes
+	if r.readsAllProcesses() || r.failure == nil {
+		return processIndexes, nil
+	}
+	var scripts []string
+	if r.window == nil {
+		explanation, err := r.getExplanation()
+		if err != nil {
+			return nil, err
+		}
+		scripts = explanation.Scripts
 	}
 	return slices.DeleteFunc(processIndexes, func(index int) bool {
-		return r.ranks[index] == getRank(RelevanceNone) && !slices.Contains(r.explanation.Scripts, r.Processes[r.scripts[index]].Name)
-	})
+		return r.ranks[index] == getRank(RelevanceNone) && !slices.Contains(scripts, r.Processes[r.scripts[index]].Name)
+	}), nil
 }
 
 // IsConflict excludes the edges of queues, locks and atomic updates, whose order is meant to vary.

@@ -107,10 +107,7 @@ func (e *Explainer) ExplainFailure(ctx context.Context) (*Explanation, error) {
 		return err
 	})
 	group.Go(func() (err error) {
-		others, err = parallel.MapSlice(ctx, failures[1:min(len(failures), 1+maxOtherCount)],
-			func(ctx context.Context, id causal.AccessID) (*graph.Failure, error) {
-				return e.SelectWindow(e.FindWindow(id, e.listReaches()[0])).ReadFailure(ctx, id)
-			})
+		others, err = parallel.MapSlice(ctx, failures[1:min(len(failures), 1+maxOtherCount)], e.readRecentFailure)
 		return err
 	})
 	if err := group.Wait(); err != nil {
@@ -122,6 +119,14 @@ func (e *Explainer) ExplainFailure(ctx context.Context) (*Explanation, error) {
 			display.FormatCount(unlistedCount, "more script", "more scripts")+" failed; see ps.")
 	}
 	return explanation, nil
+}
+
+// readRecentFailure is ReadFailure within the first step of a search.
+func (e *Explainer) readRecentFailure(ctx context.Context, id causal.AccessID) (*graph.Failure, error) {
+	if reach := e.listReaches()[0]; reach.IsNear() {
+		return e.SelectWindow(e.FindWindow(id, reach)).ReadFailure(ctx, id)
+	}
+	return e.ReadFailure(ctx, id)
 }
 
 // explainFindings tests and ranks the findings, and renders the best as the cause.

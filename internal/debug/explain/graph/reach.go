@@ -190,12 +190,15 @@ func newKeySelector(requests []*Request) causal.KeySelector {
 		channelID uint64
 		key       string
 	}
-	isChannel, isKey := map[uint64]bool{}, map[channelKey]bool{}
+	isChannel, namespaces := map[uint64]bool{}, map[channelKey][][]byte{}
 	var operations, aliased []*Operation
 	for _, current := range requests {
 		isChannel[current.ChannelID] = true
 		for _, own := range current.Operations {
-			if isKey[channelKey{own.ChannelID, string(own.Key)}] = len(own.Key) > 0; len(operations) < MaxObservationCount {
+			if key := (channelKey{own.ChannelID, string(own.Key)}); len(own.Key) > 0 {
+				namespaces[key] = append(namespaces[key], own.Namespace)
+			}
+			if len(operations) < MaxObservationCount {
 				operations = append(operations, own)
 			}
 			if (own.IsWide() || own.KeyColumns != "" || own.IsGuessed) && len(aliased) < 2*MaxSpanLength {
@@ -211,7 +214,10 @@ func newKeySelector(requests []*Request) causal.KeySelector {
 		if footprint.IsWide() {
 			candidates = operations
 		}
-		return isKey[channelKey{channelID, string(footprint.Key)}] || slices.ContainsFunc(candidates, func(own *Operation) bool {
+		// The namespace of a row's lock ends with that of the row.
+		return slices.ContainsFunc(namespaces[channelKey{channelID, string(footprint.Key)}], func(namespace []byte) bool {
+			return bytes.HasSuffix(namespace, footprint.Namespace) || bytes.HasSuffix(footprint.Namespace, namespace)
+		}) || slices.ContainsFunc(candidates, func(own *Operation) bool {
 			if own.IsGuessed { // see MayOverlap
 				return own.ChannelID == channelID && len(footprint.Key) > 0 &&
 					(bytes.HasPrefix(own.Key, footprint.Key) || bytes.HasPrefix(footprint.Key, own.Key))
