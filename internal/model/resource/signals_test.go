@@ -69,3 +69,13 @@ func TestProcessOrPortIsNotAParentDirectory(t *testing.T) {
 		}
 	}
 }
+
+// The pidfd was opened under an agent that saved no state.
+func TestSignalThroughUnknownPIDFDMatchesOnlyTargetsOfSignals(t *testing.T) {
+	sender := newProcess().EnterAccess(unix.SYS_PIDFD_SEND_SIGNAL, nil, 5, int(unix.SIGHUP))
+	tracker, uses := Tracker{hasUnknownFiles: true}, []Use{}
+	tracker.ApplyEvent(&sender.Events[len(sender.Events)-1], func(use Use) { uses = append(uses, use) })
+	if set := NewSet(uses); !set.MayConflict(receivedSignal) || set.MayConflict(newProcessUse(1, 0)) {
+		t.Errorf("the uses are %v, expected only %v", uses, sentSignal)
+	}
+}

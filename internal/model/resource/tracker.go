@@ -107,7 +107,8 @@ func (t *Tracker) applyCall(e *event.Event, addUse func(Use)) {
 	}
 	number := int(e.Arguments[0])
 	effect := e.GetFileEffect()
-	isChange := effect == event.FileChangeStatus || effect == event.FileLock || e.Call == unix.SYS_PIDFD_SEND_SIGNAL
+	// A signal through an unknown pidfd changes no file, and sentSignal matches each of its possible targets.
+	isChange := effect == event.FileChangeStatus || effect == event.FileLock
 	switch file := t.getFile(number); {
 	case e.Call == unix.SYS_PIDFD_SEND_SIGNAL && file != 0:
 		for _, use := range appendObjectChange(nil, file) {
