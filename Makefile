@@ -5,12 +5,14 @@ BINARY := bin/reprise
 BENCH_FLAGS ?=
 TEST_FLAGS ?=
 WORKLOAD_FLAGS ?=
+# LINT_BASE is the revision since which 'make lint-new' checks the code.
+LINT_BASE ?= main
 
 BUILD_PACKAGES := gcc libc6-dev
 DEMO_PACKAGES := python3
 LINT_PACKAGES := flake8 mypy shellcheck
 
-SHELL_SCRIPTS = .ci/run packaging/cron/reprise-shell packaging/systemd/reprise-generator $(shell find $(wildcard examples packaging scripts test/formats test/reproducers testbed/workloads) -name '*.sh')
+SHELL_SCRIPTS = .ci/run packaging/cron/reprise-shell packaging/systemd/reprise-generator $(shell find $(wildcard examples packaging scripts test/formats test/reproducers test/why testbed/workloads) -name '*.sh')
 PYTHON_SCRIPTS = $(shell find examples testbed/ordercheck testbed/whycheck testbed/workloads -name '*.py')
 
 VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/base/version/version.go)
@@ -20,7 +22,7 @@ DIST_DIRECTORY ?= dist
 export SOURCE_DATE_EPOCH := $(shell git log -1 --format=%ct 2>/dev/null || date +%s)
 export CGO_ENABLED := 0
 
-.PHONY: build shim demo bench mixed-run cron-fleet workload-tools test test-short test-packages lint lint-go lint-c lint-scripts docs install dist clean help
+.PHONY: build shim demo bench mixed-run cron-fleet workload-tools test test-short test-packages lint lint-go lint-new lint-c lint-scripts docs install dist clean help
 
 # The entry point saves the process state that the Go runtime changes, so that record can restore it.
 build: shim ## Build bin/reprise
@@ -62,11 +64,17 @@ test-packages:
 	@scripts/install-packages.sh $(LINT_PACKAGES) clang-format $$(sed 's/#.*//' scripts/packages.txt)
 	@command -v npm >/dev/null || scripts/install-packages.sh npm
 
-lint: lint-go lint-c lint-scripts ## Check the Go, C, Python and shell code
+lint: lint-go lint-new lint-c lint-scripts ## Check the Go, C, Python and shell code
 
 lint-go: shim
 	go vet ./...
 	go tool -modfile=tools/golangci-lint/go.mod golangci-lint run ./...
+
+lint-new: shim
+	@if git rev-parse --quiet --verify "$(LINT_BASE)^{commit}" >/dev/null 2>&1; then \
+		go tool -modfile=tools/golangci-lint/go.mod golangci-lint run --config .golangci-new.yml \
+			--new-from-merge-base "$(LINT_BASE)" ./...; \
+	else echo "This checkout lacks the revision $(LINT_BASE), so no code counts as new."; fi
 
 lint-c:
 	@scripts/install-packages.sh clang-format

@@ -17,7 +17,7 @@ run_make() {
 }
 
 # The linters yield the processors to the compilers, which the tests wait for.
-(renice --priority 5 "$BASHPID" >/dev/null; run_make lint-go) &
+(renice --priority 5 "$BASHPID" >/dev/null; run_make lint-go lint-new) &
 go_lint_pid=$!
 run_make build &
 build_pid=$!
@@ -31,7 +31,7 @@ if [ "${#failed_steps[@]}" -eq 0 ]; then
 	go run ./testbed/cmd/runtests "$@" || failed_steps+=(runtests)
 	wait "$other_lint_pid" || failed_steps+=("lint-c or lint-scripts")
 fi
-wait "$go_lint_pid" || failed_steps+=(lint-go)
+wait "$go_lint_pid" || failed_steps+=("lint-go or lint-new")
 
 if [ "${#failed_steps[@]}" -ne 0 ]; then
 	echo "Failed after $SECONDS s: ${failed_steps[*]}"
