@@ -14,6 +14,7 @@ import (
 
 	"reprise/internal/capture/admission"
 	"reprise/testbed/driver"
+	"reprise/testbed/require"
 )
 
 var testsCheckpoints = flag.Bool("checkpoints", false, "run TestCheckpoints, which replays each script several times")
@@ -46,7 +47,7 @@ func TestCheckpoints(t *testing.T) {
 		checkpointCount.Add(int64(count))
 	})
 	t.Logf("%d of %d scripts were replayed from %d checkpoints", scriptCount.Load(), len(trials), checkpointCount.Load())
-	requireNoError(t, client.DeleteCluster(t.Context()))
+	require.NoError(t, client.DeleteCluster(t.Context()))
 }
 
 func (tr *trial) replayFromCheckpoints(ctx context.Context, client driver.Client) (count int, err error) {

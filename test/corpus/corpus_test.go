@@ -17,6 +17,7 @@ import (
 	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
+	"reprise/testbed/require"
 	"reprise/testbed/services"
 )
 
@@ -53,10 +54,10 @@ func TestReplay(t *testing.T) {
 	fmt.Print(formatFailures(trials), formatRates(trials))
 	counts := countOutcomes(trials)
 	if counts[reproduced] == len(trials) {
-		requireNoError(t, client.DeleteCluster(t.Context()))
+		require.NoError(t, client.DeleteCluster(t.Context()))
 		return
 	}
-	requireNoError(t, client.StopCluster(t.Context()))
+	require.NoError(t, client.StopCluster(t.Context()))
 	fmt.Printf("The output of each failure is in %s/RUN. To replay one:\n    export REPRISE_HOME=%s; reprise cluster up; reprise replay RUN\n", trialDirectory, client.Home)
 	if counts[reproduced]+min(counts[halted], len(trials)/haltBudget) < len(trials) {
 		t.Errorf("%d of %d recordings reproduced; at most 1 in %d may halt, and none may fail otherwise", counts[reproduced], len(trials), haltBudget)
@@ -68,7 +69,7 @@ func TestReplay(t *testing.T) {
 func startCluster(t *testing.T) *testcluster.Cluster {
 	t.Helper()
 	home, err := os.MkdirTemp("", "reprise-corpus-") //nolint:usetesting // the home is kept after a failure
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster := testcluster.NewAt(t, home)
 	cluster.CreateConfig("[agent]\nhost_ring_quota = \"1024GiB\"\n" + getProcessorSetting(t))
 	cluster.StartNodes()
@@ -108,8 +109,8 @@ func executeScripts(t *testing.T, repeatCount int, directory string, runCommand 
 	}
 	programDirectory := buildPrograms(t)
 	servers, err := services.Start(t.Context(), serviceNames...)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, servers.Stop()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, servers.Stop()) }()
 	environment := append(servers.GetEnvironment(), "PYTHONPATH="+getAbsolutePath(t, "library"), "PROGRAMS="+programDirectory,
 		"PATH=/usr/bin:/bin:/usr/sbin:/sbin:"+os.Getenv("PATH"), "STATIC_PROBE="+filepath.Join(programDirectory, "staticprobe"))
 
@@ -135,7 +136,7 @@ func runTrials(t *testing.T, trials []*trial, step func(context.Context, *trial)
 			return nil
 		})
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 }
 
 // buildCommands compile the programs that scripts find in $PROGRAMS.
@@ -162,6 +163,6 @@ func buildPrograms(t *testing.T) (directory string) {
 			return nil
 		})
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 	return directory
 }

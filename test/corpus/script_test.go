@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"reprise/testbed/require"
 )
 
 var interpreters = map[string]string{
@@ -41,9 +43,9 @@ type script struct {
 func loadScripts(t *testing.T, pattern string) []script {
 	t.Helper()
 	filter, err := regexp.Compile(pattern)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	paths, err := filepath.Glob(filepath.Join(getAbsolutePath(t, "scripts"), "*", "*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var scripts []script
 	for _, path := range paths {
 		switch loaded := loadScript(t, path); {
@@ -67,7 +69,7 @@ func loadScript(t *testing.T, path string) script {
 		t.Fatalf("%s: no interpreter for extension %q", path, filepath.Ext(path))
 	}
 	source, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	kind := filepath.Base(filepath.Dir(path))
 	loaded := script{name: kind + "/" + filepath.Base(path), arguments: []string{interpreter, path}}
 	if match := servicesHeader.FindSubmatch(source); match != nil {
@@ -80,7 +82,7 @@ func loadScript(t *testing.T, path string) script {
 	}
 	if match := exitStatusHeader.FindSubmatch(source); match != nil {
 		loaded.expectedExitStatus, err = strconv.Atoi(string(match[1]))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return loaded
 }
@@ -88,13 +90,6 @@ func loadScript(t *testing.T, path string) script {
 func getAbsolutePath(t *testing.T, path string) string {
 	t.Helper()
 	absolutePath, err := filepath.Abs(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return absolutePath
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

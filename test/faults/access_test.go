@@ -11,6 +11,7 @@ import (
 
 	"reprise/testbed/driver"
 	"reprise/testbed/faultcheck"
+	"reprise/testbed/require"
 	"reprise/testbed/slots"
 )
 
@@ -24,20 +25,20 @@ func recordSecret(t *testing.T) (*faultcheck.Fleet, string) {
 	t.Helper()
 	slots.Acquire(t)
 	fleet, err := faultcheck.StartFleet(t.Context(), faultcheck.FleetOptions{Binary: binaryPath, Directory: t.TempDir(), AgentSettings: `admission_timeout = "1m"`})
-	t.Cleanup(func() { requireNoError(t, fleet.Close()) })
-	requireNoError(t, err)
+	t.Cleanup(func() { require.NoError(t, fleet.Close()) })
+	require.NoError(t, err)
 	_, err = fleet.GetHost().NewRecordCommand(run, "script", driver.Command{Arguments: []string{"echo", secret}}).RunSuccessfully(t.Context())
-	requireNoError(t, err)
-	requireNoError(t, fleet.WaitUntilSaved(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, fleet.WaitUntilSaved(t.Context()))
 	recording, err := fleet.Admin.Seal(t.Context(), run)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return fleet, recording.ID
 }
 
 func runReprise(t *testing.T, client driver.Client, arguments ...string) driver.Result {
 	t.Helper()
 	result, err := client.NewCommand(arguments...).Run(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return result
 }
 
@@ -61,7 +62,7 @@ func TestOnlyValidReadersRead(t *testing.T) {
 	fleet, recording := recordSecret(t)
 	otherAuthority := driver.Client{Binary: binaryPath, Home: t.TempDir()}
 	_, err := otherAuthority.NewCommand("cluster", "init", "a=127.0.0.1:1", "b=127.0.0.1:2", "c=127.0.0.1:3").RunSuccessfully(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	copyIdentity := func(source string, client driver.Client) error {
 		contents, err := os.ReadFile(source)
 		if err != nil {
@@ -84,12 +85,12 @@ func TestOnlyValidReadersRead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, err := fleet.IssueHome(t.Context(), "reader", name)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if result := runReprise(t, client, "logs", run); !strings.Contains(result.Stdout, secret) {
 				t.Fatalf("a valid reader got %+v, expected the script's output", result)
 			}
-			requireNoError(t, os.RemoveAll(filepath.Join(client.Home, "cache")))
-			requireNoError(t, invalidate(client))
+			require.NoError(t, os.RemoveAll(filepath.Join(client.Home, "cache")))
+			require.NoError(t, invalidate(client))
 			for _, arguments := range [][]string{
 				{"ls"}, {"dump", run}, {"dump", recording}, {"replay", run}, {"grep", secret}, {"export", recording, "-o", "-"},
 				{"export", run, "--store", "store1", "-o", "-"}, {"export", run, "--store", "store2", "-o", "-"},
@@ -100,7 +101,7 @@ func TestOnlyValidReadersRead(t *testing.T) {
 		})
 	}
 	_, err = fleet.Admin.NewCommand("verify", recording).RunSuccessfully(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestDamagedExportIsRefused(t *testing.T) {
@@ -120,12 +121,12 @@ func TestDamagedExportIsRefused(t *testing.T) {
 	client, path := driver.Client{Binary: binaryPath, Home: t.TempDir()}, filepath.Join(t.TempDir(), "run.reprise")
 	for _, contents := range damaged {
 		if !bytes.Equal(contents, intact) {
-			requireNoError(t, os.WriteFile(path, contents, 0o600))
+			require.NoError(t, os.WriteFile(path, contents, 0o600))
 			requireRefusal(t, client, "import", path)
 			requireRefusal(t, client, "replay", path)
 		}
 	}
-	requireNoError(t, os.WriteFile(path, intact, 0o600))
+	require.NoError(t, os.WriteFile(path, intact, 0o600))
 	for _, arguments := range [][]string{{"import", path}, {"replay", recording}} {
 		if result := runReprise(t, client, arguments...); result.ExitStatus != 0 {
 			t.Errorf("%v of the intact export: %+v", arguments, result)

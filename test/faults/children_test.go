@@ -6,6 +6,7 @@ import (
 
 	"reprise/testbed/driver"
 	"reprise/testbed/faultcheck"
+	"reprise/testbed/require"
 	"reprise/testbed/slots"
 )
 
@@ -15,14 +16,14 @@ func TestChildrenOfAFullRingAreOverflowGaps(t *testing.T) {
 	slots.Acquire(t)
 	fleet, err := faultcheck.StartFleet(t.Context(), faultcheck.FleetOptions{Binary: binaryPath, Directory: t.TempDir(),
 		AgentSettings: "admission_timeout = \"1m\"\nring_quota = \"1MiB\""})
-	t.Cleanup(func() { requireNoError(t, fleet.Close()) })
-	requireNoError(t, err)
+	t.Cleanup(func() { require.NoError(t, fleet.Close()) })
+	require.NoError(t, err)
 	recordAfterSignal(t, fleet, "forks", "for i in $(seq 100); do /bin/true; done", syscall.SIGSTOP, fleet.GetAgentPID())
-	requireNoError(t, syscall.Kill(fleet.GetAgentPID(), syscall.SIGCONT))
-	requireNoError(t, fleet.WaitUntilSaved(t.Context()))
+	require.NoError(t, syscall.Kill(fleet.GetAgentPID(), syscall.SIGCONT))
+	require.NoError(t, fleet.WaitUntilSaved(t.Context()))
 
 	rows, err := driver.Query[driver.DumpRow](t.Context(), fleet.Admin, "dump", "forks")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	gapCounts := map[string]int{}
 	for _, row := range rows {
 		if row.Gap != "" {

@@ -20,6 +20,7 @@ import (
 
 	"reprise/testbed/driver"
 	"reprise/testbed/faultcheck"
+	"reprise/testbed/require"
 )
 
 // maxResidentSize is the cap on the peak memory of a node or a command. The damaged inputs claim 1 GiB or more.
@@ -42,7 +43,7 @@ func generateBytes(size int) []byte {
 func requireWithinMemoryCap(t *testing.T, name string, kibibytes string) {
 	t.Helper()
 	size, err := strconv.Atoi(strings.TrimSpace(kibibytes))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if t.Logf("peak memory of %s: %d MiB", name, size>>10); size<<10 > maxResidentSize {
 		t.Errorf("%s used %d bytes, expected at most %d", name, size<<10, maxResidentSize)
 	}
@@ -52,9 +53,9 @@ func requireWithinMemoryCap(t *testing.T, name string, kibibytes string) {
 func requireUnharmedFleet(t *testing.T, fleet *faultcheck.Fleet, recording string) {
 	t.Helper()
 	_, err := fleet.GetHost().NewRecordCommand("later", "script", driver.Command{Arguments: []string{"echo", secret}}).RunSuccessfully(t.Context())
-	requireNoError(t, err)
-	requireNoError(t, fleet.WaitUntilSaved(t.Context()))
-	requireNoError(t, os.RemoveAll(filepath.Join(fleet.Admin.Home, "cache")))
+	require.NoError(t, err)
+	require.NoError(t, fleet.WaitUntilSaved(t.Context()))
+	require.NoError(t, os.RemoveAll(filepath.Join(fleet.Admin.Home, "cache")))
 	for _, name := range []string{recording, "later"} {
 		if result := runReprise(t, fleet.Admin, "replay", name); result.ExitStatus != 0 || result.Stdout != secret+"\n" {
 			t.Errorf("replay %s: %+v, expected the script's output", name, result)
@@ -62,7 +63,7 @@ func requireUnharmedFleet(t *testing.T, fleet *faultcheck.Fleet, recording strin
 	}
 	for index, pid := range append(fleet.ListStorePIDs(), fleet.GetAgentPID()) {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, rest, _ := strings.Cut(string(status), "VmHWM:")
 		kibibytes, _, _ := strings.Cut(rest, "kB")
 		requireWithinMemoryCap(t, fmt.Sprint("node ", index), kibibytes)
@@ -81,7 +82,7 @@ sys.exit(status)`
 		command, path := client.NewCommand(name, run, "--json"), filepath.Join(t.TempDir(), "peak")
 		command.Arguments = append([]string{"/usr/bin/python3", "-c", measure, path}, command.Arguments...)
 		result, err := command.Run(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		isError := result.ExitStatus == driver.ExitFailure && result.Stderr != ""
 		isGap := name == "dump" && result.ExitStatus == 0 && strings.Contains(result.Stdout, `"data_loss"`) || result.ExitStatus == driver.ExitGap
 		if !isError && !isGap || strings.Contains(result.Stderr, "goroutine ") {
@@ -89,7 +90,7 @@ sys.exit(status)`
 		}
 		t.Logf("%s %s: exit status %d: %.300s", name, run, result.ExitStatus, strings.TrimSpace(result.Stderr))
 		kibibytes, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireWithinMemoryCap(t, name, string(kibibytes))
 	}
 }
@@ -101,7 +102,7 @@ const countingScript = `i=0; while [ $i -lt 2000 ]; do echo $((i += 1)); done`
 func recordAfterSignal(t *testing.T, fleet *faultcheck.Fleet, run, script string, signal syscall.Signal, pids ...int) {
 	t.Helper()
 	fifoPath := filepath.Join(t.TempDir(), "fifo")
-	requireNoError(t, syscall.Mkfifo(fifoPath, 0o600))
+	require.NoError(t, syscall.Mkfifo(fifoPath, 0o600))
 	script = `read -r line <"$0"; ` + script
 	results := make(chan error, 1)
 	go func() {
@@ -117,10 +118,10 @@ func recordAfterSignal(t *testing.T, fleet *faultcheck.Fleet, run, script string
 	}
 	// On a busy machine, threads keep running for milliseconds after kill(2) returns.
 	for _, pid := range pids {
-		requireNoError(t, syscall.Kill(pid, signal))
-		requireNoError(t, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil))
+		require.NoError(t, syscall.Kill(pid, signal))
+		require.NoError(t, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil))
 	}
-	requireNoError(t, errors.Join(fifo.Close(), <-results))
+	require.NoError(t, errors.Join(fifo.Close(), <-results))
 }
 
 // overwriteChunks writes contents at offset in the ring's first 64 chunks, which hold the whole script.
@@ -146,15 +147,15 @@ func TestDamagedRingIsReported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			recordAfterSignal(t, fleet, name, countingScript, syscall.SIGSTOP, fleet.GetAgentPID())
 			paths, err := filepath.Glob(filepath.Join(fleet.GetRingDirectory(), "*.ring"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, path := range paths {
 				file, err := os.OpenFile(path, os.O_WRONLY, 0)
-				requireNoError(t, err)
-				requireNoError(t, damage(file))
-				requireNoError(t, file.Close())
+				require.NoError(t, err)
+				require.NoError(t, damage(file))
+				require.NoError(t, file.Close())
 			}
-			requireNoError(t, syscall.Kill(fleet.GetAgentPID(), syscall.SIGCONT))
-			requireNoError(t, fleet.WaitUntilSaved(t.Context()))
+			require.NoError(t, syscall.Kill(fleet.GetAgentPID(), syscall.SIGCONT))
+			require.NoError(t, fleet.WaitUntilSaved(t.Context()))
 			requireReportedDamage(t, fleet.Admin, name)
 		})
 	}
@@ -205,17 +206,17 @@ func TestDamagedSegmentIsReported(t *testing.T) {
 			t.Parallel()
 			fleet, recording := recordSecret(t)
 			recordAfterSignal(t, fleet, name, countingScript, syscall.SIGKILL, fleet.ListStorePIDs()...)
-			requireNoError(t, fleet.WaitUntilSpooled(t.Context()))
-			requireNoError(t, fleet.RestartNodesAfter(t.Context(), func() {
+			require.NoError(t, fleet.WaitUntilSpooled(t.Context()))
+			require.NoError(t, fleet.RestartNodesAfter(t.Context(), func() {
 				paths, err := filepath.Glob(filepath.Join(fleet.GetHost().Home, "data", "*", "*.segments"))
-				requireNoError(t, err)
+				require.NoError(t, err)
 				for _, path := range paths {
 					contents, err := os.ReadFile(path)
-					requireNoError(t, err)
-					requireNoError(t, os.WriteFile(path, rewriteSegments(contents, damage), 0o600))
+					require.NoError(t, err)
+					require.NoError(t, os.WriteFile(path, rewriteSegments(contents, damage), 0o600))
 				}
 			}))
-			requireNoError(t, fleet.WaitUntilSaved(t.Context()))
+			require.NoError(t, fleet.WaitUntilSaved(t.Context()))
 			requireReportedDamage(t, fleet.Admin, name)
 			requireUnharmedFleet(t, fleet, recording)
 		})

@@ -32,10 +32,3 @@ func findBinary() (err error) {
 	binaryPath, err = filepath.Abs(path)
 	return err
 }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"reprise/testbed/faultcheck"
+	"reprise/testbed/require"
 )
 
 const (
@@ -30,16 +31,16 @@ const (
 func dialStore(t *testing.T, fleet *faultcheck.Fleet) net.Conn {
 	t.Helper()
 	contents, err := os.ReadFile(getIdentityPath(fleet.GetHost(), "agent"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	identity, err := tls.X509KeyPair(contents, contents)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	authorities := x509.NewCertPool()
 	authorities.AppendCertsFromPEM(contents)
 	connection, err := tls.Dial("tcp", fleet.GetStoreAddress(), &tls.Config{Certificates: []tls.Certificate{identity}, RootCAs: authorities,
 		ServerName: "store.reprise.invalid", NextProtos: []string{"reprise-store/1"}, MinVersion: tls.VersionTLS13})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	requireNoError(t, connection.SetDeadline(time.Now().Add(responseTimeout)))
+	require.NoError(t, connection.SetDeadline(time.Now().Add(responseTimeout)))
 	return connection
 }
 
@@ -51,13 +52,13 @@ func encodeFrameHeader(size int) []byte {
 func requireStoreError(t *testing.T, connection net.Conn, request []byte) {
 	t.Helper()
 	_, err := connection.Write(slices.Concat(encodeFrameHeader(len(request)), request))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	header := encodeFrameHeader(0)
 	_, err = io.ReadFull(connection, header)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	response := make([]byte, binary.LittleEndian.Uint32(header))
 	_, err = io.ReadFull(connection, response)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	messageSize, prefixSize := binary.Uvarint(response[1:])
 	if response[0] == 0 || messageSize == 0 {
 		t.Errorf("request %.40x got the response %.80q, expected an error", request, response)
@@ -80,7 +81,7 @@ func TestDamagedStoreRequestIsRefused(t *testing.T) {
 		requireStoreError(t, connection, request)
 	}
 	_, err := connection.Write(encodeFrameHeader(1<<32 - 1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := connection.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a read after a frame of 4 GiB returned %v, expected a closed connection", err)
 	}
@@ -93,7 +94,7 @@ func TestDamagedStoreRequestIsRefused(t *testing.T) {
 	var writers sync.WaitGroup
 	unfinished := slices.Concat(encodeFrameHeader(maxMessageSize), largest[1:])
 	for _, connection := range connections {
-		requireNoError(t, connection.SetDeadline(time.Now().Add(5*time.Second)))
+		require.NoError(t, connection.SetDeadline(time.Now().Add(5*time.Second)))
 		writers.Go(func() { _, _ = connection.Write(unfinished) })
 	}
 	writers.Wait()
@@ -114,8 +115,8 @@ func TestDamagedAgentRequestIsRefused(t *testing.T) {
 		io.MultiReader(strings.NewReader(`{"version": 1, "flush_run": "`), io.LimitReader(letterReader{}, 4<<30)),
 	} {
 		connection, err := net.Dial("unix", filepath.Join(fleet.GetHost().Home, "run", "agent.sock"))
-		requireNoError(t, err)
-		requireNoError(t, connection.SetDeadline(time.Now().Add(responseTimeout)))
+		require.NoError(t, err)
+		require.NoError(t, connection.SetDeadline(time.Now().Add(responseTimeout)))
 		_, _ = io.Copy(connection, request) // the agent may respond and close before the end
 		_ = connection.(*net.UnixConn).CloseWrite()
 		var response struct{ Error string }
@@ -123,7 +124,7 @@ func TestDamagedAgentRequestIsRefused(t *testing.T) {
 			t.Errorf("the response is %+v with error %v, expected an error message", response, err)
 		}
 		t.Logf("%.200s", response.Error)
-		requireNoError(t, connection.Close())
+		require.NoError(t, connection.Close())
 	}
 	requireUnharmedFleet(t, fleet, recording)
 }

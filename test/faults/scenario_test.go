@@ -15,6 +15,7 @@ import (
 
 	"reprise/testbed/driver"
 	"reprise/testbed/faultcheck"
+	"reprise/testbed/require"
 	"reprise/testbed/slots"
 )
 
@@ -39,17 +40,17 @@ func runScenario(t *testing.T, checkPath, binary, scenario string, faultCount in
 	defer func() { <-scenarioSlots }()
 	slots.Acquire(t)
 	directory, err := os.MkdirTemp("", "") // t.TempDir is too long for the agent's socket
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if !t.Failed() { // the check prints the directory of its evidence
-			requireNoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
 	arguments := strings.Fields("-seed 1 -scripts 2 -pause 5ms -filler 40 -launch-interval 300ms -fault-duration 600ms -admission-timeout 1m -timing=false")
 	result, err := driver.Command{Environment: []string{"TMPDIR=" + directory},
 		Arguments: slices.Concat([]string{checkPath, "local", "-reprise", binary, "-faults", strconv.Itoa(faultCount)}, arguments, []string{scenario}),
 	}.Run(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Log(result.Stdout, result.Stderr)
 	return result
 }
@@ -104,7 +105,7 @@ func TestCheckDetectsMutants(t *testing.T) {
 			syscall.ForkLock.RLock()
 			err := os.WriteFile(path, []byte(script), 0o700)
 			syscall.ForkLock.RUnlock()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			result := runScenario(t, checkPath, path, "lost-host", 1)
 			if result.ExitStatus == 0 || !regexp.MustCompile(fmt.Sprint(mutant.expected, " +FAILED")).MatchString(result.Stdout) {
 				t.Errorf("the check found no violation of %s", mutant.expected)

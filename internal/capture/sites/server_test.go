@@ -13,19 +13,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
+	"reprise/testbed/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func startServer(t *testing.T, directory string) *Server {
 	t.Helper()
 	server, err := StartServer(directory, filepath.Join(directory, "scan"), nil, slog.Default())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = server.Close() }) // the test may have closed it
 	return server
 }
@@ -33,8 +27,8 @@ func startServer(t *testing.T, directory string) *Server {
 func createDirectory(t *testing.T) string {
 	t.Helper()
 	directory, err := os.MkdirTemp("/dev/shm", "sites")
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	return directory
 }
 
@@ -42,15 +36,15 @@ func createDirectory(t *testing.T) string {
 func requestScan(t *testing.T, server *Server, path string, flags int) FileVersion {
 	t.Helper()
 	file, err := os.OpenFile(path, flags, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	connection, err := net.DialUnix("unixpacket", nil, &net.UnixAddr{Name: server.SocketPath})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	_, _, err = connection.WriteMsgUnix([]byte{0}, unix.UnixRights(int(file.Fd())), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = io.ReadAll(connection)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	version, _ := readVersion(file) // the zero value is in no table
 	return version
 }
@@ -59,13 +53,13 @@ func requestScan(t *testing.T, server *Server, path string, flags int) FileVersi
 func readSiteCounts(t *testing.T, server *Server) map[FileVersion]uint64 {
 	t.Helper()
 	content, err := os.ReadFile(server.TablePath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var header TableHeader
-	requireNoError(t, binary.Read(bytes.NewReader(content), binary.LittleEndian, &header))
+	require.NoError(t, binary.Read(bytes.NewReader(content), binary.LittleEndian, &header))
 	counts := map[FileVersion]uint64{}
 	for rest := content[headerSize:header.Size]; len(rest) > 0; {
 		var entry TableEntry
-		requireNoError(t, binary.Read(bytes.NewReader(rest), binary.LittleEndian, &entry))
+		require.NoError(t, binary.Read(bytes.NewReader(rest), binary.LittleEndian, &entry))
 		if _, isDuplicate := counts[entry.Version]; isDuplicate {
 			t.Fatalf("%+v has two entries", entry.Version)
 		}
@@ -78,7 +72,7 @@ func TestServerAddsEachVersionOnce(t *testing.T) {
 	t.Parallel()
 	directory := createDirectory(t)
 	server, path := startServer(t, directory), filepath.Join(directory, "library")
-	requireNoError(t, os.WriteFile(path, assemble(t, "rdtsc", "cpuid"), 0o600))
+	require.NoError(t, os.WriteFile(path, assemble(t, "rdtsc", "cpuid"), 0o600))
 	requestScan(t, server, path, unix.O_PATH)
 	requestScan(t, server, path, os.O_WRONLY)
 	requestScan(t, server, directory, os.O_RDONLY)
@@ -87,10 +81,10 @@ func TestServerAddsEachVersionOnce(t *testing.T) {
 	}
 	first := requestScan(t, server, path, os.O_RDONLY)
 
-	requireNoError(t, server.Close())
+	require.NoError(t, server.Close())
 	server = startServer(t, directory)
 	requestScan(t, server, path, os.O_RDONLY)
-	requireNoError(t, os.WriteFile(path, []byte("no program"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("no program"), 0o600))
 	second := requestScan(t, server, path, os.O_RDONLY)
 	if counts := readSiteCounts(t, server); len(counts) != 2 || counts[first] != 2 || counts[second] != Unscanned {
 		t.Errorf("the entries are %v, expected 2 sites and then an unscanned file", counts)
@@ -102,10 +96,10 @@ func TestServerIgnoresTableWithoutPerlSteps(t *testing.T) {
 	t.Parallel()
 	directory := createDirectory(t)
 	server := startServer(t, directory)
-	requireNoError(t, server.table.addEntry(FileVersion{Inode: 1}, nil, true))
-	requireNoError(t, server.Close())
+	require.NoError(t, server.table.addEntry(FileVersion{Inode: 1}, nil, true))
+	require.NoError(t, server.Close())
 	digestSuffix := server.TablePath[len(server.TablePath)-8:]
-	requireNoError(t, os.Rename(server.TablePath, filepath.Join(filepath.Dir(server.TablePath), "sites-7-"+digestSuffix)))
+	require.NoError(t, os.Rename(server.TablePath, filepath.Join(filepath.Dir(server.TablePath), "sites-7-"+digestSuffix)))
 	if counts := readSiteCounts(t, startServer(t, directory)); len(counts) > 0 {
 		t.Errorf("the entries are %v, expected none from the table of version 7", counts)
 	}
@@ -115,7 +109,7 @@ func TestFullTableIsReplaced(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, createDirectory(t))
 	for inode := range uint64(2 * TableSize / (maxSiteCount * event.SiteSize)) {
-		requireNoError(t, server.table.addEntry(FileVersion{Inode: inode}, make([]event.Site, maxSiteCount), true))
+		require.NoError(t, server.table.addEntry(FileVersion{Inode: inode}, make([]event.Site, maxSiteCount), true))
 		if counts := readSiteCounts(t, server); counts[FileVersion{Inode: inode}] != maxSiteCount {
 			t.Fatalf("the entries are %v, expected one of inode %d", counts, inode)
 		}

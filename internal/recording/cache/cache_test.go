@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise/internal/model/event"
+	"reprise/testbed/require"
 )
 
 func TestCacheReturnsOnlyBytesThatHaveTheirHash(t *testing.T) {
@@ -19,7 +20,7 @@ func TestCacheReturnsOnlyBytesThatHaveTheirHash(t *testing.T) {
 	requireRead := func(expectedFetchCount int) {
 		t.Helper()
 		actual, err := blobs.ReadBlob(hash, func() ([]byte, error) { fetchCount++; return content, nil })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "content", actual, content)
 		requireEqual(t, "fetch count", fetchCount, expectedFetchCount)
 	}
@@ -36,16 +37,16 @@ func TestCacheReturnsOnlyBytesThatHaveTheirHash(t *testing.T) {
 func TestEvictionRemovesTheOldestEntriesThatAreNotOpen(t *testing.T) {
 	entries := &Cache{directory: t.TempDir(), sizeLimit: 250_000}
 	openDirectory, err := entries.LockRecording(event.Hash{1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer openDirectory.Close()
 	paths := []string{
 		filepath.Join(openDirectory.Name(), "pack"), filepath.Join(entries.GetRecordingDirectory(event.Hash{2}), "pack"),
 		entries.GetBlobPath(event.Hash{3}), entries.GetBlobPath(event.Hash{4}),
 	}
 	for index, path := range paths {
-		requireNoError(t, entries.writeFile(path, bytes.Repeat([]byte{1}, 100_000)))
+		require.NoError(t, entries.writeFile(path, bytes.Repeat([]byte{1}, 100_000)))
 		lastUsed := time.Unix(int64(1+index), 0)
-		requireNoError(t, errors.Join(os.Chtimes(path, lastUsed, lastUsed), os.Chtimes(filepath.Dir(path), lastUsed, lastUsed)))
+		require.NoError(t, errors.Join(os.Chtimes(path, lastUsed, lastUsed), os.Chtimes(filepath.Dir(path), lastUsed, lastUsed)))
 	}
 	entries.EvictIfDue()
 	var exists []bool
@@ -62,44 +63,37 @@ func TestValueIsComputedAgainAfterAnyFlippedBit(t *testing.T) {
 	requireLoad := func(expectedComputeCount int) {
 		t.Helper()
 		actual, err := LoadValue(path, func() ([]string, error) { computeCount++; return expected, nil })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "value", actual, expected)
 		requireEqual(t, "compute count", computeCount, expectedComputeCount)
 	}
 	requireLoad(1)
 	requireLoad(1)
 	status, err := os.Stat(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for bitIndex := range 8 * int(status.Size()) {
 		flipBit(t, path, bitIndex)
 		requireLoad(2 + bitIndex)
 	}
-	requireNoError(t, os.Truncate(path, 3))
+	require.NoError(t, os.Truncate(path, 3))
 	requireLoad(computeCount + 1)
 }
 
 func TestValueOfAnotherFileIsAMiss(t *testing.T) {
 	first, second := filepath.Join(t.TempDir(), "output-1"), filepath.Join(t.TempDir(), "output-2")
 	_, err := LoadValue(first, func() (int, error) { return 1, nil })
-	requireNoError(t, errors.Join(err, os.Rename(first, second)))
+	require.NoError(t, errors.Join(err, os.Rename(first, second)))
 	actual, err := LoadValue(second, func() (int, error) { return 2, nil })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "value", actual, 2)
 }
 
 func flipBit(t *testing.T, path string, bitIndex int) {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content[bitIndex/8] ^= 1 << (bitIndex % 8)
-	requireNoError(t, os.WriteFile(path, content, privateFileMode))
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, content, privateFileMode))
 }
 
 func requireEqual[T any](t *testing.T, name string, actual, expected T) {

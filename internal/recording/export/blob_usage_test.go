@@ -14,6 +14,7 @@ import (
 	"reprise/internal/recording/export"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
+	"reprise/testbed/require"
 )
 
 // Release 0.3.0 saved whole blocks, and after a restart of the agent the checkpoint of a process without a gap.
@@ -26,35 +27,35 @@ func TestUnreadBytesAndStrayCheckpointsAreOmittedOrNamed(t *testing.T) {
 		AddInput(unix.SYS_GETRANDOM, 17, eventtest.NewBuffers(event.RolePayload|event.RoleReference, []byte(reference))).ExitProcess(0)
 	daemon := log.AddScript("daemon", "10.0.0.1").
 		AddInput(event.CallCheckpoint, 0, eventtest.NewBuffers(event.RoleFileContent|event.RoleReference, memoryHash[:])).ExitProcess(0)
-	requireNoError(t, f.Client.SaveBlobs(t.Context(), "run", "host/blocks", []quorum.Blob{
+	require.NoError(t, f.Client.SaveBlobs(t.Context(), "run", "host/blocks", []quorum.Blob{
 		{Hash: blockHash, Open: quorum.NewBytesContent(block)}, {Hash: memoryHash, Open: quorum.NewBytesContent(memory)}}))
 	f.SaveStream("run", recordingtest.NewStream("host", reader, daemon))
 
 	var found export.Unsearched
 	options := export.Options{ReportUnsearched: func(unsearched export.Unsearched, err error) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		found = unsearched
 	}}
 	path := filepath.Join(t.TempDir(), "export")
 	_, err := export.WriteFile(t.Context(), f.newCatalog(), "run", options, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "the report for the whole run", found,
 		export.Unsearched{CheckpointedProcesses: []string{"daemon"}, ProcessesWithUnreadBytes: []string{"reader"}})
 
 	options.Patterns = []string{"reader"}
 	_, err = export.WriteFile(t.Context(), f.newCatalog(), "run", options, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "the report for the subset", found, export.Unsearched{})
 	exported, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "whether the subset has unread bytes", bytes.Contains(exported, []byte("unread")), false)
 	opened, err := newLocalCatalog(t).OpenRecording(t.Context(), path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer opened.Close()
 	trimmed := reference.ReplaceBlobs(func(event.Hash) event.Hash { return sha256.Sum256(append(make([]byte, 8), "interface is up"...)) })
 	reader.Events[len(reader.Events)-3].Buffers = eventtest.NewBuffers(event.RolePayload|event.RoleReference, []byte(trimmed))
 	requireEvents(t, opened, reader.Events)
 	payload, err := (&event.Resolver{Log: opened}).ReadReference(t.Context(), trimmed)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "the payload", string(payload), "<interface is up>")
 }

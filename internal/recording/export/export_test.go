@@ -21,14 +21,8 @@ import (
 	"reprise/internal/recording/export"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/store/storetest"
+	"reprise/testbed/require"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireError(t testing.TB, err error, expectedText string) {
 	t.Helper()
@@ -68,9 +62,9 @@ func TestEveryStoreExportsTheSameBytesOnItsOwn(t *testing.T) {
 	f.SaveRun("run", 1)
 	var expected bytes.Buffer
 	_, err := export.Write(t.Context(), f.newCatalog(), "run", export.Options{}, &expected)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, reports, err := f.newCatalog().VerifyRecording(t.Context(), "run")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "whether each copy is intact", []bool{reports[0].Err == nil, reports[1].Err == nil, reports[2].Err == nil}, []bool{true, true, false})
 
 	directory, storeNames := t.TempDir(), f.Client.GetStoreNames()
@@ -86,7 +80,7 @@ func TestEveryStoreExportsTheSameBytesOnItsOwn(t *testing.T) {
 		f.StopStore((index + 2) % 3)
 		var actual bytes.Buffer
 		_, err := export.Write(t.Context(), f.newCatalog(), "run", export.Options{StoreName: storeName}, &actual)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "export from "+storeName, actual.Bytes(), expected.Bytes())
 		f.StartStore((index + 1) % 3)
 		f.StartStore((index + 2) % 3)
@@ -102,14 +96,14 @@ func exportTestRun(t testing.TB) (script *eventtest.Process, content []byte) {
 	f.SaveStream("test", recordingtest.NewStream("b", other, other.ForkChild()))
 	var output bytes.Buffer
 	result, err := export.Write(t.Context(), f.newCatalog(), "test", export.Options{}, &output)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "size", result.FileSize, int64(output.Len()))
 	return script, output.Bytes()
 }
 
 func writeTestFile(t testing.TB, content []byte) string {
 	path := filepath.Join(t.TempDir(), "export")
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	return path
 }
 
@@ -117,10 +111,10 @@ func writeTestFile(t testing.TB, content []byte) string {
 func requireEvents(t *testing.T, opened *recording.Recording, expected []event.Event) {
 	t.Helper()
 	reader, err := opened.OpenEvents(t.Context(), 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer reader.Close()
 	events, err := reader.ReadBatch()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "events", events, expected)
 	_, err = reader.ReadBatch()
 	requireEqual(t, "error after the events", err, io.EOF)
@@ -132,38 +126,38 @@ func TestImportNeedsNoStores(t *testing.T) {
 	requireScript := func(name string) {
 		t.Helper()
 		opened, err := catalog.OpenRecording(t.Context(), name)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer opened.Close()
 		requireEvents(t, opened, script.Events)
 		code, err := opened.ReadBlob(t.Context(), sha256.Sum256([]byte(recordingtest.Code)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "code", string(code), recordingtest.Code)
 	}
 	requireScript(path)
 	summary, err := export.Import(t.Context(), catalog, path)
-	requireNoError(t, errors.Join(err, os.Remove(path), os.RemoveAll(catalog.GetOptions().CacheDirectory)))
+	require.NoError(t, errors.Join(err, os.Remove(path), os.RemoveAll(catalog.GetOptions().CacheDirectory)))
 	requireScript("test")
 	requireScript(recording.FormatID(summary.Recording))
 
 	var exported bytes.Buffer
 	_, err = export.Write(t.Context(), catalog, "test", export.Options{}, &exported)
-	requireNoError(t, errors.Join(err, catalog.PinRun(t.Context(), "test"), catalog.MarkFailed(t.Context(), "test")))
+	require.NoError(t, errors.Join(err, catalog.PinRun(t.Context(), "test"), catalog.MarkFailed(t.Context(), "test")))
 	requireEqual(t, "export of the import", exported.Bytes(), content)
 	statuses, err := catalog.ListRuns(t.Context(), recording.Filter{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "listing", statuses, []recording.RunStatus{{Name: "test", Summary: summary, IsSealed: true, IsMarked: true, IsPinned: true, IsImported: true}})
 
 	if err := catalog.RemoveRun(t.Context(), "test", false); err == nil {
 		t.Fatal("a pinned import was removed without force")
 	}
-	requireNoError(t, catalog.RemoveRun(t.Context(), "test", true))
+	require.NoError(t, catalog.RemoveRun(t.Context(), "test", true))
 	files, _ := os.ReadDir(catalog.GetOptions().ImportDirectory)
 	requireEqual(t, "file count after removal", len(files), 0)
 }
 
 // rewriteFile saves content at path, checks it as an export file, and returns its export.
 func rewriteFile(t testing.TB, catalog *recording.Catalog, path string, content []byte) ([]byte, error) {
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	opened, err := catalog.OpenFileContent(t.Context(), path)
 	if err != nil {
 		return nil, err
@@ -171,7 +165,7 @@ func rewriteFile(t testing.TB, catalog *recording.Catalog, path string, content 
 	defer opened.Close()
 	var output bytes.Buffer
 	_, err = archive.Write(t.Context(), &output, opened.ListContents(), opened)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return output.Bytes(), nil
 }
 
@@ -182,7 +176,7 @@ func TestEveryChangeToAnExportFileIsDetected(t *testing.T) {
 		_, err := rewriteFile(t, catalog, path, content)
 		return err
 	}
-	requireNoError(t, checkArchive(content))
+	require.NoError(t, checkArchive(content))
 	requireError(t, checkArchive(append(slices.Clone(content), 0)), "1 bytes follow its end")
 	for offset := range content {
 		content[offset] ^= 1 << (offset % 8)
@@ -196,7 +190,7 @@ func TestEveryChangeToAnExportFileIsDetected(t *testing.T) {
 func TestImportRefusesInconsistentManifests(t *testing.T) {
 	_, content := exportTestRun(t)
 	original, err := newLocalCatalog(t).OpenFileContent(t.Context(), writeTestFile(t, content))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer original.Close()
 	for expectedText, change := range map[string]func(*recording.Manifest){
 		"this program reads version": func(m *recording.Manifest) { m.Version += 2 },
@@ -213,13 +207,13 @@ func TestImportRefusesInconsistentManifests(t *testing.T) {
 	} {
 		var manifest recording.Manifest
 		contents := original.ListContents()
-		requireNoError(t, json.Unmarshal(contents.Manifest, &manifest))
+		require.NoError(t, json.Unmarshal(contents.Manifest, &manifest))
 		change(&manifest)
 		contents.Manifest, err = json.Marshal(manifest)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var forged bytes.Buffer
 		_, err = archive.Write(t.Context(), &forged, contents, original)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		catalog := newLocalCatalog(t)
 		_, err = export.Import(t.Context(), catalog, writeTestFile(t, forged.Bytes()))
 		requireError(t, err, expectedText)
@@ -246,12 +240,12 @@ func TestExportToAFileEqualsExportToAStream(t *testing.T) {
 	}
 	var expected bytes.Buffer
 	_, err := export.Write(t.Context(), f.newCatalog(), "run", export.Options{}, &expected)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "export")
 	_, err = export.WriteFile(t.Context(), f.newCatalog(), "run", export.Options{}, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !bytes.Equal(actual, expected.Bytes()) {
 		t.Errorf("the file of %d bytes differs from the stream of %d", len(actual), expected.Len())
 	}
@@ -261,17 +255,17 @@ func TestExportKeepsASymbolicLink(t *testing.T) {
 	f, directory := startFixture(t), t.TempDir()
 	f.SaveStream("run", recordingtest.NewStream("host", recordingtest.NewScript(eventtest.NewLog(), "script", 0, 0)))
 	link, target := filepath.Join(directory, "link"), filepath.Join(directory, "target")
-	requireNoError(t, os.Symlink("target", link))
+	require.NoError(t, os.Symlink("target", link))
 	if _, err := export.WriteFile(t.Context(), f.newCatalog(), "run", export.Options{}, link); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the error for a dangling link is %v", err)
 	}
-	requireNoError(t, os.WriteFile(target, nil, 0o644))
+	require.NoError(t, os.WriteFile(target, nil, 0o644))
 	result, err := export.WriteFile(t.Context(), f.newCatalog(), "run", export.Options{}, link)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = os.Readlink(link)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	status, err := os.Stat(target)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if status.Size() != result.FileSize || status.Mode() != 0o600 {
 		t.Errorf("the target has %d bytes and mode %v, expected %d private bytes", status.Size(), status.Mode(), result.FileSize)
 	}
@@ -283,9 +277,9 @@ func TestSubsetOfAChainedStreamHasOnlyItsScript(t *testing.T) {
 	f.SaveStream("run", recordingtest.NewStream("host", omitted, kept))
 	path := filepath.Join(t.TempDir(), "export")
 	_, err := export.WriteFile(t.Context(), f.newCatalog(), "run", export.Options{Patterns: []string{"kept"}}, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	opened, err := newLocalCatalog(t).OpenRecording(t.Context(), path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer opened.Close()
 	requireEqual(t, "process count", len(opened.ListProcesses()), 1)
 	requireEvents(t, opened, kept.Events)

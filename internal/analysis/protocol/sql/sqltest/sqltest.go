@@ -16,6 +16,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/testbed/require"
 	"reprise/testbed/services"
 )
 
@@ -52,20 +53,13 @@ func StartServer(t *testing.T, protocolName string, mariadbOptions ...string) *S
 			}}
 	}
 	set, err := services.Start(t.Context())
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, set.Stop()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, set.Stop()) })
 	port, err := set.StartProgram(t.Context(), program)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	selected, err := decode.FindProtocol(protocolName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &Server{"127.0.0.1:" + port, selected}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // Exchange is one request and its reply.
@@ -96,7 +90,7 @@ type Client struct {
 func (s *Server) Connect(t *testing.T) *Client {
 	t.Helper()
 	socket, err := net.Dial("tcp", s.Address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	client := &Client{t: t, server: s, socket: socket}
 	client.decoder = decode.NewConnection(decode.Options{Protocol: s.Protocol}, func(request *protocol.Request) {
@@ -115,7 +109,7 @@ func (s *Server) Connect(t *testing.T) *Client {
 		}
 	})
 	startup, err := (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "fleet"}}).Encode(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if s.Protocol.Name == MySQL {
 		const capabilities, sequenceNumber, utf8 = 0x3_8209, 1, 45 // a database, protocol 4.1, and several statements and results
 		response := slices.Concat(binary.LittleEndian.AppendUint32(nil, capabilities), []byte{0, 0, 0, 1, utf8}, make([]byte, 23), []byte("fleet\x00\x00fleet\x00"))
@@ -137,7 +131,7 @@ func (c *Client) Close() {
 // AwaitClose discards what the server sends until it closes the connection.
 func (c *Client) AwaitClose() {
 	c.t.Helper()
-	requireNoError(c.t, c.socket.SetReadDeadline(time.Now().Add(time.Minute)))
+	require.NoError(c.t, c.socket.SetReadDeadline(time.Now().Add(time.Minute)))
 	if _, err := io.Copy(io.Discard, c.socket); os.IsTimeout(err) {
 		c.t.Fatal(err)
 	}
@@ -147,7 +141,7 @@ func (c *Client) AwaitClose() {
 func (c *Client) SendBytes(request []byte) {
 	c.t.Helper()
 	_, err := c.socket.Write(request)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.current = Exchange{Sent: request}
 	c.decoder.AddSent(request, protocol.Tag{})
 }
@@ -160,10 +154,10 @@ func (c *Client) SendStatement(text string) {
 // ReadReply completes the last request.
 func (c *Client) ReadReply() Exchange {
 	c.t.Helper()
-	requireNoError(c.t, c.socket.SetReadDeadline(time.Now().Add(time.Minute)))
+	require.NoError(c.t, c.socket.SetReadDeadline(time.Now().Add(time.Minute)))
 	for buffer := make([]byte, 4096); c.current.Summary == ""; {
 		size, err := c.socket.Read(buffer)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		c.decoder.AddReceived(buffer[:size], protocol.Tag{})
 	}
 	return c.current
