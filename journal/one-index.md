@@ -79,6 +79,14 @@ In a profile of 20 s the pack took 23% of the follower's CPU time, the secrets 2
 
 **The typical run on separate machines,** with build 6faff30b: the follower used one core and lagged by 1 to 3 s. Publishing the tail took 1 to 3.6 s, so the aim of 1 s is missed.
 A successor began 41 s after the kill of its store. A state had 110 MB and took 10 to 12 s, which is why a request now interrupts it.
+In 25 minutes it never started again, its lag reached 7.9 s once, and the slowest tail took 5.1 s.
+
+**A second mixed run** had 4.0 million accesses and 4,635 processes, and the follower's store was killed at its end. The followed index and a later build have the same 847,911 edges, by SHA-256.
+A command's own build from the published pack took 6.7 s at a round trip of 2 ms and 6.8 s at 40 ms.
+
+**`history --key '*trunks*'` on the typical run** took 13.9 s at minute 5 and 19.9 s at minute 20. The key index did select the sections. But the decoder of a running SSH script cannot be copied,
+so its last section may have any key, and it has no resume point. It was decoded from its start in each of about five rounds that widen the search. Now only a process with a new section is loaded again.
+That was not measured on the typical run, and the one pass that remains still grows with the run.
 
 ## Memory
 

@@ -39,10 +39,10 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 		}
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) (err error) {
 			warnOfMissingAccesses(arguments[0], run.Processes, run.selected)
-			if options.Processes = run.selected; *peer == "" {
-				run.announceScan()
-			} else if options.Peers, err = expandPeer(command.Context(), analyzer, *peer); err != nil {
-				return newUsageError("--peer %q: %w", *peer, err)
+			if options.Processes = run.selected; *peer != "" {
+				if options.Peers, err = expandPeer(command.Context(), analyzer, *peer); err != nil {
+					return newUsageError("--peer %q: %w", *peer, err)
+				}
 			}
 			analyzer, err = analyzer.IncludeKernelRequests()
 			if err != nil {

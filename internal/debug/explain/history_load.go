@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -116,27 +117,44 @@ func (l *historyLoader) loadLatest(
 	const growthFactor = 4
 	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
 	limit, periodCount := 2*min(l.options.Limit, math.MaxInt32), l.Index.CountPeriods()
-	isListed, hasSection := map[causal.Section]bool{}, map[int]bool{}
+	isListed := map[causal.Section]bool{}
 	for end, count := periodCount, 1; end > 0 && (limit == 0 || len(requests) < limit); {
 		first := max(periodCount-count, 0)
 		if limit == 0 {
 			first = 0
 		}
 		sections, err := l.findSections(ctx, first, end, isSelectedFootprint)
-		for _, section := range sections {
-			isListed[section], hasSection[section.Process] = true, true
-		}
-		if err == nil && len(sections) > 0 {
-			reader := New(l.SelectSections(func(section causal.Section) bool { return isListed[section] }))
-			requests, err = reader.LoadLatestRequests(ctx, slices.Sorted(maps.Keys(hasSection)), limit, isSelected)
-		}
 		if err != nil {
 			return nil, err
 		}
+		hasNewSection := map[int]bool{}
+		for _, section := range sections {
+			isListed[section], hasNewSection[section.Process] = true, true
+		}
+		// A process is loaded again with all its sections, since the exit status of a command may be in a later one.
+		reader := New(l.SelectSections(func(section causal.Section) bool { return isListed[section] }))
+		loaded, err := reader.LoadLatestRequests(ctx, slices.Sorted(maps.Keys(hasNewSection)), limit, isSelected)
+		if err != nil {
+			return nil, err
+		}
+		requests = append(slices.DeleteFunc(requests, func(known *graph.Request) bool { return hasNewSection[known.ID.Process] }), loaded...)
 		// At the rate so far, the limit needs that many periods.
 		end, count = first, max(min(growthFactor*count, 2*count*limit/max(len(requests), 1)), count+1)
 	}
-	return requests, nil
+	return selectLatest(requests, limit), nil
+}
+
+// selectLatest returns the limit requests that were sent last, or all if limit is 0, by process and access.
+func selectLatest(requests []*graph.Request, limit int) []*graph.Request {
+	if limit > 0 && len(requests) > limit {
+		slices.SortStableFunc(requests, func(first, second *graph.Request) int { return first.SendTime.Compare(second.SendTime) })
+		requests = requests[len(requests)-limit:]
+	}
+	slices.SortFunc(requests, func(first, second *graph.Request) int {
+		return cmp.Or(cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.Access, second.Access),
+			cmp.Compare(first.ID.Number, second.ID.Number))
+	})
+	return requests
 }
 
 // filePath is a path in the file system of one channel.

@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,18 +17,18 @@ import (
 	"reprise/internal/model/event/eventtest"
 )
 
-// openingLog notes which processes are read.
+// openingLog counts the readers of each process.
 type openingLog struct {
 	event.Log
-	isOpened sync.Map
+	openCounts [3]atomic.Int64
 }
 
 func (l *openingLog) OpenEvents(ctx context.Context, processIndex int) (event.Reader, error) {
-	l.isOpened.Store(processIndex, true)
+	l.openCounts[processIndex].Add(1)
 	return l.Log.OpenEvents(ctx, processIndex)
 }
 
-// newLongLog has one round in each second. The last script uses only a key of its own.
+// newLongLog has one round in each second. The last script uses only a server of its own.
 func newLongLog() *eventtest.Log {
 	const console, roundCount = 4, 24
 	log := eventtest.NewLog()
@@ -48,8 +48,11 @@ func newLongLog() *eventtest.Log {
 		switch round {
 		case 2:
 			a.WriteKey("rare", "first")
+			a.SendPayload(console, "set last 0\n").ReceivePayload(console, "Password: ")
 		case 9:
 			b.SendCommand("+OK\r\n", "SWAPDB", "0", "1")
+		case roundCount - 1:
+			other.WriteKey("last", "1")
 		case 15:
 			b.SendCommand("-OOM full\r\n", "MSET", "unrelated", "1", "rare", "second")
 		}
@@ -88,9 +91,10 @@ func TestHistoryOfPeriodsEqualsThatOfOnePeriod(t *testing.T) {
 			t.Errorf("the history of %+v shows the answer to a prompt: %+v", options, actual)
 		}
 	}
-	log.isOpened.Clear()
-	listEntries(divided, HistoryOptions{Key: "rare"})
-	if _, isOpened := log.isOpened.Load(2); isOpened {
-		t.Error("the history of a key has read a script that never used it")
+	for key, expectedCount := range map[string]int64{"rare": 0, "last": 1} {
+		log.openCounts[2].Store(0)
+		if listEntries(divided, HistoryOptions{Key: key, Limit: 10}); log.openCounts[2].Load() != expectedCount {
+			t.Errorf("the history of %s has read the last script %d times, expected %d", key, log.openCounts[2].Load(), expectedCount)
+		}
 	}
 }
