@@ -59,9 +59,9 @@ func (r *Reader) isPrefixOf(process *event.Process) bool {
 	remaining := r.gaps
 	for _, gap := range process.Gaps {
 		switch {
-		case gap.Kind == event.GapUnsupportedCall || gap.Kind == event.GapConcurrentThreads: // events imply them
 		case len(remaining) > 0 && gap == remaining[0]:
 			remaining = remaining[1:]
+		case gap.Kind == event.GapUnsupportedCall || gap.Kind == event.GapConcurrentThreads: // other events imply them, or they lie ahead
 		case gap.EventIndex < r.nextIndex || r.isFinished:
 			return false
 		}
