@@ -85,6 +85,9 @@ func TestScriptsAreSavedAndReplayedWhileAGroupIsDown(t *testing.T) {
 		strings.Contains(result.Stdout, "lost") {
 		t.Errorf("ls gives %+v, expected all runs and a warning", result)
 	}
+	if result := admin.RunCommand("grep", "output"); strings.Count(result.Stderr, "the recording is not saved") != 1 {
+		t.Errorf("grep gives %+v, expected one warning for all runs", result)
+	}
 	for _, command := range []string{"rm", "pin", "unpin", "mark", "seal", "verify"} {
 		arguments := map[bool][]string{true: {"mark", "--failed", "short0"}, false: {command, "short0"}}[command == "mark"]
 		if result := admin.RunCommand(arguments...); result.ExitStatus == 0 || !strings.Contains(result.Stderr, absence) {
