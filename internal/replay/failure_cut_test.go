@@ -1,6 +1,8 @@
 package replay_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,4 +64,15 @@ func TestCutPrecedesATimeoutThatManyCallsFollow(t *testing.T) {
 	}
 	script.ExitProcess(1)
 	requireCut(t, log, 38*time.Second)
+}
+
+func TestMissingFailureNamesTheGapThatMayHideIt(t *testing.T) {
+	for kind, isNamed := range map[event.GapKind]bool{event.GapUnverified: true, event.GapOverflow: true, event.GapStillRunning: false} {
+		log := eventtest.NewLog()
+		log.AddScript("job", "10.0.0.1").WritePayload(1, "x").AddGap(kind, event.UnknownCount)
+		_, err := replay.FindFailureCut(t.Context(), log, nil, []int{0}, replay.DefaultFailureMargin)
+		if !errors.Is(err, replay.ErrNoFailure) || strings.Contains(err.Error(), "hides the end of job") != isNamed {
+			t.Errorf("the gap %v gives the error %v, expected ErrNoFailure (with the gap: %t)", kind, err, isNamed)
+		}
+	}
 }

@@ -172,3 +172,32 @@ func TestReplayFromFailureIsRepeatedWithoutABadCheckpoint(t *testing.T) {
 		t.Errorf("the replay gives %+v, expected a second attempt that shows the failure once", result)
 	}
 }
+
+// With the argument "gap" the child halts at a sendfile. The parent then works, and fails after an idle second.
+const parentScript = `
+import os, sys, time
+null = os.open(os.devnull, os.O_WRONLY)
+if os.fork() == 0:
+    if sys.argv[1] == "gap": os.sendfile(1, os.open("/proc/version", os.O_RDONLY), 0, 1)
+    os._exit(0)
+os.wait()
+for _ in range(4000): os.write(null, b"x")
+for _ in range(10): time.sleep(0.1); os.write(null, b"x")
+sys.exit(1)
+`
+
+func TestCheckpointAfterTheGapOfAChildIsReported(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "[replay]\ncheckpoint_interval = \"0s\"")
+	for run, expected := range map[string]bool{"gap": true, "plain": false} {
+		cluster.RunCommand("record", "--required", "--run", run, "--", "/usr/bin/python3", "-I", "-S", "-c", parentScript, run)
+		for _, interval := range []string{"1500", "100"} { // the second continues from the checkpoint of the first
+			cluster.RunCommand("checkpoint", run, "--interval", interval)
+			output := cluster.RunCommand("replay", run, "--from", "failure-200ms", "--json").Stdout
+			script := testcluster.DecodeJSONLines[report.Summary](t, output)[0].Processes[0]
+			if script.CheckpointTime.IsZero() || script.SkipsGap != expected {
+				t.Errorf("run %s has the summary %s, expected a checkpoint and skips_gap %t", run, output, expected)
+			}
+		}
+	}
+}

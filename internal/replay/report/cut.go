@@ -56,7 +56,7 @@ func (s *Summary) writeCut(text *strings.Builder) {
 			scriptCounts[strings.Join(process.Verifiers, ", then by ")]++
 		}
 		if process.SkipsGap {
-			fmt.Fprintf(text, "reprise: %s starts after a gap, and nobody has compared its calls before that\n", display.Escape(process.Process))
+			fmt.Fprintf(text, "reprise: %s starts after a gap, so nobody has compared some of its earlier calls\n", display.Escape(process.Process))
 		}
 	}
 	for _, verifiers := range slices.Sorted(maps.Keys(scriptCounts)) {
