@@ -24,7 +24,19 @@ A cause that is older is not shown, and `--from failure-5m` moves the cut. The r
 
 ## Measurements
 
-@TABLE@
+Ten scripts with 0.68 million accesses and 652 processes, of a mixed run with 5.4 million (`--hosts 3 --duration 175 --speedup 6 --rate 25 --tail 25`), on 4 cores that also ran the stores, through 2 ms and 200 MB/s.
+
+| Command, with an empty cache | Wall time, s | Core-seconds | Received, MB |
+|---|---|---|---|
+| From the start; three executions | 7.1 (6.9–7.3) | 24 | 112 |
+| `--from failure`, with a checkpoint of each; three executions, alternating with those | 2.4 (2.2–2.7) | 5 | 99 |
+| `--from failure` 10 s after it, with checkpoints of three, while the run saturated the cores | 20.0, and then 6.9 | 16, 10 | 118, 98 |
+
+Of the 2.2 s, opening and restoring take 0.5, the part before the cut about 0.7, and the 11 s after it 0.9. That run is compressed six times, so those are a minute's accesses.
+With and without checkpoints the output was the same, and the trace had the same 63,236 lines. `checktrace -from` found no violation in either. File references, deltas, parallel restore and the plan of the tail were not timed alone here;
+a prototype gave 5.8 s without them, 4.8 with references, 5.3 with parallel restore, 3.4 with the tail, and 2.0 with all three. A Python script's first checkpoint has 5.4 MB, and each later one 0.1 MB.
+
+Twenty minutes into the typical run on separate machines, `--from failure` took 9.6 s and **missed** its 3 s: 4.3 s to open the run, 1.3 s for the index, and 3.5 s to replay, since the first budget had left nine of the ten without a checkpoint.
 
 ## Trailing replays
 

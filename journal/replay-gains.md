@@ -5,7 +5,22 @@ A profile of a compressed run showed where the rest goes: one pass over the whol
 
 ## Each change alone
 
-@TABLE@
+Ten scripts with 984 processes and 0.94 million accesses, of a mixed run with 6,311 processes and 7.1 million (`--hosts 3 --duration 130 --speedup 12 --rate 30`). The recording was imported and its index cached.
+Three executions each, alternating, on 4 cores of a busy machine. Every output equalled the original.
+
+| Build | Mode | Wall time, s | Core-seconds | Peak of the command, MB |
+|---|---|---|---|---|
+| 0.4.0 | Running ahead | 10.0 (9.8–10.6) | 36.9 | 613 |
+| With chain clocks | Running ahead | 9.1 (7.7–9.2) | 33.3 | 223 |
+| With chain clocks | Stopping at gates | 18.1 (17.7–18.4) | 44.5 | 208 |
+| Also with the index in periods | Running ahead, the default | 8.6 (8.6–9.1) | 31.1 | 235 |
+
+So chain clocks gain 1.1 times and two thirds of the memory here, and more in a larger run, whose order log is longer. The default gains 2.0 times. The scripts' own code is now 63% of the samples, and the plan 0.6%.
+Twenty minutes into the typical run on separate machines, ten scripts took 7.7 s, 35 core-seconds and 593 MB from an empty cache.
+
+The build ID was read from a section, which the released binary lacks. Each command then chose a random one, and never reused what the debugger had cached. Its gain was not timed.
+
+In a run of 80,006 processes, a warm replay of two tiny scripts takes 0.65 to 0.7 s. About 3% of that is the engine. The rest decodes the manifest, the pack's table and the index's metadata, and collects their garbage.
 
 ## Chain clocks
 
@@ -33,7 +48,7 @@ One gap also took effect early: that of a `sendfile` to the output cancelled a w
 
 ## Idle pollers
 
-Six scripts with 0.6 million accesses and `--run-ahead=false`, on 4 cores of a busy machine. Two executions each, alternating.
+Six of those scripts, without children, with `--run-ahead=false`, on 4 cores of a busy machine. Two executions each, alternating.
 
 | An idle poller searches for | Wall time, s | Core-seconds |
 |---|---|---|
