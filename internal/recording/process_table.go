@@ -1,7 +1,7 @@
 package recording
 
-// A manifest of version 2 has its processes in a binary table, which is a tenth of their JSON and is parsed ten times
-// as fast. No compressor is involved, so the bytes depend on nothing but the processes. docs/internals/recordings.md has the format.
+// A manifest of version 2 has its processes in a binary table, which is at most a third of their JSON and is
+// quick to parse. No compressor is involved, so the bytes depend on nothing but the processes. docs/internals/recordings.md has the format.
 
 import (
 	"errors"
