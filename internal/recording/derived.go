@@ -15,7 +15,9 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/recording/cache"
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 // A derived file is one that another package computes from a recording, such as the causal
@@ -179,7 +181,8 @@ func (f *publishedFile) locateChunk(index int) storedContent {
 
 func (f *publishedFile) fetchChunk(index int) ([]byte, error) {
 	chunk, err := f.downloads.fetchContent(f.ctx, f.locateChunk(index))
-	if errors.Is(err, quorum.ErrNotFound) || errors.Is(err, cache.ErrHashMismatch) || errors.Is(err, io.EOF) {
+	isDamaged := errors.Is(err, cache.ErrHashMismatch) || errors.Is(err, storerpc.CodeDamaged) || errors.Is(err, object.ErrCorrupt)
+	if isDamaged || errors.Is(err, quorum.ErrNotFound) || errors.Is(err, io.EOF) {
 		err = fmt.Errorf("chunk %d of a published file is lost (%w): %s", index, os.ErrNotExist, err.Error())
 	}
 	f.states[index].isVerified.Store(err == nil)

@@ -3,6 +3,8 @@ package recording
 import (
 	"context"
 	"errors"
+	"io"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -143,4 +145,27 @@ func TestSealFindsTheCheckpointThatReplacesTheListedOne(t *testing.T) {
 	scans, err := decodeCheckpoint(f.ctx, plain)
 	requireNoError(t, err)
 	requireEqual(t, "stream in a plain checkpoint", scans["first"].Stream, sealer.scanners[0].scans["first"].Stream)
+}
+
+func TestWindowThatIsDamagedOnAllStoresCountsAsLost(t *testing.T) {
+	t.Parallel()
+	run := newGrowingRun(t)
+	follower := run.newFollower()
+	run.saveEvents(func() int { return 60 })
+	run.extendWindows(follower)
+	id := run.sealRun()
+	requireNoError(t, follower.publishRecording(run.ctx, id, follower.files))
+	for code, isLost := range map[storerpc.Code]bool{storerpc.CodeDamaged: true, storerpc.CodeUnavailable: false} {
+		catalog := run.newEditedCatalog(func(request storerpc.Request) (storerpc.Request, func(*storerpc.Response)) {
+			if request.Method != storerpc.MethodRead || request.Key.Kind != object.KindDerived {
+				return request, nil
+			}
+			return request, func(response *storerpc.Response) { response.Code, response.Payload = code, nil }
+		})
+		published, err := run.openRecording(catalog, id.String()).OpenPublishedFile(run.ctx, "counted")
+		requireNoError(t, err)
+		if _, err := io.ReadAll(published); err == nil || errors.Is(err, os.ErrNotExist) != isLost {
+			t.Errorf("the code %q gives the error %v, expected one that matches os.ErrNotExist: %t", code, err, isLost)
+		}
+	}
 }
