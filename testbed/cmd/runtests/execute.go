@@ -35,8 +35,9 @@ type result struct {
 	processorSeconds float64
 	// testSeconds includes parallel subtests, and omits the wait in t.Parallel.
 	testSeconds map[string]float64
-	// failedTests also has subtests. failureOutput omits the output of tests that passed.
+	// failedTests and skippedTests also have subtests. failureOutput omits the output of tests that passed.
 	failedTests   []string
+	skippedTests  []string
 	failureOutput string
 	err           error
 }
@@ -109,6 +110,9 @@ func (r *result) addEvents(events []event) (err error) {
 		case e.Action == "fail":
 			r.failedTests = append(r.failedTests, e.Test)
 		case e.Action == "pass", e.Action == "skip":
+			if e.Action == "skip" {
+				r.skippedTests = append(r.skippedTests, e.Test)
+			}
 			if hasPassed[e.Test] = true; !strings.Contains(e.Test, "/") {
 				r.testSeconds[e.Test] = e.Time.Sub(startTimes[e.Test]).Seconds()
 			}

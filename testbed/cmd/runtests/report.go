@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,6 +42,7 @@ type report struct {
 	tiers         map[tier]*total
 	testDurations durationTable
 	failures      []string
+	skipped       []string
 }
 
 func newReport(output io.Writer) *report {
@@ -75,6 +77,9 @@ func (r *report) addResult(outcome *result) {
 	for name, seconds := range outcome.testSeconds {
 		r.testDurations[testKey{outcome.directory, name}] = seconds
 	}
+	for _, name := range outcome.skippedTests {
+		r.skipped = append(r.skipped, outcome.directory+" "+name)
+	}
 	if outcome.err != nil {
 		fmt.Fprintf(r.output, "%s%v\nFAIL\t%s, in the shard %s\n",
 			outcome.failureOutput, outcome.err, outcome.directory, strings.Join(outcome.testNames, "|"))
@@ -104,6 +109,9 @@ func (r *report) printTotal(name string, t *total, suffix string) {
 // printSummary returns an error if a shard has failed, or if none has run. durations is the result of formatDurations.
 func (r *report) printSummary(durations string) error {
 	fmt.Fprintf(r.output, "\nSeconds of the slow tests, and the mean of the others:\n%s\n", durations)
+	if slices.Sort(r.skipped); len(r.skipped) > 0 {
+		fmt.Fprintf(r.output, "Skipped tests:\n%s\n\n", strings.Join(slices.Compact(r.skipped), "\n"))
+	}
 	for _, name := range allTiers {
 		if t := r.tiers[name]; t != nil {
 			busyFraction := 1 - t.last.endTimes.getIdleFractionSince(t.first.startTimes)

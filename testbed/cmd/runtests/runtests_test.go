@@ -84,6 +84,8 @@ func TestShardOutcomes(t *testing.T) {
 	case "panic":
 		go func() { panic("planted failure") }()
 		select {}
+	case "skip":
+		t.SkipNow()
 	case "exit":
 		os.Exit(0)
 	default:
@@ -96,6 +98,7 @@ func TestShardOutcomes(t *testing.T) {
 	binaryPath, _ := os.Executable()
 	for _, testCase := range []struct{ outcome, testName, expectedOutput string }{
 		{"pass", t.Name(), ""},
+		{"skip", t.Name(), "Skipped tests:\n. " + t.Name()},
 		{"pass", "TestMissing", "TestMissing did not pass"},
 		{"subtest", t.Name(), "planted failure"},
 		{"panic", t.Name(), "planted failure"},
@@ -108,7 +111,8 @@ func TestShardOutcomes(t *testing.T) {
 		r.report.expectShard(s)
 		r.report.addResult(r.runShard(t.Context(), s))
 		err := r.report.printSummary("")
-		if (err == nil) != (testCase.expectedOutput == "") || !strings.Contains(output.String(), testCase.expectedOutput) ||
+		isPassing := testCase.expectedOutput == "" || testCase.outcome == "skip"
+		if (err == nil) != isPassing || !strings.Contains(output.String(), testCase.expectedOutput) ||
 			strings.Contains(output.String(), "output of a passing test") {
 			t.Errorf("%+v: the error is %v, and the output:\n%s", testCase, err, &output)
 		}
