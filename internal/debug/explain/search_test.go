@@ -120,6 +120,7 @@ func TestSuspectThatTheTimeoutLeftUntestedIsNoCause(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			log := eventtest.NewLog()
 			a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+			addBusyRounds(3, a, b)
 			a.WriteKey("owner", "from-a")
 			b.WriteKey("owner", "from-b")
 			a.ReadKey("owner", "from-b")
@@ -129,8 +130,8 @@ func TestSuspectThatTheTimeoutLeftUntestedIsNoCause(t *testing.T) {
 			explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner { return stalledRunner{} }
 			requireStatements(t, explainer, `Cause: not identified .* Also seen \(overwritten write\): b overwrote a's owner.* `+
 				`A longer --experiment-timeout may test it`, "(Probable|Possible) cause")
-			list := inspecttest.RequireValue(explainer.ListRaces(t.Context(), nil, 10))
-			if len(list.Races) != 1 || list.Races[0].Relevance != RelevanceFailedScript || len(list.Caveats) != 1 {
+			list := inspecttest.RequireValue(explainer.ListRaces(t.Context(), nil, 1))
+			if len(list.Races) != 1 || list.Races[0].Key != "owner" || list.Races[0].Relevance != RelevanceFailedScript || len(list.Caveats) != 1 {
 				t.Errorf("the races are %+v, expected one of a failed script and a caveat on the timeout", list)
 			}
 		})

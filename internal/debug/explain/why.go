@@ -72,6 +72,8 @@ type Explanation struct {
 	// finding is that of Cause, in graph.
 	finding *finding.Finding
 	graph   *raceGraph
+	// untested is the best finding if it has a request of the failing script, and only lacks a trial to be the cause.
+	untested *finding.Finding
 	// isHaltedByGap means that a replay of the failing script halts at a gap.
 	isHaltedByGap bool
 	// hasTimedOut means that the experiments did not finish, so that another execution may give another result.
@@ -145,9 +147,12 @@ func (s *search) mayBeCause(best *finding.Finding) bool {
 		return best.Fault != nil && tier < finding.TierPreceding // the recording links that error to the failure
 	}
 	// In a fleet, some race between other scripts precedes every failure.
-	isForeign := best.Fault == nil && best.Subject != nil && !s.IsOwn(best.Subject.ID.Process) &&
-		!slices.ContainsFunc(best.ListRequests(), func(part *graph.Request) bool { return s.IsOwn(part.ID.Process) })
+	isForeign := best.Fault == nil && best.Subject != nil && !s.IsOwn(best.Subject.ID.Process) && !s.hasOwnRequest(best)
 	return tier < finding.TierPreceding || tier == finding.TierPreceding && !isForeign
+}
+
+func (s *search) hasOwnRequest(found *finding.Finding) bool {
+	return slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool { return s.IsOwn(part.ID.Process) })
 }
 
 // renderFindings takes ranked findings.
@@ -164,6 +169,8 @@ func (s *search) renderFindings(ctx context.Context, findings []*finding.Finding
 		s.AddPeerContext(explanation.finding)
 		explanation.finding.AddLateWrites(findings)
 		explanation.Cause = s.renderFinding(explanation.finding)
+	} else if len(findings) > 0 && findings[0].GetTier() <= finding.TierPreceding && s.hasOwnRequest(findings[0]) {
+		explanation.untested = findings[0]
 	}
 	for _, found := range finding.SelectSuspects(explanation.finding, findings) {
 		explanation.Suspects = append(explanation.Suspects, s.renderSuspect(found))
