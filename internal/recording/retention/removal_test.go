@@ -150,46 +150,52 @@ func TestLinkOfAnAgentThatRacesARemovalIsCollected(t *testing.T) {
 }
 
 func TestRestOfARemovedScriptIsRemovedWhenItEnds(t *testing.T) {
-	f := startFixture(t)
-	for _, run := range []string{"removed", "reused"} {
-		script := recordingtest.NewScript(eventtest.NewLog(), "script", 8, 0)
-		f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script).AddEvents(script, 0, 10, 10))
-		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, run, false))
-		f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, 10, len(script.Events), 10))
-	}
-	f.saveScript("reused", "later", 1, 0)
-	f.runMaintenance()
-	requireEqual(t, "objects", f.countObjects(), map[string]int{"reused": 4})
-	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), []string{"later"})
+	storetest.Simulate(t, func(t *testing.T) {
+		f := startFixture(t)
+		for _, run := range []string{"removed", "reused"} {
+			script := recordingtest.NewScript(eventtest.NewLog(), "script", 8, 0)
+			f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script).AddEvents(script, 0, 10, 10))
+			requireNoError(t, f.newCatalog().RemoveRun(f.ctx, run, false))
+			f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, 10, len(script.Events), 10))
+		}
+		f.saveScript("reused", "later", 1, 0)
+		f.runMaintenance()
+		requireEqual(t, "objects", f.countObjects(), map[string]int{"reused": 4})
+		requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), []string{"later"})
+	})
 }
 
 // The agent was killed before it learned that the end was saved.
 func TestRepeatedEndOfARemovedScriptIsRemoved(t *testing.T) {
-	f := startFixture(t)
-	for _, run := range []string{"sealed", "unsealed"} {
-		script := f.SaveRun(run, 1)
-		if run == "sealed" {
-			f.openRecording(f.newCatalog(), run)
+	storetest.Simulate(t, func(t *testing.T) {
+		f := startFixture(t)
+		for _, run := range []string{"sealed", "unsealed"} {
+			script := f.SaveRun(run, 1)
+			if run == "sealed" {
+				f.openRecording(f.newCatalog(), run)
+			}
+			requireNoError(t, f.newCatalog().RemoveRun(f.ctx, run, false))
+			f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, 10, len(script.Events), 10))
 		}
-		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, run, false))
-		f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, 10, len(script.Events), 10))
-	}
-	f.runMaintenance()
-	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+		f.runMaintenance()
+		requireEqual(t, "objects", f.countObjects(), map[string]int{})
+	})
 }
 
 func TestStreamWithoutScriptsRevivesNoRemovedRun(t *testing.T) {
-	f := startFixture(t)
-	for _, run := range []string{"removed", "reused"} {
-		f.SaveRun(run, 1)
-		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, run, false))
-		f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "heartbeat"}).AddSegment(segment.Metadata{}))
-	}
-	f.saveScript("reused", "later", 0, 0)
-	f.advanceClocks(time.Minute)
-	f.runMaintenance()
-	f.requireRuns("reused")
-	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), []string{"later"})
+	storetest.Simulate(t, func(t *testing.T) {
+		f := startFixture(t)
+		for _, run := range []string{"removed", "reused"} {
+			f.SaveRun(run, 1)
+			requireNoError(t, f.newCatalog().RemoveRun(f.ctx, run, false))
+			f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "heartbeat"}).AddSegment(segment.Metadata{}))
+		}
+		f.saveScript("reused", "later", 0, 0)
+		f.advanceClocks(time.Minute)
+		f.runMaintenance()
+		f.requireRuns("reused")
+		requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), []string{"later"})
+	})
 }
 
 // saveRemainder removes a run while its script is running, and saves the events from firstIndex on.
@@ -202,23 +208,25 @@ func (f *fixture) saveRemainder(run string, firstIndex int) {
 }
 
 func TestRestOfARemovedScriptIsRemovedWhileItsNameIsInUse(t *testing.T) {
-	f := startFixture(t)
-	f.saveRemainder("reused", 10)
-	f.saveRemainder("without saved events", 0)
-	f.advanceClocks(time.Minute)
-	var expected []string
-	for index := range 4 { // the run changes in each pass, so it is never sealed
-		expected = append(expected, fmt.Sprint("later", index))
-		f.saveScript("reused", expected[index], 0, time.Duration(index)*time.Second)
-		f.WaitUntilReplicated()
-		for _, maintainer := range f.maintainers {
-			_, err := maintainer.runPass(f.ctx)
-			requireNoError(t, err)
+	storetest.Simulate(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.saveRemainder("reused", 10)
+		f.saveRemainder("without saved events", 0)
+		f.advanceClocks(time.Minute)
+		var expected []string
+		for index := range 4 { // the run changes in each pass, so it is never sealed
+			expected = append(expected, fmt.Sprint("later", index))
+			f.saveScript("reused", expected[index], 0, time.Duration(index)*time.Second)
+			f.WaitUntilReplicated()
+			for _, maintainer := range f.maintainers {
+				_, err := maintainer.runPass(f.ctx)
+				requireNoError(t, err)
+			}
 		}
-	}
-	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), expected)
-	f.runMaintenance()
-	f.requireRuns("reused")
+		requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), expected)
+		f.runMaintenance()
+		f.requireRuns("reused")
+	})
 }
 
 func TestFailedCombinationKeepsTheRestOfARemovedScript(t *testing.T) {

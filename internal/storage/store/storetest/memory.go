@@ -21,6 +21,7 @@ var simulations sync.Map
 // Simulate runs test in parallel with others, in a synctest bubble whose clock starts at the present time.
 // A Cluster that test starts has a MemoryDisk for each store and no sockets, so no timeout depends on the machine.
 // GetDirectory and storerpc.NewDialer do not reach its stores: use CopyStore and Cluster.NewDialer.
+// The clock stands still while a goroutine waits for a mutex, so a test that sleeps while it holds one can hang.
 func Simulate(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	t.Parallel()
