@@ -115,6 +115,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 
 ## Operation and testing
 
+- [Test tiers, shards and cluster slots](test-tiers.md)
 - [The local cluster: addresses, process tracking and the first start](local-cluster.md)
 - [Recording a host's jobs without editing them](rollout.md)
 - [Running under systemd and on hardened hosts](roll-out.md)
