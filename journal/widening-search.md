@@ -45,6 +45,9 @@ The gains of the last two changes are within the noise at this size. Listing key
 Matching a key's namespace took step 1 from 12 processes and 0.5 s to 2 and 0.1 s: `id=1` had selected the hottest row of another table.
 Shared code paths and kernel keys now come from `LocalKeys` and not from the labels of every period, which was not timed alone.
 
+At 40 ms, each command takes 3.4 to 3.5 s (two executions). On 79 recordings of whycheck (`[et][ie][gn]*_*`), the kind and the label are the same before and after.
+Those runs are small, so only the mixed run and unit tests exercise the near steps and the budget of step 3.
+
 ## What is left
 
 - Step 3 is no faster than the old search. The planted lock wait, which no replay can confirm, takes about 7.5 s on 4.4 million accesses.
