@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/fleet/config"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/replay"
 )
@@ -66,6 +68,20 @@ func (s replayStart) listOriginNotices(origin *replay.Origin) (notices []string)
 		notices = append(notices, fmt.Sprintf("no checkpoint precedes %s, so the replay starts at the beginning; see 'reprise checkpoint'", s.time.Format(time.RFC3339)))
 	}
 	return notices
+}
+
+// checkCutSelection returns a usage error if a replay from a cut has matched only because it ran no script.
+func checkCutSelection(processes []event.Process, origin *replay.Origin, result *replay.Result) error {
+	hasRun := func(status replay.ProcessStatus) bool {
+		isScript := processes[status.Process].Parent == event.NoParent
+		return isScript && status.EnteredCount > 0 && !origin.HasEndedBeforeCut(status.Process)
+	}
+	isSuccess := result.Status == replay.StatusReproduced || result.Status == replay.StatusStopped
+	if origin == nil || origin.Cut == nil || !isSuccess || slices.ContainsFunc(result.Processes, hasRun) {
+		return nil
+	}
+	return newUsageError("--from %s: no selected script ran in the %.1f s before the failure of %s; leave the flag out, or select that script",
+		fromFailure, origin.Cut.Distance.Seconds(), processes[origin.Cut.FailedScript].Name)
 }
 
 // mayBlameCheckpoints reports whether a replay has failed before its cut, and so before it has shown anything, after it restored a checkpoint.

@@ -201,3 +201,17 @@ func TestCheckpointAfterTheGapOfAChildIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayFromFailureOfNoScriptIsNotReproduced(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	for _, script := range [][2]string{{"early", "true"}, {"failed", "sleep 0.2; exit 1"}, {"pause", "sleep 1.5"}, {"late", "true"}} {
+		cluster.RunCommand("record", "--required", "--run", "apart", "--name", script[0], "--", "sh", "-c", script[1])
+	}
+	for name, expectedStatus := range map[string]int{"early": 2, "failed": 0, "late": 2} {
+		result := cluster.RunCommand("replay", "apart", "--from", "failure-10ms", "-p", name)
+		if result.ExitStatus != expectedStatus || strings.Contains(result.Stderr, "no selected script ran") != (expectedStatus == 2) {
+			t.Errorf("the replay of %s gives %+v, expected the status %d", name, result, expectedStatus)
+		}
+	}
+}
