@@ -6,6 +6,7 @@ package edit
 
 import (
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,6 +20,17 @@ func (p *Process) isStaleBytecode(path string) bool {
 	return slices.ContainsFunc(event.ListModulePaths(path), func(sourcePath string) bool {
 		return p.examinedStems[strings.TrimSuffix(sourcePath, ".py")] || p.findFile(target{path: sourcePath}).source != nil
 	})
+}
+
+// temporaryBytecodePattern matches the file that Python renames to its cache. The number is the address of an object.
+var temporaryBytecodePattern = regexp.MustCompile(`\.pyc\.\d+$`)
+
+// isReplacedBytecodeCall reports whether call reads or writes the cache of a served module, or writes that of any
+// module. An edit of any file changes the temporary name under which Python writes a cache.
+func (p *Process) isReplacedBytecodeCall(call *event.Event, target target) bool {
+	isWrite := isWritable(call, target) || call.Call == unix.SYS_RENAME || call.Call == unix.SYS_UNLINK
+	isTemporary := isWrite && temporaryBytecodePattern.MatchString(target.path) && event.ListModulePaths(target.path) != nil
+	return (isTemporary || p.isStaleBytecode(target.path)) && isBytecodeCall(call)
 }
 
 // noteExaminedFile takes a served file whose status was read. Python caches a module with any extension.
@@ -53,7 +65,7 @@ func (p *Process) emulateBytecodeCall(call *event.Event, target target) (answer 
 	case p.isStaleBytecode(path) && p.isServed(target) && (IsStatusCall(call) || p.copiedCaches[path]):
 		p.copiedCaches[path] = true
 		return Answer{}, false
-	case p.isStaleBytecode(path) && isBytecodeCall(call):
+	case p.isReplacedBytecodeCall(call, target):
 		p.bytecodeDirectory = filepath.Dir(path)
 		return newFailure(unix.ENOENT), true
 	case path != "" && path == p.bytecodeDirectory && IsStatusCall(call) && call.Call != unix.SYS_STATX:

@@ -133,7 +133,7 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 		return Optional // stdio sizes its buffer at the first output, which an added line moves
 	case target.path == "":
 		return Required
-	case p.isStaleBytecode(target.path) && isBytecodeCall(call):
+	case p.isReplacedBytecodeCall(call, target):
 		return Replaced
 	case p.isBytecodeDirectory(target.path) && call.Call.GetEffects().Paths[0] == event.FileCreate:
 		return Optional
