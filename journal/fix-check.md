@@ -168,3 +168,60 @@ The counts of verdicts above were taken before this change.
 
 Under load, `why` did not always find the runs of the two updates, so the audit ran alone, on the wrong count that it had read. A true fix was then `still_fails`.
 A failure that needs neither a race nor a fault, and recurs on values from the recording, is now `inconclusive`. With `--setup` it is still the code's own failure.
+
+## A blind trial
+
+Eight bugs with 32 fixes were written from the manual alone, and checked with the build of `07b4ded5`. **30 verdicts were right (94%, against a target of 95%), and none was a wrong `fixed`.**
+Two true fixes were `inconclusive` at the default `--timeout`.
+
+The truth is model-labelled, and was tested natively against the same servers. A proxy delayed requests at random, sometimes beyond the lock's lifetime or the client's timeout.
+The shell scripts slept at random in a `DEBUG` trap, and for the write skew a trigger slept in each `UPDATE`. Each true fix passed 20 runs, and each false one ran until it failed.
+The HTTP and SSH cases had `--assume atomic-requests` from the start, and the latter also `no-lock-expiry`.
+
+The times are no benchmark. Up to eight checks and the native runs shared three cores of a busy machine.
+
+| Bug | Fix | Truth | First verdict | Seconds |
+|---|---|---|---|---|
+| Lost update in a shared, cached module; Redis, no `--setup` | transaction helper | True | `fixed` | 13.3 |
+|  | lua compare and set | True | `fixed` | 20.7 |
+|  | watch after read | False: run 4 failed | `still_fails` | 18.3 |
+|  | read back | False: run 3 failed | `still_fails` | 22.4 |
+| A Redis lock expires | fence with watch | True | `fixed` | 116.5 |
+|  | decrby under lock | True | `fixed` | 42.7 |
+|  | longer lifetime | False: run 4 failed | `still_fails` | 65.8 |
+|  | renew before write | False: run 40 failed | `still_fails` | 118.1 |
+| Trunk VLANs over SSH, paramiko | netconf lock | True | **`inconclusive`** | 306.1 |
+|  | flock | True | `fixed` | 93.8 |
+|  | verify and retry | False: run 2 failed | `still_fails` | 20.5 |
+|  | lock file is collected | False: run 5 failed | `still_fails` | 34.7 |
+| Three bash scripts count in a file | flock | True | `fixed` | 52.5 |
+|  | noclobber | True | **`inconclusive`** | 301.6 |
+|  | test then touch | False: run 2 failed | `still_fails` | 53.4 |
+|  | flock and remove | False: run 47 failed | `still_fails` | 30.9 |
+| PostgreSQL row; runs 120 s apart, joined by `seal --runs` | merge in sql | True | `fixed` | 3.6 |
+|  | version column | True | `fixed` | 10.2 |
+|  | read after scan | False: run 18 failed | `still_fails` | 9.7 |
+|  | for update in autocommit | False: run 6 failed | `still_fails` | 6.9 |
+| PostgreSQL write skew | serializable | True | `fixed` | 13.2 |
+|  | advisory lock | True | `fixed` | 26.1 |
+|  | advisory lock in snapshot | False: run 4 failed | `still_fails` | 17.6 |
+|  | one statement | False: run 4 failed | `still_fails` | 12.7 |
+| A `POST` is retried after a timeout | idempotency key | True | `fixed` | 15.3 |
+|  | put by name | True | `fixed` | 19.6 |
+|  | list before retry | False: run 2 failed | `still_fails` | 16.3 |
+|  | key for each try | False: run 1 failed | `still_fails` | 11.8 |
+| Redis cache of a PostgreSQL row | fill with nx | True | `fixed` | 29.2 |
+|  | validate after fill | True | `fixed` | 31.9 |
+|  | delayed second delete | False: run 29 failed | `still_fails` | 20.9 |
+|  | watch missing key | False: run 11 failed | `still_fails` | 32.6 |
+
+| Miss | Cause | Result |
+|---|---|---|
+| The NETCONF lock | A client's hello has no reply, but counted as a request that waits, and as an undecoded write. That added 56 faults, and orders that conflict with everything | A hello that answers the server's is complete at once: `fixed` after 46 orders and 187 s. It also conflicts with nothing: 10 orders and 107 s, of which 33 s are the pause. These are single runs under varying load |
+| The lock file of three shell scripts | Each try is a `stat`, an `open` and a sleep, and the search orders those of three scripts | Open. It had run 484 orders after 220 s |
+
+A further fix, written after the trial, polls the lock with ncclient. Each try has a new message ID, so a NETCONF request is now identified by its decoded form, as an HTTP request is.
+That did not suffice for ncclient, whose thread sends at the ticks of a timer. Its verdict stays `inconclusive`.
+
+The test of the NETCONF lock showed a wrong `still_fails`, which is open. While the other script polled, the holder's `recv` with `settimeout(30)` raised `TimeoutError`.
+The probable cause is that paramiko subtracts the elapsed wall time after it wakes, even if data has arrived. The test has no such timeout.

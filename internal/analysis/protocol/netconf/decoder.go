@@ -19,7 +19,7 @@ import (
 // Protocol is NETCONF over any stream.
 var Protocol = protocol.Protocol{
 	Name: "netconf", Traits: protocol.TraitDevice | protocol.TraitConfiguration,
-	Detect: detectHello, CompareReplies: compareReplies,
+	Detect: detectHello, CompareReplies: compareReplies, IsGreetingAnswer: isGreetingAnswer, HasMessageIDs: true,
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
 		return &decoder{conversation: conversation, session: session{candidate: device.Candidate{Namespace: device.RunningNamespace, IsShared: true}}}
 	},
@@ -51,6 +51,15 @@ func detectHello(conversation *protocol.Conversation) protocol.Match {
 	default:
 		return protocol.MatchNo
 	}
+}
+
+// isGreetingAnswer reports whether greeting and sent are each one complete hello.
+func isGreetingAnswer(greeting, sent []byte) bool {
+	isHello := func(content []byte) bool {
+		_, rest, isComplete := bytes.Cut(content, []byte(endOfMessage))
+		return isComplete && len(bytes.TrimSpace(rest)) == 0 && getHelloPattern().Match(content)
+	}
+	return isHello(greeting) && isHello(sent)
 }
 
 // compareReplies ignores attributes, which hold message IDs and times, and the ID in a hello.
