@@ -1,0 +1,58 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"reprise/internal/check/search"
+)
+
+// All scripts share one wall clock, so the sleeps of one advance it for another that the scheduler holds. A library that measures
+// a timeout by that clock, as paramiko does around its condition variable, then reports one although the reply has arrived.
+
+// hasFailedAfterClockJump reports whether a script that read a jump of the wall clock exited with an error.
+func (o *outcome) hasFailedAfterClockJump() bool {
+	return slices.ContainsFunc(o.ClockJumpReaders, func(script int) bool { return o.Endings[script].Status != 0 })
+}
+
+func (o *outcome) hasUnexcusedFailure() bool {
+	return o.hasFailed() && !o.IsInapplicable && !o.hasGivenUp()
+}
+
+// excludeClockJumps repeats a failed attempt without the jumps of the wall clock that its scripts have read, and returns the outcome
+// to judge. It adds a doubt to result if the jump may be a real cause of the failure.
+func (s *session) excludeClockJumps(ctx context.Context, result *searchResult, executed *outcome) (*outcome, error) {
+	if len(executed.ClockJumpReaders) == 0 || !executed.hasUnexcusedFailure() || len(s.listObstacles(executed)) > 0 {
+		return executed, nil
+	}
+	mayBeTimeout := executed.hasFailedAfterClockJump()
+	// The result of an overlap depends on chance, so a repetition that passes proves nothing.
+	hasOverlap := slices.ContainsFunc(executed.Steps, func(step search.Step) bool { return step.IsSimultaneous })
+	if hasOverlap && !mayBeTimeout {
+		return executed, nil
+	}
+	plan := executed.plan
+	plan.HidesClockJumps = true
+	repeated, err := s.runAttempt(ctx, result.version, plan)
+	if err != nil {
+		return nil, err
+	}
+	failsAgain := repeated.hasUnexcusedFailure()
+	failsAlike := failsAgain && !repeated.hasFailedAfterClockJump() &&
+		slices.Equal(executed.listFailedScripts(), repeated.listFailedScripts())
+	// Separate wall clocks are exact unless the scripts compare them.
+	sharesDeadline := executed.HasStoredDeadline || repeated.HasStoredDeadline
+	switch {
+	case failsAlike && !mayBeTimeout:
+		return executed, nil
+	case failsAlike, !sharesDeadline && (failsAgain || mayBeTimeout && !hasOverlap):
+		return repeated, nil
+	}
+	result.doubts = append(result.doubts, fmt.Sprintf(
+		"an attempt failed after the wall clock had advanced while %s was held, which may only have ended a timeout",
+		s.scenario.Scripts[executed.ClockJumpReaders[0]].Name,
+	))
+	repeated.IsInapplicable = repeated.IsInapplicable || failsAgain
+	return repeated, nil
+}
