@@ -223,5 +223,14 @@ The times are no benchmark. Up to eight checks and the native runs shared three 
 A further fix, written after the trial, polls the lock with ncclient. Each try has a new message ID, so a NETCONF request is now identified by its decoded form, as an HTTP request is.
 That did not suffice for ncclient, whose thread sends at the ticks of a timer. Its verdict stays `inconclusive`.
 
-The test of the NETCONF lock showed a wrong `still_fails`, which is open. While the other script polled, the holder's `recv` with `settimeout(30)` raised `TimeoutError`.
-The probable cause is that paramiko subtracts the elapsed wall time after it wakes, even if data has arrived. The test has no such timeout.
+The test of the NETCONF lock showed a wrong `still_fails`. While the other script polled, the holder's `recv` with `settimeout(30)` raised `TimeoutError`.
+Paramiko subtracts the elapsed wall time after it wakes, even if data has arrived. No timer had fired: the monotonic clock is per script, but the wall clock is shared.
+
+| Option | Result |
+|---|---|
+| Always a wall clock for each script | Not built. A deadline stored in a form that is not detected would seem to have passed, or not, in attempts that are right today |
+| Hide the jump from the first reading after a wait | Not built. It fits paramiko, but not a deadline around several waits |
+| Hide it until the other script writes | Not built. A failed poll of a device may write, and a long sleep before a write has the same effect |
+| Repeat a failed attempt that read a jump of 50 ms or more, with a wall clock for each script | Chosen. Attempts that pass cost nothing. A third run, once for each message, must fail again, since a random failure may pass by chance |
+
+With a client that waits on a queue, the true lock was `still_fails` and is now `fixed`. An edit that undoes its write after the timeout is `inconclusive`.

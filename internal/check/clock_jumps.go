@@ -46,8 +46,12 @@ func (s *session) excludeClockJumps(ctx context.Context, result *searchResult, e
 	switch {
 	case failsAlike && !mayBeTimeout:
 		return executed, nil
-	case failsAlike, !sharesDeadline && (failsAgain || mayBeTimeout && !hasOverlap):
+	case failsAlike, failsAgain && !sharesDeadline:
 		return repeated, nil
+	case mayBeTimeout && !sharesDeadline && !hasOverlap:
+		if isConfirmed, err := s.confirmClockTimeout(ctx, result, executed); isConfirmed || err != nil {
+			return repeated, err
+		}
 	}
 	result.doubts = append(result.doubts, fmt.Sprintf(
 		"an attempt failed after the wall clock had advanced while %s was held, which may only have ended a timeout",
@@ -55,4 +59,19 @@ func (s *session) excludeClockJumps(ctx context.Context, result *searchResult, e
 	))
 	repeated.IsInapplicable = repeated.IsInapplicable || failsAgain
 	return repeated, nil
+}
+
+// confirmClockTimeout reports whether a failure recurs with the jump. One that depends on random numbers may pass without it by chance.
+func (s *session) confirmClockTimeout(ctx context.Context, result *searchResult, executed *outcome) (bool, error) {
+	description := s.describeOutcome(executed)
+	if slices.Contains(result.clockTimeouts, description) {
+		return true, nil
+	}
+	repeated, err := s.runAttempt(ctx, result.version, executed.plan)
+	if err != nil || !repeated.hasFailedAfterClockJump() || !slices.Equal(executed.listFailedScripts(), repeated.listFailedScripts()) {
+		return false, err
+	}
+	result.clockTimeouts = append(result.clockTimeouts, description)
+	s.addNote("A script exits with an error if the wall clock advances while it is held, as at a timeout. This did not count as a failure.")
+	return true, nil
 }
