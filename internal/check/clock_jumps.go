@@ -23,6 +23,8 @@ func (o *outcome) hasUnexcusedFailure() bool {
 // excludeClockJumps repeats a failed attempt without the jumps of the wall clock that its scripts have read, and returns the outcome
 // to judge. It adds a doubt to result if the jump may be a real cause of the failure.
 func (s *session) excludeClockJumps(ctx context.Context, result *searchResult, executed *outcome) (*outcome, error) {
+	// A jump between reading and writing a timestamp hides it in that attempt, so earlier attempts count too.
+	result.hasStoredTimestamp = result.hasStoredTimestamp || executed.HasStoredTimestamp
 	if len(executed.ClockJumpReaders) == 0 || !executed.hasUnexcusedFailure() || len(s.listObstacles(executed)) > 0 {
 		return executed, nil
 	}
@@ -48,7 +50,7 @@ func (s *session) excludeClockJumps(ctx context.Context, result *searchResult, e
 		return executed, nil
 	case failsAlike, failsAgain && !sharesDeadline:
 		return repeated, nil
-	case mayBeTimeout && !sharesDeadline && !hasOverlap:
+	case mayBeTimeout && !sharesDeadline && !result.hasStoredTimestamp && !hasOverlap:
 		if isConfirmed, err := s.confirmClockTimeout(ctx, result, executed); isConfirmed || err != nil {
 			return repeated, err
 		}
