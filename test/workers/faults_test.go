@@ -32,6 +32,8 @@ type faultCase struct {
 	// namedWorkers and errorText must appear in the notice that scripts have moved. Without either, none may.
 	namedWorkers []int
 	errorText    string
+	// workerSettings is TOML for the configuration of each worker.
+	workerSettings string
 }
 
 var faultCases = []faultCase{
@@ -48,7 +50,9 @@ var faultCases = []faultCase{
 	{name: "two workers cut apart briefly", cutLinks: []string{"worker1>worker2", "worker2>worker1"}, isShort: true},
 	{name: "command cut from one worker", cutLinks: []string{"command>worker1"}, namedWorkers: []int{1}},
 	{name: "store cut off", cutLinks: []string{"store1>*", "*>store1"}},
-	{name: "two stores cannot send", cutLinks: []string{"store[12]>*"}},
+	// By default a worker refuses the last store a minute after a peer has vouched for it, so only a fast replay would pass.
+	{name: "two stores cannot send", cutLinks: []string{"store[12]>*"},
+		workerSettings: "[store]\nreads_need_peer = false\n"},
 	{name: "all stores cut off briefly", cutLinks: []string{"store?>*", "*>store?"}, isShort: true},
 	{name: "worker cut from all stores", cutLinks: []string{"worker1>store?"}, namedWorkers: []int{1}, errorText: "store"},
 }
@@ -109,7 +113,9 @@ func TestFaultGivesSameResultAndNamesItsCause(t *testing.T) {
 	f := startFixture(t).recordLoad(t)
 	var cases sync.WaitGroup
 	for _, fault := range faultCases {
-		cases.Go(func() { t.Run(fault.name, func(t *testing.T) { f.startFleet(t).runFaultCase(fault) }) })
+		cases.Go(func() {
+			t.Run(fault.name, func(t *testing.T) { f.startFleet(t, fault.workerSettings).runFaultCase(fault) })
+		})
 	}
 	cases.Go(func() { t.Run("command killed", func(t *testing.T) { f.startFleet(t).killCommand() }) })
 	cases.Wait()

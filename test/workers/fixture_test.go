@@ -73,9 +73,9 @@ func (f *fixture) recordLoad(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) startFleet(t *testing.T) *fleet {
+func (f *fixture) startFleet(t *testing.T, extraSettings ...string) *fleet {
 	started := &fleet{fixture: f, network: newNetwork(t), t: t}
-	configuration := started.startStoreProxies("127.0.0.1")
+	configuration := started.startStoreProxies("127.0.0.1") + strings.Join(extraSettings, "")
 	for index := range 3 {
 		started.startWorker(fmt.Sprintf("worker%d", index), configuration)
 	}

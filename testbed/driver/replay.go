@@ -102,7 +102,7 @@ func (r Replay) Describe() string {
 	if divergence := r.Report.Divergence; divergence != nil {
 		description += fmt.Sprintf(", divergence %.600q", fmt.Sprintf("%+v", *divergence))
 	}
-	return fmt.Sprintf("%s, standard error %.600q", description, strings.TrimSpace(r.Stderr))
+	return fmt.Sprintf("%s, standard error %.4000q", description, strings.TrimSpace(r.Stderr))
 }
 
 func describeDifference(stream, actual, expected string) error {
