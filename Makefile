@@ -6,7 +6,7 @@ BENCH_FLAGS ?=
 TEST_FLAGS ?=
 WORKLOAD_FLAGS ?=
 # LINT_BASE is the revision since which 'make lint-new' checks the code.
-LINT_BASE ?= main
+LINT_BASE ?= f24b505f
 
 BUILD_PACKAGES := gcc libc6-dev
 DEMO_PACKAGES := python3

@@ -131,6 +131,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 ## Where the time goes
 
 - [The typical run with release 0.4.0](time-typical-run-0.4.0.md)
+- [The typical run with one index and ranged reads](time-typical-run.md)
 
 ## Bugs
 

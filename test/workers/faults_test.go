@@ -50,7 +50,7 @@ var faultCases = []faultCase{
 	{name: "two workers cut apart briefly", cutLinks: []string{"worker1>worker2", "worker2>worker1"}, isShort: true},
 	{name: "command cut from one worker", cutLinks: []string{"command>worker1"}, namedWorkers: []int{1}},
 	{name: "store cut off", cutLinks: []string{"store1>*", "*>store1"}},
-	// By default a worker refuses the last store a minute after a peer has vouched for it, so only a fast replay would pass.
+	// By default a worker refuses the last store a minute after a peer has vouched for it.
 	{name: "two stores cannot send", cutLinks: []string{"store[12]>*"},
 		workerSettings: "[store]\nreads_need_peer = false\n"},
 	{name: "all stores cut off briefly", cutLinks: []string{"store?>*", "*>store?"}, isShort: true},
