@@ -71,9 +71,11 @@ func TestNothingIsLostCompleteOrRemovedWhileAGroupIsAbsent(t *testing.T) {
 	}
 	f.WaitUntilCaughtUp()
 	requireEqual(t, "objects after the outage", f.countObjects(), objectCounts)
-	f.WaitUntil("the same catalog lists all runs as complete", func() bool {
+	// A listing that only one store of the group has answered is not partial, but warns that it is unverified.
+	f.WaitUntil("the same catalog lists all runs without a warning", func() bool {
+		notices.Reset()
 		statuses, err = ListRuns(f.ctx, catalog, recording.Filter{})
-		return err == nil && len(statuses) == runCount && !statuses[0].IsPartial
+		return err == nil && len(statuses) == runCount && !statuses[0].IsPartial && notices.Len() == 0
 	})
 	for _, status := range statuses {
 		requireEqual(t, "whether run "+status.Name+" has succeeded without a gap", status.HasSucceeded && status.GapCount == 0, true)
