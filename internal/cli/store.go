@@ -26,6 +26,7 @@ func init() { registerCommand(newStoreCommand) }
 
 func newStoreCommand() *cobra.Command {
 	var name, indexedRecording, followedRun string
+	var isSummarizer bool
 	command := &cobra.Command{
 		Use:   "store --name NAME",
 		Short: "Run a log store in the foreground",
@@ -42,6 +43,10 @@ group has joined the others, which it does by itself.`,
 				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return buildStoreIndex(ctx, catalog, indexedRecording) })
 			case followedRun != "":
 				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return followRun(ctx, catalog, followedRun) })
+			case isSummarizer:
+				return runAsChildProcess(name, func(catalog *recording.Catalog) error {
+					return serveSummaries(ctx, name, catalog)
+				})
 			default:
 				return runStore(command, name)
 			}
@@ -52,6 +57,8 @@ group has joined the others, which it does by itself.`,
 	cobra.CheckErr(command.Flags().MarkHidden(buildIndexFlag))
 	command.Flags().StringVar(&followedRun, followFlag, "", "extend the pack and the causal index of `RUN` until it has ended")
 	cobra.CheckErr(command.Flags().MarkHidden(followFlag))
+	command.Flags().BoolVar(&isSummarizer, summarizeFlag, false, "summarize the runs that standard input names")
+	cobra.CheckErr(command.Flags().MarkHidden(summarizeFlag))
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
 }
@@ -110,6 +117,8 @@ func runStore(command *cobra.Command, name string) error {
 		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, budget, running.Logger)
 		options.CheckRemoval, options.SearchRuns = maintainer.CheckRemoval, maintainer.SearchRuns
 		options.ListLostRuns, options.GetTemporaryBytes = maintainer.ListLostRuns, budget.GetUsedBytes
+		indexer, runIndexer := newStartIndexer(configuration, name, client, indexDisk, running)
+		options.SearchStarts = indexer.AnswerQuery
 		if opened, err = store.Open(options); err != nil {
 			return err
 		}
@@ -123,6 +132,7 @@ func runStore(command *cobra.Command, name string) error {
 		maintenance.Go(func() {
 			membership.RestoreCachedList(ctx, opened, client, listPathPrefix)
 			maintenance.Go(func() { maintainer.RunPasses(ctx) })
+			maintenance.Go(func() { runIndexer(ctx) })
 			membership.UpdateCachedList(ctx, opened, client, listPathPrefix, running.Logger)
 		})
 		maintenance.Go(func() { budget.Run(ctx) })

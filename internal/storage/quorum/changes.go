@@ -33,12 +33,17 @@ type feedResult struct {
 // ReadChangedRuns returns the runs that have gained something saved since cursors, which it advances, and most of those that have lost something.
 // If isComplete is false the stores cannot tell, and the caller has to list all runs afterwards. It waits up to graceTime for each group's third store.
 func (c *Client) ReadChangedRuns(ctx context.Context, cursors ChangeCursors, graceTime time.Duration) (runs []string, isComplete bool, err error) {
-	if _, err := c.listGroups(ctx, newStatusRequest()); err != nil { // finds the groups
-		return nil, false, err
+	if c.ownStoreName == "" {
+		if _, err := c.listGroups(ctx, newStatusRequest()); err != nil { // finds the groups
+			return nil, false, err
+		}
 	}
 	isComplete = true
 	next := ChangeCursors{}
 	for _, group := range c.getGroups() {
+		if !c.isOwnGroup(group) {
+			continue
+		}
 		results, err := c.readFeeds(ctx, group.members[:], cursors, graceTime)
 		if err != nil {
 			return nil, false, fmt.Errorf("read the changes of group %q: %w", group.name, err)

@@ -199,6 +199,8 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		return newAbsenceError(request.Key, response)
 	case storerpc.MethodSearchRuns:
 		return e.searchRuns(request, response)
+	case storerpc.MethodSearchStarts:
+		return e.searchStarts(request, response)
 	case storerpc.MethodListChangedRuns:
 		e.listChangedRuns(request, response)
 		return e.recoveryErr

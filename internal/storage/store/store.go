@@ -125,6 +125,8 @@ type Options struct {
 	// CheckRemoval returns nil if this store's retention policy allows the removals from a run, which another
 	// store has proposed. Without it, the store approves nothing.
 	CheckRemoval func(ctx context.Context, run string, removals []object.Removal) error
+	// SearchStarts, if not nil, serves storerpc.MethodSearchStarts.
+	SearchStarts func(ctx context.Context, query []byte) ([]byte, error)
 	// SearchRuns, if not nil, serves storerpc.MethodSearchRuns.
 	SearchRuns func(ctx context.Context, query []byte) ([]byte, error)
 	// ListLostRuns, if not nil, returns the LostRunNames and the LostRunCount of the status.

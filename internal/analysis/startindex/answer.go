@@ -1,0 +1,117 @@
+package startindex
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"reprise/internal/base/retry"
+	"reprise/internal/recording/activity"
+)
+
+const (
+	maxQueryWait = 5 * time.Second
+	// saveMargin is the time within which an event is usually saved.
+	saveMargin = 5 * time.Second
+	// A store that is more than maxLag behind answers only after lagDelay, by which the client has asked another.
+	maxLag, lagDelay = 2 * maxDelay, 500 * time.Millisecond
+)
+
+// AnswerQuery answers an encoded activity.Query with an encoded activity.Result.
+func (x *Indexer) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, error) {
+	query, err := activity.DecodeMessage[activity.Query](encoded)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(query.Runs) > 0:
+		return activity.EncodeMessage(x.copyRuns(query.Runs))
+	}
+	neededTime := time.Now().Add(-max(query.MinAge, 0))
+	// Only a host that was cut off, or has a wrong clock, adds to that time.
+	if query.Until != 0 && time.Since(query.Until.GetWallTime()) > maxLag {
+		query.MaxWait = min(query.MaxWait, lagDelay)
+	}
+	if query.MaxWait > 0 {
+		x.waitUntilCurrent(ctx, neededTime, min(query.MaxWait, maxQueryWait))
+	}
+	x.mutex.Lock()
+	indexedTime := x.getIndexedTime(x.isMissing)
+	isLagging := time.Since(x.getIndexedTime(x.isPending)) > maxLag
+	x.mutex.Unlock()
+	if isLagging {
+		_ = retry.SleepFor(ctx, lagDelay) // the query reports a cancellation
+	}
+	result, err := x.getIndex().RunQuery(ctx, query)
+	if err != nil {
+		if ctx.Err() == nil {
+			x.noteDamage(err)
+		}
+		return nil, err
+	}
+	if query.Until != 0 {
+		neededTime = getEarlier(neededTime, query.Until.Add(saveMargin).GetWallTime())
+	}
+	if indexedTime.Before(neededTime) {
+		result.Omissions.Add(activity.OmissionUnindexed)
+	}
+	result.IsLagging = isLagging
+	return activity.EncodeMessage(result)
+}
+
+// isMissing is false for a large run that is known to be running, since its coarse uses last for as long as it runs.
+func (x *Indexer) isMissing(run *queuedRun) bool {
+	state := x.getRunState(run)
+	return !state.IsLarge || !slices.ContainsFunc(state.Groups, func(group Group) bool { return group.IsOpen })
+}
+
+// getIndexedTime returns the time before which only runs that isCounted rejects have changes that the index lacks. It
+// needs the mutex.
+func (x *Indexer) getIndexedTime(isCounted func(*queuedRun) bool) time.Time {
+	if x.state.NeedsScan || x.state.IsScanning || x.damage.Load() != nil {
+		return time.Time{}
+	}
+	return x.queue.findOldestChange(x.readTime, isCounted)
+}
+
+// isPending is isMissing for a run that has not failed to be read for an hour.
+func (x *Indexer) isPending(run *queuedRun) bool {
+	return x.isMissing(run) && (run.errorTime.IsZero() || time.Since(run.errorTime) < time.Hour)
+}
+
+func hasNoError(run *queuedRun) bool { return run.errorTime.IsZero() }
+
+// getIndexDelay is in seconds, and counts from the start of the store during a scan.
+func (x *Indexer) getIndexDelay() float64 {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return time.Since(getLater(x.getIndexedTime(x.isPending), x.openTime)).Seconds()
+}
+
+// waitUntilCurrent waits for the changes before demandTime, except for work that has failed or is too expensive to
+// repeat yet.
+func (x *Indexer) waitUntilCurrent(ctx context.Context, demandTime time.Time, maxWait time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.queue.countScanned() > 2*batchLength || !x.getIndexedTime(hasNoError).Before(demandTime) {
+		return
+	}
+	x.runDemandTime = getLater(x.runDemandTime, demandTime)
+	x.wakeLoops(x.wakeups[:])
+	for ctx.Err() == nil {
+		reachedTime := x.getIndexedTime(func(run *queuedRun) bool {
+			return run.errorTime.IsZero() && (x.queue.active[run.name] != nil || x.mayReadAgain(run, urgentFactor))
+		})
+		if !reachedTime.Before(demandTime) || x.readErrorTime.After(demandTime) {
+			return
+		}
+		progress := x.progress
+		x.mutex.Unlock()
+		select {
+		case <-progress:
+		case <-ctx.Done():
+		}
+		x.mutex.Lock()
+	}
+}

@@ -1,0 +1,268 @@
+package startindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"reprise/internal/analysis/summarize"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/parallel"
+	"reprise/internal/recording"
+	"reprise/internal/recording/activity"
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	examineConcurrency = 4
+	// A run with more new bytes or streams than these is left to the slow queue.
+	maxQuickSize, maxQuickStreamCount = 2 << 20, 64
+	// maxCoarseFailureCount bounds the failed starts of one group that get a copy of its coarse uses.
+	maxCoarseFailureCount = 16
+)
+
+// Request is a batch of work for an Examiner.
+type Request struct {
+	// Runs are sorted by name.
+	Runs []RunRequest
+	// AllowsLargeRuns is false in the queue that must not be delayed.
+	AllowsLargeRuns bool
+}
+
+// RunRequest asks for the summaries of a run that Groups lacks.
+type RunRequest struct {
+	Name   string
+	Groups []Group
+	// SkipsEvents follows attempts that have crashed or hung.
+	SkipsEvents bool
+}
+
+// Group describes a recording.StreamGroup that has been summarized.
+type Group struct {
+	// Tags are hashes of the name and the content of each stream.
+	Tags     []uint64
+	StartIDs []activity.StartID
+	// IsOpen says that some process has no end.
+	IsOpen bool
+}
+
+// Response is the answer to a Request.
+type Response struct {
+	Reports []Report
+}
+
+// Report is the state of a run.
+type Report struct {
+	// Error is empty if the other fields are valid.
+	Error string
+	// IsLarge says that the run needs Request.AllowsLargeRuns. Without that, no other field is set.
+	IsLarge bool
+	// Groups are all that the run has, and Summaries those of the groups that were read.
+	Groups    []Group
+	Summaries []*activity.Summary
+	Duration  time.Duration
+}
+
+// Examiner reads runs. Its calls must not overlap.
+type Examiner interface {
+	Examine(ctx context.Context, request *Request) (*Response, error)
+}
+
+// LocalExaminer is the Examiner that decodes in the calling process.
+type LocalExaminer struct {
+	Catalog  *recording.Catalog
+	Services []traffic.Service
+
+	references    summarize.References
+	referenceTime time.Time
+}
+
+// Examine implements Examiner.
+func (e *LocalExaminer) Examine(ctx context.Context, request *Request) (*Response, error) {
+	e.updateReferences(ctx)
+	var names []string
+	for _, run := range request.Runs {
+		names = append(names, run.Name)
+	}
+	runs, err := listNamedRuns(ctx, e.Catalog.GetOptions().Client, names)
+	if err != nil {
+		return nil, err
+	}
+	response := &Response{Reports: make([]Report, len(runs))}
+	return response, parallel.RunWithLimit(ctx, len(runs), examineConcurrency, func(ctx context.Context, index int) error {
+		report, startTime := &response.Reports[index], time.Now()
+		if err := e.examineRun(ctx, runs[index], &request.Runs[index], request.AllowsLargeRuns, report); err != nil {
+			*report = Report{Error: err.Error()}
+		}
+		report.Duration = time.Since(startTime)
+		return nil
+	})
+}
+
+// listNamedRuns takes sorted names, and lists no data of records.
+func listNamedRuns(ctx context.Context, client *quorum.Client, names []string) (runs []*quorum.Run, err error) {
+	err = client.ScanNamedRuns(ctx, names, nil, func(listed []*quorum.Run, _ bool) { runs = append(runs, listed...) })
+	return runs, err
+}
+
+func computeTag(streamName string, head [32]byte) uint64 {
+	return xxhash.Sum64String(streamName + string(head[:]))
+}
+
+// splitGroups returns those of known that run still has as they were, and a copy of run with only the other streams.
+// A new stream may continue any open group.
+func splitGroups(run *quorum.Run, known []Group, rereadsOpenGroups bool) (unchanged []Group, rest *quorum.Run) {
+	isListed, isCovered := map[uint64]bool{}, map[uint64]bool{}
+	for _, stream := range run.Streams {
+		isListed[computeTag(stream.Name, stream.Head)] = true
+	}
+	for _, group := range known {
+		if group.IsOpen && rereadsOpenGroups || slices.ContainsFunc(group.Tags,
+			func(tag uint64) bool { return !isListed[tag] }) {
+			continue
+		}
+		unchanged = append(unchanged, group)
+		for _, tag := range group.Tags {
+			isCovered[tag] = true
+		}
+	}
+	rest = new(*run)
+	rest.Streams = slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool {
+		return isCovered[computeTag(stream.Name, stream.Head)]
+	})
+	if len(rest.Streams) > 0 && !rereadsOpenGroups {
+		return splitGroups(run, known, true)
+	}
+	return unchanged, rest
+}
+
+func isLarge(run *quorum.Run) bool {
+	var size uint64
+	for _, stream := range run.Streams {
+		size += stream.Size
+	}
+	return size > maxQuickSize || len(run.Streams) > maxQuickStreamCount
+}
+
+func (e *LocalExaminer) examineRun(
+	ctx context.Context, run *quorum.Run, request *RunRequest, allowsLargeRun bool, report *Report,
+) error {
+	// A run whose objects are all in groups that answer is read without the others.
+	if !run.IsVerified && (len(run.AbsentGroups) == 0 || len(run.Streams) == 0) {
+		return quorum.ErrNoQuorum
+	} else if !slices.ContainsFunc(run.Streams, e.Catalog.GetOptions().Client.IsInOwnGroup) {
+		return nil
+	}
+	hasSeal := recording.HasSeal(run)
+	var rest *quorum.Run
+	report.Groups, rest = splitGroups(run, request.Groups, hasSeal)
+	if report.IsLarge = isLarge(rest); report.IsLarge && !allowsLargeRun {
+		return nil
+	}
+	err := e.Catalog.VisitStreamGroups(ctx, rest, !request.SkipsEvents, func(streams recording.StreamGroup) error {
+		summaries, err := e.summarizeGroup(ctx, streams)
+		isDuplicate := e.isInAnotherGroup(run, streams.Manifest)
+		for _, summary := range summaries {
+			summary.IsDuplicate = isDuplicate
+			// It may not be read again for a while.
+			if report.IsLarge && summary.Outcome == activity.OutcomeOpen && !summary.IsCoarse {
+				summarize.AddCoarseTail(summary)
+			}
+		}
+		report.Groups, report.Summaries = append(report.Groups, newGroup(streams.Manifest, summaries)),
+			append(report.Summaries,
+				summaries...)
+		return err
+	})
+	if err == nil && !run.IsVerified && len(listStartIDs(report.Groups)) < len(listStartIDs(request.Groups)) {
+		err = quorum.ErrNoQuorum // the others may be in an absent group
+	}
+	if err != nil || !hasSeal || !slices.ContainsFunc(report.Groups, func(group Group) bool { return group.IsOpen }) {
+		return err
+	}
+	return e.closeLostStarts(ctx, run.Name, report.Summaries)
+}
+
+// isInAnotherGroup examines the first stream of manifest. Each group of stores indexes all of a run of which it has a
+// stream.
+func (e *LocalExaminer) isInAnotherGroup(run *quorum.Run, manifest *recording.Manifest) bool {
+	if len(manifest.Streams) == 0 {
+		return false
+	}
+	index, isListed := slices.BinarySearchFunc(run.Streams, manifest.Streams[0].Name,
+		func(stream quorum.Object, name string) int {
+			return strings.Compare(stream.Name, name)
+		})
+	return isListed && !e.Catalog.GetOptions().Client.IsInOwnGroup(run.Streams[index])
+}
+
+func newGroup(manifest *recording.Manifest, summaries []*activity.Summary) (group Group) {
+	for _, stream := range manifest.Streams {
+		group.Tags = append(group.Tags, computeTag(stream.Name, stream.Head))
+	}
+	for _, summary := range summaries {
+		group.StartIDs = append(group.StartIDs, summary.ID)
+	}
+	// A registration may arrive after the events.
+	group.IsOpen = len(summaries) < len(manifest.Scripts) || manifest.IsRunning()
+	return group
+}
+
+func (e *LocalExaminer) summarizeGroup(
+	ctx context.Context, streams recording.StreamGroup,
+) ([]*activity.Summary, error) {
+	if streams.Log != nil {
+		summaries, err := e.decodeGroup(ctx, streams)
+		if err == nil || ctx.Err() != nil || errors.Is(err, quorum.ErrNoQuorum) {
+			return summaries, err
+		}
+	}
+	return summarize.ListCoarseSummaries(streams.Manifest, maxCoarseFailureCount), nil
+}
+
+func (e *LocalExaminer) decodeGroup(
+	ctx context.Context, streams recording.StreamGroup,
+) (summaries []*activity.Summary, err error) {
+	defer func() { // a crash would delay every other run of the batch
+		if reason := recover(); reason != nil {
+			err = fmt.Errorf("a decoder has panicked: %v", reason)
+		}
+	}()
+	summarizer := summarize.New(streams.Log, e.Services)
+	for _, rootIndex := range summarizer.ListScripts() {
+		summary, err := summarizer.SummarizeScript(ctx, rootIndex,
+			summarize.Options{Resources: streams.Manifest.Resources, References: e.references})
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, summary)
+	}
+	return summaries, nil
+}
+
+// closeLostStarts ends the open starts of a run that has been sealed without a running script.
+func (e *LocalExaminer) closeLostStarts(ctx context.Context, name string, summaries []*activity.Summary) error {
+	run, err := e.Catalog.GetOptions().Client.GetRun(ctx, name)
+	if err != nil {
+		return err
+	}
+	if status := recording.DescribeRun(run); !status.IsSealed || status.IsRunning {
+		return nil
+	}
+	for _, summary := range summaries {
+		if summary.Outcome == activity.OutcomeOpen {
+			summary.Outcome, summary.HasGap = activity.OutcomeFailed, true
+		}
+		for index := range summary.Uses {
+			use := &summary.Uses[index]
+			use.End = max(use.Start, min(use.End, summary.Lifetime.End))
+			use.WriteTime = min(use.WriteTime, use.End)
+		}
+	}
+	return nil
+}

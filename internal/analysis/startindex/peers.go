@@ -1,0 +1,134 @@
+package startindex
+
+// Each store of a group indexes all its runs, but decodes only a third of them. It copies the other summaries from the
+// store that has decoded them, and then checks with its own listing that they cover the run's present streams. Whatever
+// they do not cover it decodes itself.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"reprise/internal/recording/activity"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	// peerDelay is how much longer a store leaves a run in its queue if another is first in line for it.
+	peerDelay   = 2 * passInterval
+	peerTimeout = time.Second
+	// peerRetryDelay keeps a store that does not answer from delaying each batch.
+	peerRetryDelay = 15 * time.Second
+	// maxCopiedUseCount keeps an answer below the size of a message.
+	maxCopiedUseCount = 30_000
+)
+
+// getRank returns the position of this store in the order in which those of its group work on a run.
+func (x *Indexer) getRank(run string) int { return x.getRankOfStore(x.StoreName, run) }
+
+func (x *Indexer) getRankOfStore(storeName, run string) int {
+	storeCount := uint64(max(len(x.GroupStoreNames), 1))
+	return int((xxhash.Sum64String(run)%storeCount +
+		uint64(max(slices.Index(x.GroupStoreNames, storeName), 0))) % storeCount)
+}
+
+// newRequest returns the request for batch, which includes the groups that other stores have, and the summaries of
+// those.
+func (x *Indexer) newRequest(
+	ctx context.Context, batch []*queuedRun,
+) (*Request, map[activity.StartID]*activity.Summary) {
+	results := make([]*activity.Result, len(x.GroupStoreNames))
+	var queries sync.WaitGroup
+	for index, storeName := range x.GroupStoreNames {
+		if storeName != x.StoreName {
+			queries.Go(func() { results[index] = x.askPeer(ctx, storeName, batch) })
+		}
+	}
+	queries.Wait()
+	request, copied := &Request{}, map[activity.StartID]*activity.Summary{}
+	for _, run := range batch {
+		groups := slices.Clone(run.state.Groups)
+		for _, result := range results {
+			if result != nil && result.RunStates[run.name] != "" {
+				groups = adoptGroups(groups, result, run.name, copied)
+			}
+		}
+		request.Runs = append(request.Runs, RunRequest{Name: run.name, Groups: groups,
+			SkipsEvents: run.crashCount >= maxCrashCount})
+	}
+	return request, copied
+}
+
+// askPeer returns nil if the store has nothing to offer.
+func (x *Indexer) askPeer(ctx context.Context, storeName string, batch []*queuedRun) *activity.Result {
+	var query activity.Query
+	for _, run := range batch {
+		// A run that this store has whole has usually only been sealed. After a scan, any store may have it.
+		isNew := len(run.state.Groups) == 0 || len(run.state.Groups) == 1 && run.state.Groups[0].IsOpen
+		rank := x.getRankOfStore(storeName, run.name)
+		if isNew && (rank == 0 || rank == 1 && run.since.IsZero() && x.getRank(run.name) == 0) {
+			query.Runs = append(query.Runs, run.name)
+		}
+	}
+	errorTime, hasFailed := x.peerErrorTimes.Load(storeName)
+	encoded, err := activity.EncodeMessage(&query)
+	if err != nil || len(query.Runs) == 0 || hasFailed && time.Since(errorTime.(time.Time)) < peerRetryDelay {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	payload, err := x.client.AskStore(ctx, storeName,
+		storerpc.Request{Method: storerpc.MethodSearchStarts, Payload: [][]byte{encoded}})
+	result, decodeErr := activity.DecodeMessage[activity.Result](payload)
+	if err != nil || decodeErr != nil {
+		x.peerErrorTimes.Store(storeName, time.Now())
+		return nil
+	}
+	return result
+}
+
+// adoptGroups returns own, or instead those groups of a run in result that have ended. It adds their summaries to
+// copied.
+func adoptGroups(
+	own []Group, result *activity.Result, name string, copied map[activity.StartID]*activity.Summary,
+) []Group {
+	state, err := decodeRunState(result.RunStates[name])
+	isInvalid := func(id activity.StartID) bool {
+		summary := result.Summaries[id]
+		return summary == nil || summary.ID != id || !summary.IsValid()
+	}
+	groups := slices.DeleteFunc(state.Groups, func(group Group) bool {
+		return group.IsOpen || len(group.Tags) == 0 || slices.ContainsFunc(group.StartIDs, isInvalid)
+	})
+	if err != nil || len(groups) == 0 {
+		return own
+	}
+	for _, id := range listStartIDs(groups) {
+		copied[id] = result.Summaries[id]
+	}
+	return groups
+}
+
+// copyRuns answers activity.Query.Runs.
+func (x *Indexer) copyRuns(names []string) *activity.Result {
+	result, useCount := &activity.Result{Summaries: map[activity.StartID]*activity.Summary{},
+		RunStates: map[string]string{}}, 0
+	for _, name := range names[:min(len(names), batchLength)] {
+		state := x.loadRunState(name) // before the summaries, which are written first
+		for _, id := range listStartIDs(slices.DeleteFunc(slices.Clone(state.Groups),
+			func(group Group) bool { return group.IsOpen })) {
+			if useCount > maxCopiedUseCount {
+				break
+			} else if summary := x.loadSummary(id); summary != nil {
+				result.Summaries[id], useCount = summary, useCount+1+len(summary.Uses)
+			}
+		}
+		if len(state.Groups) > 0 {
+			result.RunStates[name] = state.encode()
+		}
+	}
+	return result
+}
