@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -76,6 +77,7 @@ type downloader struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+	outage outageDetector
 
 	mutex     sync.Mutex
 	downloads map[event.Hash]*download // those that are queued, in flight or unclaimed
@@ -219,7 +221,17 @@ func (d *downloader) downloadBatch(batch []*download) {
 	for index, next := range batch {
 		ranges[index] = quorum.Range{Name: next.window.Window, Offset: uint64(next.window.Offset), Size: uint64(next.window.Size)}
 	}
-	contents, _ := d.client.ReadRanges(d.ctx, d.runName, ranges) // downloadChecked finds out which range has caused an error
+	var contents [][]byte
+	err := d.outage.runRead(func() (err error) {
+		contents, err = d.client.ReadRanges(d.ctx, d.runName, ranges)
+		return err
+	})
+	if errors.Is(err, quorum.ErrStoresSilent) { // for any other error, downloadChecked finds the range that caused it
+		for _, next := range batch {
+			d.finishDownload(next, nil, err)
+		}
+		return
+	}
 	var failed []*download
 	for index, next := range batch {
 		if content, err := next.decodeContent(contents[index]); err == nil {
@@ -238,12 +250,14 @@ func (d *downloader) downloadBatch(batch []*download) {
 // downloadChecked reads whole entries, so that a store with a damaged or missing copy is replaced by the next.
 func (d *downloader) downloadChecked(next *download) {
 	var content []byte
-	var err error
-	if next.window.Window == "" {
-		content, err = downloadBlob(d.ctx, d.client, d.runName, next.blob)
-	} else {
-		content, err = readWindow(d.ctx, d.client, d.runName, next.window)
-	}
+	err := d.outage.runRead(func() (err error) {
+		if next.window.Window == "" {
+			content, err = downloadBlob(d.ctx, d.client, d.runName, next.blob)
+		} else {
+			content, err = readWindow(d.ctx, d.client, d.runName, next.window)
+		}
+		return err
+	})
 	if err == nil {
 		content, err = next.decodeContent(content)
 	}

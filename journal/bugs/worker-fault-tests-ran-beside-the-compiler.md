@@ -2,10 +2,12 @@
 
 **Symptom.** `TestFaultGivesSameResultAndNamesItsCause/worker_cut_from_all_stores` exceeded its bound of two minutes. The replay advanced steadily, reached 99% after 100 s, and was then still inside the timeout of the stores.
 
-**Cause.** The test runner starts the longest tests first. Once it knew this test's duration, it started it beside the compilation, the linter and `test/faults`.
-The test runs 17 strictly gated replays at once, with a hand-off between workers at each gate, and each hand-off waited for a processor. All of them take 25 s on two free cores.
-The same schedule had exposed [an earlier failure](slow-replay-outlasts-acceptance-of-last-store.md).
+**Causes.** There were two.
 
-**Fix.** The two tests with that bound are in the timing tier, which runs alone. Their faults, loads, bounds and assertions are unchanged.
+- The test bounded a whole replay. It runs 17 strictly gated replays at once, with a hand-off between workers at each gate, and beside the compiler each hand-off waited for a processor.
+- The product waited 42 s for silent stores, where the manual says about 30. Four callers asked for one code file in turn, and each waited 10.4 s.
 
-**Open.** On two free cores that case ends about 43 s after the cases without a timeout, and the manual says that its scripts move in about 30 s. The rest may be the repeated replay, or a ranged read that is tried again as a whole one.
+**What failed.** Moving the tests to the timing tier removed their load, so it was less strict. A ranged read was also tried again as a whole one, but ending that alone changed nothing in this case.
+
+**Fix.** Once no store has answered for 20 s, the next reads of that recording fail at once, for 2 s.
+The tests run twice. Under load, no minute may pass without a hand-off, and scripts move exactly once or not at all. Alone, the bound of two minutes stays, and no 40 s may pass without a hand-off, which fails without the fix.

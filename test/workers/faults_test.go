@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +20,22 @@ const (
 	shortFaultDuration = 3 * time.Second
 	// errorTimeout turns a hang into a failure. The documented bounds are below it.
 	errorTimeout = 2 * time.Minute
+	moveNotice   = "its scripts move"
+)
+
+// timeLimits bound a replay with a fault.
+type timeLimits struct {
+	// stall bounds each time without a hand-off between workers, from the command's start to its end.
+	stall time.Duration
+	// total bounds the whole replay, unless it is 0.
+	total time.Duration
+}
+
+var (
+	// loadedLimits hold beside any load. The hand-offs are finite, since runFaultCase bounds the number of attempts.
+	loadedLimits = timeLimits{stall: time.Minute}
+	// idleLimits hold on an idle machine: the longest documented time until scripts move, and 5 s to start them again.
+	idleLimits = timeLimits{stall: 40 * time.Second, total: errorTimeout}
 )
 
 // faultCase is a fault in the middle of a replay.
@@ -72,23 +89,35 @@ func (f *fleet) endFault() {
 }
 
 // replayWithFault requires that the fault happens during the replay.
-func (f *fleet) replayWithFault(injectFault func()) (driver.Replay, string) {
+func (f *fleet) replayWithFault(limits timeLimits, injectFault func()) (driver.Replay, string) {
 	f.t.Helper()
 	hasHappened := f.scheduleFault(injectFault)
-	hangTimer := time.AfterFunc(errorTimeout, func() {
+	var violation atomic.Value
+	endReplay := func(format string, limit time.Duration) {
+		violation.CompareAndSwap(nil, fmt.Sprintf(format, limit))
 		for _, worker := range f.workers {
 			_ = worker.Kill()
 		}
-	})
+	}
+	stallTimer := time.AfterFunc(limits.stall, func() { endReplay("made no hand-off for %v", limits.stall) })
+	defer stallTimer.Stop()
+	f.setHandOffCallback(func() { stallTimer.Reset(limits.stall) })
+	defer f.setHandOffCallback(nil)
+	if limits.total > 0 {
+		defer time.AfterFunc(limits.total, func() { endReplay("did not end within %v", limits.total) }).Stop()
+	}
 	replay, trace := f.replayLoad()
-	if !hangTimer.Stop() || !hasHappened() {
-		f.t.Fatalf("the replay ended before the fault, or not within %v: %s", errorTimeout, replay.Describe())
+	if description := violation.Load(); description != nil {
+		f.t.Fatalf("the replay %s: %s", description, replay.Describe())
+	}
+	if !hasHappened() {
+		f.t.Fatalf("the replay ended before the fault: %s", replay.Describe())
 	}
 	return replay, trace
 }
 
-func (f *fleet) runFaultCase(fault faultCase) {
-	replay, trace := f.replayWithFault(func() {
+func (f *fleet) runFaultCase(fault faultCase, limits timeLimits) {
+	replay, trace := f.replayWithFault(limits, func() {
 		f.setPartition(fault.isCut)
 		if fault.signal != 0 {
 			_ = f.workers[1].Signal(fault.signal)
@@ -97,7 +126,8 @@ func (f *fleet) runFaultCase(fault faultCase) {
 			time.AfterFunc(shortFaultDuration, f.endFault)
 		}
 	})
-	if hasMoved := strings.Contains(replay.Stderr, "its scripts move"); hasMoved != (fault.namedWorkers != nil) || !strings.Contains(replay.Stderr, fault.errorText) {
+	expectedCount := min(1, len(fault.namedWorkers))
+	if strings.Count(replay.Stderr, moveNotice) != expectedCount || !strings.Contains(replay.Stderr, fault.errorText) {
 		f.t.Fatalf("expected that the scripts of the workers %v move because of %q, got %s", fault.namedWorkers, fault.errorText, replay.Describe())
 	}
 	for _, index := range fault.namedWorkers {
@@ -108,13 +138,17 @@ func (f *fleet) runFaultCase(fault faultCase) {
 	f.requireSameResult(replay, trace, loadScriptCount)
 }
 
+func TestFaultGivesSameResultAndNamesItsCause(t *testing.T) { runFaultCases(t, loadedLimits) }
+
+func TestTimingOfWorkerFaults(t *testing.T) { runFaultCases(t, idleLimits) }
+
 // The cases mostly wait for timeouts, so they run at once whatever the limit on parallel tests.
-func TestFaultGivesSameResultAndNamesItsCause(t *testing.T) {
+func runFaultCases(t *testing.T, limits timeLimits) {
 	f := startFixture(t).recordLoad(t)
 	var cases sync.WaitGroup
 	for _, fault := range faultCases {
 		cases.Go(func() {
-			t.Run(fault.name, func(t *testing.T) { f.startFleet(t, fault.workerSettings).runFaultCase(fault) })
+			t.Run(fault.name, func(t *testing.T) { f.startFleet(t, fault.workerSettings).runFaultCase(fault, limits) })
 		})
 	}
 	cases.Go(func() { t.Run("command killed", func(t *testing.T) { f.startFleet(t).killCommand() }) })
@@ -162,12 +196,16 @@ func TestColdReplayStartsWithoutOneStore(t *testing.T) {
 	replayWithEmptyCaches()
 }
 
-func TestWorkersOutliveOneStore(t *testing.T) {
+func TestWorkersOutliveOneStore(t *testing.T) { replayWithStoreFaults(t, loadedLimits) }
+
+func TestTimingOfStoreFaults(t *testing.T) { replayWithStoreFaults(t, idleLimits) }
+
+func replayWithStoreFaults(t *testing.T, limits timeLimits) {
 	f := startFixture(t).recordLoad(t)
 	var resume func()
 	isPaused := make(chan struct{})
 	workers := f.startFleet(t)
-	replay, trace := workers.replayWithFault(func() {
+	replay, trace := workers.replayWithFault(limits, func() {
 		resume = f.PauseNode("store1")
 		close(isPaused)
 	})
@@ -176,6 +214,6 @@ func TestWorkersOutliveOneStore(t *testing.T) {
 	workers.requireSameResult(replay, trace, loadScriptCount)
 
 	workers = f.startFleet(t)
-	replay, trace = workers.replayWithFault(func() { f.KillNode("store2") })
+	replay, trace = workers.replayWithFault(limits, func() { f.KillNode("store2") })
 	workers.requireSameResult(replay, trace, loadScriptCount)
 }

@@ -30,6 +30,9 @@ type network struct {
 	// injectFault is called, and cleared, when workers have sent each other faultMessageCount messages.
 	injectFault  func()
 	messageCount int
+	// onHandOff, if not nil, is called for each message that one worker has delivered to another.
+	// Workers send each other only counters that have advanced, so each message is progress.
+	onHandOff func()
 }
 
 func newNetwork(t *testing.T) *network {
@@ -151,6 +154,21 @@ func (n *network) forwardBytes(reader, writer net.Conn, from, to string) {
 		if _, err := writer.Write(buffer[:size]); err != nil || readErr != nil {
 			return
 		}
+		n.reportDelivery(from, to)
+	}
+}
+
+func (n *network) setHandOffCallback(onHandOff func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.onHandOff = onHandOff
+}
+
+func (n *network) reportDelivery(from, to string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.onHandOff != nil && n.workerPIDs[from] != 0 && n.workerPIDs[to] != 0 {
+		n.onHandOff()
 	}
 }
 

@@ -55,15 +55,16 @@ type (
 
 // Errors for errors.Is.
 var (
-	ErrNotFound   error = storerpc.CodeAbsent
-	ErrConflict   error = storerpc.CodeConflict
-	ErrRemoved    error = storerpc.CodeRemoved
-	ErrDenied     error = storerpc.CodeDenied
-	ErrNoQuorum         = errors.New("no quorum of stores")
-	ErrStreamLost       = errors.New("no store has the saved segments of the stream any longer")
-	ErrPinned           = errors.New("run is pinned")
-	ErrRunChanged       = errors.New("run changed since it was listed")
-	ErrExpiring         = errors.New("run is being expired")
+	ErrNotFound     error = storerpc.CodeAbsent
+	ErrConflict     error = storerpc.CodeConflict
+	ErrRemoved      error = storerpc.CodeRemoved
+	ErrDenied       error = storerpc.CodeDenied
+	ErrNoQuorum           = errors.New("no quorum of stores")
+	ErrStoresSilent       = errors.New("no store has answered")
+	ErrStreamLost         = errors.New("no store has the saved segments of the stream any longer")
+	ErrPinned             = errors.New("run is pinned")
+	ErrRunChanged         = errors.New("run changed since it was listed")
+	ErrExpiring           = errors.New("run is being expired")
 )
 
 // Config configures a Client.

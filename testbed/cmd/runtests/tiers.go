@@ -24,11 +24,7 @@ const timingPrefix = "TestTiming"
 var idlePackageFlags = map[string]string{"test/reproducers": "-reproducers", "test/workloads": "-workloads"}
 
 // timingTests are in tierTiming although their names lack timingPrefix.
-var timingTests = []string{
-	"TestHungDiskWithoutAgentDoesNotDelayCommandAtTheProcessLimit",
-	// These bound a whole replay on workers by two minutes, and its hand-offs wait for free processors.
-	"TestFaultGivesSameResultAndNamesItsCause", "TestWorkersOutliveOneStore",
-}
+var timingTests = []string{"TestHungDiskWithoutAgentDoesNotDelayCommandAtTheProcessLimit"}
 
 // getPackageTier returns the tier of the package in directory, which is relative to the repository's root.
 func getPackageTier(directory string) tier {
