@@ -49,7 +49,7 @@ Unless that is a terminal, the first command that fails ends the debugger with s
 	command.Flags().StringArrayVarP(&flags.commands, "eval", "e", nil, "run `COMMAND` (repeatable)")
 	command.Flags().BoolVar(&flags.isBatch, "batch", false, "exit instead of reading commands from standard input")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		flags.studiesFailure = flags.until == ""
+		flags.allowSharedSeal(flags.until, false)
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			if flags.until != "" {
 				if processIndex, _, err := parseAccess(run.opened, flags.until); err != nil {

@@ -32,7 +32,7 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 	command.Flags().StringVar(&options.Key, "key", "", "select the requests on `KEY` (a glob)")
 	peer := command.Flags().String("peer", "", "select the requests to `PEER` (HOST, HOST:PORT, :PORT, CIDR or socket path; a glob)")
 	command.Flags().IntVarP(&options.Limit, "limit", "n", defaultLimit, "list only the last `N` requests (0: all)")
-	flags.studiesFailure = true
+	flags.allowSharedSeal("", false)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if options.Key+*peer == "" || options.Limit < 0 {
 			return newUsageError("expected a nonempty --key or --peer, and a --limit of at least 0")

@@ -24,8 +24,8 @@ func newRacesCommand() *cobra.Command {
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
 	newExplainer := addExperimentsFlag(command)
 	limit := command.Flags().Uint16P("limit", "n", defaultLimit, "list at most `N` keys (0: all)")
-	flags.studiesFailure = true
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		flags.allowSharedSeal("", len(flags.processPatterns) == 0)
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			warnOfMissingAccesses(arguments[0], run.Processes, run.selected)
 			var selected []int

@@ -49,7 +49,9 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 		if flags.from < 0 || flags.to != 0 && flags.to <= flags.from || flags.perfettoPath == "" && (flags.from != 0 || flags.to != 0) {
 			return newUsageError("--from %s and --to %s must be increasing offsets, and need --perfetto", flags.from, flags.to)
 		}
-		flags.studiesFailure = flags.perfettoPath == ""
+		if flags.perfettoPath == "" {
+			flags.allowSharedSeal("", false)
+		}
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			if flags.perfettoPath != "" {
 				return flags.writeTrace(command.Context(), analyzer, run.selected)

@@ -178,7 +178,7 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 // pollRun keeps the latest verified listing in listings, and shows the readers that wait that the follower is alive.
 // It shows nothing while the disk hangs, since the work is then blocked too.
 func (f *Follower) pollRun(ctx context.Context, listings chan followerListing) {
-	progressTimes := map[Hash]time.Time{}
+	progressTimes := map[string]time.Time{}
 	var isProbing atomic.Bool
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -204,9 +204,10 @@ func (f *Follower) pollRun(ctx context.Context, listings chan followerListing) {
 		// The probe runs beside the work, so that its sync delays no request.
 		isProbeDue := false
 		for _, request := range pending {
-			if id := request.recording; !isProbing.Load() && time.Since(progressTimes[id]) >= progressInterval {
-				progressTimes[id], isProbeDue = time.Now(), true
-				_ = f.catalog.client.PutRecord(ctx, f.runName, fmt.Sprintf("%s%s/%d", repackPrefix, id, time.Now().UnixNano()), nil) // without it a reader builds for itself
+			if name := request.getRecordName(); !isProbing.Load() && time.Since(progressTimes[name]) >= progressInterval {
+				progressTimes[name], isProbeDue = time.Now(), true
+				// Without it a reader builds for itself.
+				_ = f.catalog.client.PutRecord(ctx, f.runName, fmt.Sprintf("%s/%d", name, time.Now().UnixNano()), nil)
 			}
 		}
 		if isProbeDue {

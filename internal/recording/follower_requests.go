@@ -13,6 +13,15 @@ import (
 type followerRequest struct {
 	recording  Hash
 	isPackOnly bool
+	// isSeal asks for the recording that follows recording.
+	isSeal bool
+}
+
+func (r followerRequest) getRecordName() string {
+	if r.isSeal {
+		return sealRequestPrefix + r.recording.String()
+	}
+	return repackPrefix + r.recording.String()
 }
 
 // noteRequests adds the recordings that a reader has asked for, or is likely to, and returns all that are pending.
@@ -22,7 +31,7 @@ func (f *Follower) noteRequests(run *quorum.Run) []followerRequest {
 	for _, summary := range listSummaries(run, summaryPrefix) {
 		name := repackPrefix + summary.Recording.String()
 		needsFiles := hasRecordNamed(run, name) || summary.Recording == status.Recording && status.IsKept()
-		request := followerRequest{summary.Recording, !needsFiles}
+		request := followerRequest{recording: summary.Recording, isPackOnly: !needsFiles}
 		if _, isKnown := f.requests[request]; isKnown || !needsFiles && !hasRecordNamed(run, name+packOnlySuffix) {
 			continue
 		}
@@ -33,6 +42,7 @@ func (f *Follower) noteRequests(run *quorum.Run) []followerRequest {
 			}
 		}
 	}
+	f.noteSealRequests(run)
 	f.mutex.Unlock()
 	return f.listPending()
 }
@@ -57,7 +67,12 @@ func (f *Follower) listPending() []followerRequest {
 func (f *Follower) publishRequests(ctx context.Context) error {
 	for pending := f.listPending(); len(pending) > 0; pending = f.listPending() {
 		request, files := pending[0], f.files
-		if request.isPackOnly {
+		if request.isSeal {
+			if err := f.serveSealRequest(ctx, request); err != nil {
+				return err
+			}
+			continue
+		} else if request.isPackOnly {
 			files = nil
 		}
 		err := f.publishRecording(ctx, request.recording, files)

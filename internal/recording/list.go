@@ -182,10 +182,22 @@ func (c *Catalog) getCurrentStatus(ctx context.Context, run *quorum.Run, hasSave
 	status, err := c.getRunStatus(ctx, run, hasSaveFailed)
 	if errors.Is(err, quorum.ErrNotFound) {
 		if run, err = c.client.GetRun(ctx, run.Name); err == nil {
-			return c.getRunStatus(ctx, run, hasSaveFailed)
+			return c.getRelistedStatus(ctx, run, hasSaveFailed)
 		}
 	}
 	return status, err
+}
+
+// getRelistedStatus is getRunStatus for a snapshot that may be unverified although the listing was verified.
+func (c *Catalog) getRelistedStatus(
+	ctx context.Context, run *quorum.Run, hasSaveFailed *atomic.Bool,
+) (RunStatus, error) {
+	if !run.IsVerified && len(run.Streams) == 0 {
+		return RunStatus{}, newUnverifiedRunError(run)
+	} else if !run.IsVerified {
+		c.notify("%s", c.describeUnverifiedListing())
+	}
+	return c.getRunStatus(ctx, run, hasSaveFailed)
 }
 
 // getRunStatus returns the zero RunStatus for a run without streams.

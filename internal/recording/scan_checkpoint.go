@@ -1,7 +1,7 @@
 package recording
 
-// A checkpoint of a run's scans is shardedMagic and the gob of a list of zstd frames, each of which has the gob of some
-// scans by stream name. They are coded on all cores. Release 0.4.0 saved the gob of all scans.
+// A checkpoint of a run's scans is their outline, shardedMagic and the gob of a list of zstd frames, each of which has
+// the gob of some scans by stream name. They are coded on all cores. Release 0.4.0 saved the gob of all scans.
 
 import (
 	"bytes"
@@ -58,12 +58,21 @@ func (s *runScanner) encodeCheckpoint(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	outline, outlineErr := encodeOutline(s.scans)
 	encoded, err := encodeGob(frames)
-	return append([]byte(shardedMagic), encoded...), err
+	return slices.Concat(outline, []byte(shardedMagic), encoded), errors.Join(outlineErr, err)
+}
+
+func decodeShard(frame []byte) (shard map[string]*streamScan, _ error) {
+	content, err := getShardDecompressor().DecodeAll(frame, nil)
+	if err == nil {
+		err = decodeGob(content, &shard)
+	}
+	return shard, err
 }
 
 func decodeCheckpoint(ctx context.Context, encoded []byte) (scans map[string]*streamScan, _ error) {
-	encoded, isSharded := bytes.CutPrefix(encoded, []byte(shardedMagic))
+	encoded, isSharded := bytes.CutPrefix(encoded[min(getOutlineSize(encoded), len(encoded)):], []byte(shardedMagic))
 	if !isSharded {
 		err := decodeGob(encoded, &scans)
 		return scans, err
@@ -72,12 +81,8 @@ func decodeCheckpoint(ctx context.Context, encoded []byte) (scans map[string]*st
 	if err := decodeGob(encoded, &frames); err != nil {
 		return nil, err
 	}
-	shards, err := parallel.MapSlice(ctx, frames, func(_ context.Context, frame []byte) (shard map[string]*streamScan, _ error) {
-		content, err := getShardDecompressor().DecodeAll(frame, nil)
-		if err == nil {
-			err = decodeGob(content, &shard)
-		}
-		return shard, err
+	shards, err := parallel.MapSlice(ctx, frames, func(_ context.Context, frame []byte) (map[string]*streamScan, error) {
+		return decodeShard(frame)
 	})
 	scans = map[string]*streamScan{}
 	for _, shard := range shards {
@@ -113,13 +118,7 @@ func (s *runScanner) loadCheckpoint(ctx context.Context, run *quorum.Run) error 
 		return nil
 	}
 	latest := checkpoints[len(checkpoints)-1]
-	encoded := make([]byte, latest.GetContentSize())
-	if _, err := s.client.ReadDerived(ctx, run.Name, latest.Name, encoded, 0); err != nil {
-		return err
-	} else if !strings.HasSuffix(latest.Name, Hash(sha256.Sum256(encoded)).String()) {
-		return cache.ErrHashMismatch
-	}
-	saved, err := decodeCheckpoint(ctx, encoded)
+	saved, err := s.readCheckpoint(ctx, latest)
 	if err != nil {
 		return err
 	}
@@ -130,6 +129,21 @@ func (s *runScanner) loadCheckpoint(ctx context.Context, run *quorum.Run) error 
 	}
 	s.checkpointSize, s.encodedCheckpointSize = s.getScannedSize(), latest.Size
 	return nil
+}
+
+func (s *runScanner) readCheckpoint(ctx context.Context, checkpoint quorum.Object) (map[string]*streamScan, error) {
+	if s.isOutline {
+		if scans, err := s.readOutline(ctx, checkpoint); !errors.Is(err, errNoOutline) {
+			return scans, err
+		}
+	}
+	encoded := make([]byte, checkpoint.GetContentSize())
+	if _, err := s.client.ReadDerived(ctx, checkpoint.Run, checkpoint.Name, encoded, 0); err != nil {
+		return nil, err
+	} else if !strings.HasSuffix(checkpoint.Name, Hash(sha256.Sum256(encoded)).String()) {
+		return nil, cache.ErrHashMismatch
+	}
+	return decodeCheckpoint(ctx, encoded)
 }
 
 // loadCheckpoints returns runs, with a new snapshot of each whose checkpoint has been replaced since it was listed.

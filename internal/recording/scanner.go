@@ -29,6 +29,8 @@ type runScanner struct {
 	// loss is the result of findLoss for run, and sealed what that has read.
 	loss   runLoss
 	sealed sealedLengths
+	// isOutline says that the scans may lack all that reduceToOutline removes, so that nothing may be saved from them.
+	isOutline bool
 }
 
 // scanRun brings the scans up to a snapshot of the run.

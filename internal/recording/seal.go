@@ -87,10 +87,10 @@ func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedMani
 			}
 		}
 	}
-	sealer := c.newSealer(len(runs))
-	if shared, err := sealer.findSharedManifest(ctx, runs); shared != nil || err != nil {
+	if shared, err := c.findSharedManifest(ctx, runs); shared != nil || err != nil {
 		return shared, err
 	}
+	sealer := c.newSealer(len(runs))
 	manifest, err := sealer.waitForEnds(ctx, runs)
 	if err != nil {
 		return nil, err

@@ -1,12 +1,14 @@
 package recording
 
-// Each seal of a run that goes on gives another recording, which takes seconds to publish, and the follower publishes one
-// at a time. So the stores seal a followed run as soon as a script fails, and commands that study the failure share that recording.
+// Each seal of a run that goes on gives another recording, which takes seconds to publish, and the follower publishes
+// one at a time. So commands share one: that which the stores seal as soon as a script fails (failure_seal.go), or else
+// one that the follower seals for all that wait (seal_request.go). The run's outline shows what a recording lacks.
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"reprise/internal/capture/segment"
@@ -15,22 +17,32 @@ import (
 )
 
 const (
-	// maxSharedAge bounds the recorded time that a shared recording lacks.
+	// maxSharedAge bounds the recorded time that a shared recording lacks, for a command that reads up to its end.
 	maxSharedAge = time.Minute
-	// maxSharedLag bounds how far a host was behind the others at that seal. One that lagged may have the cause in its later segments.
+	// maxSharedLag bounds how far a host was behind the others at that seal. One that lagged may have the cause in its
+	// later segments.
 	maxSharedLag = 2 * segment.HeartbeatInterval
-	// The stores seal a run again when a script ends within followUpTime of its last recording, until it has maxFollowUpCount
-	// from the last maxSharedAge. They do not seal one that has maxFailureSealCount from the last failureSealPeriod.
-	followUpTime, maxFollowUpCount         = 15 * time.Second, 3
-	failureSealPeriod, maxFailureSealCount = 10 * time.Minute, 8
+	// maxSealRequestCount bounds the requests of one command. The first may have been served before its snapshot.
+	maxSealRequestCount = 2
 )
+
+// SealRequirements say what a command reads of a run that goes on, besides all its failures.
+type SealRequirements struct {
+	// Patterns select processes as in SelectProcesses, except that no patterns select none. The recording has those
+	// processes, and all events of the scripts among them that have ended.
+	Patterns []string
+	// Access, unless it is empty, is a PROCESS:NUMBER that the recording has.
+	Access string
+	// EndsAtFailure says that the command needs no event from after the last failure and Access.
+	EndsAtFailure bool
+}
 
 type sharedSealKey struct{}
 
-// WithSharedSeal returns a context in which opening a followed run that goes on may give a recent recording that has all its failures.
-// That also has the processes that patterns select, as in SelectProcesses, and all events of those that have ended. No patterns require none.
-func WithSharedSeal(ctx context.Context, patterns []string) context.Context {
-	return context.WithValue(ctx, sharedSealKey{}, patterns)
+// WithSharedSeal returns a context in which opening a followed run that goes on may give an earlier recording that
+// meets requirements. The catalog then notifies the user of the time that the recording lacks.
+func WithSharedSeal(ctx context.Context, requirements SealRequirements) context.Context {
+	return context.WithValue(ctx, sharedSealKey{}, requirements)
 }
 
 // listPreparedSeals returns, oldest first, the recordings of run that are final, or of which all derived files have been asked for.
@@ -42,44 +54,91 @@ func listPreparedSeals(run *quorum.Run) []Summary {
 	})
 }
 
-// findFailureSeal returns the last of listPreparedSeals. isFound says that it has a failure and running scripts.
-func findFailureSeal(run *quorum.Run) (latest Summary, isFound bool) {
+// findLatestSeal returns the last of listPreparedSeals, or the zero value.
+func findLatestSeal(run *quorum.Run) (latest Summary) {
 	if history := listPreparedSeals(run); len(history) > 0 {
 		latest = history[len(history)-1]
 	}
-	return latest, latest.HasFailed && latest.IsRunning && !latest.isOutdated && hasManifest(run, latest.Recording)
+	return latest
 }
 
-// findSharedManifest returns nil unless ctx accepts a shared seal, and the latest recording can replace a new one.
-func (s *sealer) findSharedManifest(ctx context.Context, runs []*quorum.Run) (*sealedManifest, error) {
-	patterns, isAccepted := ctx.Value(sharedSealKey{}).([]string)
+// listSharedSeals returns the latest recording if it has a failure and running scripts. While that is being
+// published, it first returns the last such one that has been published.
+func listSharedSeals(run *quorum.Run) (ids []Hash) {
+	for _, sealed := range slices.Backward(listPreparedSeals(run)) {
+		if !sealed.HasFailed || !sealed.IsRunning || sealed.isOutdated || !hasManifest(run, sealed.Recording) {
+			break
+		}
+		if hasRecord(run, repackPrefix+sealed.Recording.String()+doneSuffix) {
+			return append([]Hash{sealed.Recording}, ids...)
+		} else if ids == nil {
+			ids = []Hash{sealed.Recording}
+		}
+	}
+	return ids
+}
+
+// findSharedManifest returns nil unless ctx accepts a shared seal of runs, and the stores have or make one.
+// It then replaces the snapshot in runs by one that lists that recording.
+func (c *Catalog) findSharedManifest(ctx context.Context, runs []*quorum.Run) (*sealedManifest, error) {
+	requirements, isAccepted := ctx.Value(sharedSealKey{}).(SealRequirements)
 	if !isAccepted || len(runs) > 1 || !runs[0].IsVerified || len(ListWindows(runs[0])) == 0 {
 		return nil, nil
 	}
-	latest, isFound := findFailureSeal(runs[0])
-	if !isFound {
+	run := runs[0]
+	for requestCount := 0; run.IsVerified; requestCount++ {
+		shared, err := c.findEarlierManifest(ctx, run, requirements)
+		if shared == nil && err == nil && requestCount < maxSealRequestCount {
+			if shared, run = c.requestSeal(ctx, run); shared != nil && !shared.coversSnapshot(runs[0]) {
+				continue
+			}
+		}
+		if shared != nil {
+			runs[0] = run
+		}
+		return shared, err
+	}
+	return nil, nil
+}
+
+// findEarlierManifest returns nil unless one of listSharedSeals can replace a new recording of run.
+func (c *Catalog) findEarlierManifest(
+	ctx context.Context, run *quorum.Run, requirements SealRequirements,
+) (*sealedManifest, error) {
+	ids := listSharedSeals(run)
+	if len(ids) == 0 {
 		return nil, nil
 	}
-	fetched := make(chan *sealedManifest, 1)
-	go func() {
-		manifest, _ := s.catalog.fetchManifest(ctx, event.Hash(latest.Recording)) // without it the caller seals
-		fetched <- manifest
-	}()
-	runs, err := s.loadCheckpoints(ctx, runs)
-	if err == nil {
-		err = s.scanRuns(ctx, runs)
-	}
-	var current *Manifest
-	if err == nil {
-		current = s.buildManifest(isAlwaysLive)
-	}
-	shared := <-fetched
-	if err != nil || shared == nil || s.hasBacklog(isAlwaysLive) || !shared.canReplace(current) || !shared.hasSelection(current, patterns) {
+	var first *sealedManifest
+	var fetching sync.WaitGroup
+	fetching.Go(func() { first, _ = c.fetchManifest(ctx, event.Hash(ids[0])) }) // without it the caller seals
+	current, err := c.scanOutline(ctx, run)
+	if fetching.Wait(); current == nil {
 		return nil, err
 	}
-	s.catalog.notify("the run goes on; using its recording %s, which has every failure but not the last %v",
-		FormatID(shared.id), current.getLastTime().Sub(shared.getLastTime()).Round(time.Second))
-	return shared, nil
+	for index, id := range ids {
+		shared := first
+		if index > 0 {
+			shared, _ = c.fetchManifest(ctx, event.Hash(id))
+		}
+		if shared != nil && shared.canReplace(current) && shared.meetsRequirements(current, requirements) {
+			c.notify("the run goes on; using its recording %s, which has every failure but not the last %v",
+				FormatID(shared.id), current.getLastTime().Sub(shared.getLastTime()).Round(time.Second))
+			return shared, nil
+		}
+	}
+	return nil, nil
+}
+
+// coversSnapshot reports whether m has every segment of run.
+func (m *Manifest) coversSnapshot(run *quorum.Run) bool {
+	lengths := map[string]uint64{}
+	for _, stream := range m.Streams {
+		lengths[stream.Name] = stream.SegmentCount
+	}
+	return !slices.ContainsFunc(run.Streams, func(stream quorum.Object) bool {
+		return lengths[stream.Name] < stream.Length
+	})
 }
 
 func (m *Manifest) getLastTime() time.Time {
@@ -90,9 +149,10 @@ func (m *Manifest) getLastTime() time.Time {
 	return time.Unix(0, lastTime)
 }
 
-// canReplace reports whether current, a later manifest of a run that goes on, adds no failure, no loss, and nothing that happened before m was sealed.
+// canReplace reports whether current, a later outline of a run that goes on, adds no failure, no loss,
+// and nothing that happened before m was sealed.
 func (m *Manifest) canReplace(current *Manifest) bool {
-	if current.countGaps(event.GapStillRunning) == 0 || current.getLastTime().Sub(m.getLastTime()) > maxSharedAge {
+	if current.countGaps(event.GapStillRunning) == 0 {
 		return false
 	} else if current.countGaps(event.GapUnverified) > 0 || current.hasLostData() || m.hasLostData() {
 		return false
@@ -120,33 +180,44 @@ func (m *Manifest) canReplace(current *Manifest) bool {
 	return commonCount == len(m.Streams) && sealedFailureCount == failureCount && !slices.ContainsFunc(current.Processes, isLate)
 }
 
-// hasSelection reports whether m has the processes that patterns select in current, and all events of those that have ended.
-// It may lack the descendants of one that is running.
-func (m *Manifest) hasSelection(current *Manifest, patterns []string) bool {
-	if len(patterns) == 0 {
-		return true
+// meetsRequirements takes the outline current, for which canReplace holds.
+func (m *Manifest) meetsRequirements(current *Manifest, requirements SealRequirements) bool {
+	processes, isRecent := m.listProcesses(), current.getLastTime().Sub(m.getLastTime()) <= maxSharedAge
+	if requirements.Access != "" {
+		index, access, err := ParseAccess(processes, requirements.Access)
+		if err != nil || m.Processes[index].isRunning() && (!isRecent || access == GetLastAccess(&processes[index])) {
+			return false
+		}
 	}
-	sealedIndexes, sealedErr := SelectProcesses(m.listProcesses(), patterns)
-	indexes, err := SelectProcesses(current.listProcesses(), patterns)
-	if sealedErr != nil || err != nil {
+	if len(requirements.Patterns) == 0 {
+		return isRecent || requirements.EndsAtFailure
+	} else if _, err := SelectProcesses(processes, requirements.Patterns); err != nil {
 		return false
 	}
-	sealedByName, mayBeShorter := map[string]*ProcessEntry{}, map[int]bool{}
-	for _, index := range sealedIndexes {
-		sealedByName[m.Processes[index].Name] = &m.Processes[index]
+	return requirements.EndsAtFailure || m.hasScripts(current, requirements.Patterns, isRecent)
+}
+
+// hasScripts reports whether m has all events of the scripts of current in which patterns select a process.
+// With allowsRunning, it may lack later events of a script that is selected as a whole and is still running.
+func (m *Manifest) hasScripts(current *Manifest, patterns []string, allowsRunning bool) bool {
+	isComplete, roots := map[event.ScriptID]bool{}, current.listProcesses()
+	for index := range m.Processes {
+		process := &m.Processes[index]
+		id := m.Scripts[process.Script].ID
+		isComplete[id] = (isComplete[id] || process.Parent == event.NoParent) && !process.isRunning()
 	}
-	for _, index := range indexes {
-		process := &current.Processes[index]
-		if mayBeShorter[index] = mayBeShorter[process.Parent]; mayBeShorter[index] {
-			continue
-		}
-		sealed := sealedByName[process.Name]
-		if sealed == nil || sealed.Number != process.Number || m.Scripts[sealed.Script].ID != current.Scripts[process.Script].ID {
+	for _, pattern := range patterns {
+		scriptPattern, _, selectsChild := strings.Cut(pattern, "/")
+		indexes, err := SelectProcesses(roots, []string{scriptPattern})
+		if err != nil {
 			return false
 		}
-		mayBeShorter[index] = process.isRunning() && sealed.isRunning()
-		if !mayBeShorter[index] && (sealed.EventCount != process.EventCount || sealed.isRunning()) {
-			return false
+		for _, index := range indexes {
+			mayBeShorter := allowsRunning && !selectsChild && current.Processes[index].isRunning()
+			isComplete, isSealed := isComplete[roots[index].Script.ID]
+			if roots[index].Parent == event.NoParent && (!isSealed || !isComplete && !mayBeShorter) {
+				return false
+			}
 		}
 	}
 	return true
@@ -166,62 +237,4 @@ func (m *Manifest) countEndedScripts() (failedCount, endedCount int) {
 		}
 	}
 	return failedCount, endedCount
-}
-
-// sealFailure seals a followed run that goes on, if its latest recording lacks a failure, and asks for that to be published.
-// The sealer has scanned run.
-func (s *sealer) sealFailure(ctx context.Context, run *quorum.Run) error {
-	if len(ListWindows(run)) == 0 || !run.IsVerified || !s.isFailureSealDue(ctx, run) {
-		return nil
-	}
-	manifest, err := s.waitForEnds(ctx, []*quorum.Run{run})
-	if err != nil || manifest.countGaps(event.GapLostTail) > 0 { // only a user gives up on a silent host so soon
-		return err
-	}
-	sealed, err := s.saveManifest(ctx, manifest)
-	if err != nil {
-		return err
-	}
-	return s.catalog.client.PutRecord(ctx, run.Name, repackPrefix+sealed.id.String(), nil)
-}
-
-func (s *sealer) isFailureSealDue(ctx context.Context, run *quorum.Run) bool {
-	if !s.scanners[0].mayHaveFailed() {
-		return false
-	}
-	current := s.buildManifest(isAlwaysLive)
-	history := listPreparedSeals(run)
-	countSeals := func(period time.Duration) int {
-		return len(slices.DeleteFunc(slices.Clone(history), func(sealed Summary) bool { return current.getLastTime().Sub(sealed.EndTime) > period }))
-	}
-	failedCount, endedCount := current.countEndedScripts()
-	if failedCount == 0 || current.countGaps(event.GapStillRunning) == 0 || countSeals(failureSealPeriod) >= maxFailureSealCount {
-		return false
-	}
-	latest, _ := findFailureSeal(run)
-	if !latest.HasFailed {
-		return true
-	}
-	sealed, err := s.catalog.fetchManifest(ctx, event.Hash(latest.Recording))
-	if errors.Is(err, quorum.ErrNotFound) { // the seals of a trailing worker have superseded it
-		sealed, err = s.catalog.rebuildManifest(ctx, run, listDeltas(run), latest.Recording)
-	}
-	if err != nil {
-		return false
-	}
-	sealedFailedCount, sealedEndedCount := sealed.countEndedScripts()
-	return failedCount > sealedFailedCount ||
-		endedCount > sealedEndedCount && countSeals(followUpTime) > 0 && countSeals(maxSharedAge) < maxFollowUpCount
-}
-
-// mayHaveFailed reports whether a script has ended with another status than 0. It costs far less than a manifest.
-func (s *runScanner) mayHaveFailed() bool {
-	for _, scan := range s.scans {
-		for key, process := range scan.Processes {
-			if key.Number <= event.RootProcess && process.End != nil && process.End.WaitStatus != 0 {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -1,6 +1,9 @@
 package recording
 
 import (
+	"context"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
 )
 
@@ -58,16 +62,25 @@ func (r *failingRun) maintainRun(elapsed time.Duration) Hash {
 	requireNoError(r.t, catalog.AdvanceRun(r.ctx, run, false))
 	run, err = r.client.GetRun(r.ctx, growingRunName)
 	requireNoError(r.t, err)
-	latest, isFound := findFailureSeal(run)
-	requireEqual(r.t, "whether it is to be published", hasRecord(run, repackPrefix+latest.Recording.String()), isFound)
+	latest := findLatestSeal(run)
+	isRequested := hasRecord(run, repackPrefix+latest.Recording.String())
+	requireEqual(r.t, "whether it is to be published", isRequested, latest.HasFailed)
 	return latest.Recording
 }
 
 // findShared returns the ID of the recording that a command with patterns would share, or the zero value.
 func (r *failingRun) findShared(patterns ...string) Hash {
-	runs, err := r.newCatalog().getRuns(r.ctx, []string{growingRunName})
+	return r.findEarlier(SealRequirements{Patterns: patterns})
+}
+
+func (r *failingRun) getSnapshot() *quorum.Run {
+	run, err := r.client.GetRun(r.ctx, growingRunName)
 	requireNoError(r.t, err)
-	shared, err := r.newCatalog().newSealer(1).findSharedManifest(WithSharedSeal(r.ctx, patterns), runs)
+	return run
+}
+
+func (r *failingRun) findEarlier(requirements SealRequirements) Hash {
+	shared, err := r.newCatalog().findEarlierManifest(r.ctx, r.getSnapshot(), requirements)
 	if requireNoError(r.t, err); shared == nil {
 		return Hash{}
 	}
@@ -85,7 +98,7 @@ func TestStoresSealEachFailureAndCommandsShareThatRecording(t *testing.T) {
 	requireEqual(t, "whether the failure is sealed", first != none, true)
 	requireEqual(t, "recording after only heartbeats", run.maintainRun(3*time.Second), first)
 	requireEqual(t, "shared recording", run.findShared("*"), first)
-	opened, err := run.newCatalog().OpenRecording(WithSharedSeal(run.ctx, nil), growingRunName)
+	opened, err := run.newCatalog().OpenRecording(WithSharedSeal(run.ctx, SealRequirements{}), growingRunName)
 	requireNoError(t, err)
 	requireEqual(t, "opened recording", Hash(opened.ID), first)
 	requireNoError(t, opened.Close())
@@ -108,6 +121,22 @@ func TestStoresSealEachFailureAndCommandsShareThatRecording(t *testing.T) {
 	run.advanceTime(41*time.Second + maxSharedAge)
 	requireEqual(t, "shared recording after a minute", run.findShared(), none)
 	requireEqual(t, "recording without a new failure", run.maintainRun(41*time.Second+maxSharedAge), second)
+	for _, test := range []struct {
+		requirements SealRequirements
+		expected     Hash
+	}{
+		{SealRequirements{EndsAtFailure: true}, second},
+		{SealRequirements{EndsAtFailure: true, Patterns: []string{"*"}}, second},
+		{SealRequirements{EndsAtFailure: true, Patterns: []string{"absent"}}, none},
+		{SealRequirements{EndsAtFailure: true, Access: "second:2"}, second},
+		{SealRequirements{EndsAtFailure: true, Access: "second:1000"}, none},
+		{SealRequirements{EndsAtFailure: true, Access: "endless:1"}, none},
+		{SealRequirements{Patterns: []string{"first", "passing"}}, second},
+		{SealRequirements{Patterns: []string{"first", "endless"}}, none},
+	} {
+		description := fmt.Sprintf("old recording for %+v", test.requirements)
+		requireEqual(t, description, run.findEarlier(test.requirements), test.expected)
+	}
 	if fresh := run.sealRun(); fresh == second {
 		t.Error("a seal without WithSharedSeal gave the old recording")
 	}
@@ -204,4 +233,98 @@ func TestRecordingIsNotSharedIfAHostWasBehind(t *testing.T) {
 	requireEqual(t, "with a lagging host", newManifest(10, sealTime, sealTime.Add(-2*maxSharedLag)).canReplace(current), false)
 	requireEqual(t, "without the stream of an early script", newManifest(10, sealTime).canReplace(current), false)
 	requireEqual(t, "with longer streams", newManifest(30, sealTime, sealTime).canReplace(current), false)
+}
+
+func TestPublishedRecordingIsPreferredToALaterOneThatIsPending(t *testing.T) {
+	t.Parallel()
+	run := newFailingRun(t)
+	run.advanceTime(time.Second, 0)
+	published := run.maintainRun(time.Second)
+	requireNoError(t, run.client.PutRecord(run.ctx, growingRunName, repackPrefix+published.String()+doneSuffix+"1", nil))
+	run.advanceTime(2*time.Second, 1)
+	pending := run.maintainRun(2 * time.Second)
+	requireEqual(t, "recording for the failed script", run.findShared("first"), published)
+	requireEqual(t, "recording for the script that ended later", run.findShared("passing"), pending)
+}
+
+func TestFollowerSealsOnceForAllCommandsThatWait(t *testing.T) {
+	t.Parallel()
+	run := newFailingRun(t)
+	run.advanceTime(time.Second, 1)
+	snapshot, follower := run.getSnapshot(), run.newFollower()
+	ids := make([]Hash, 5)
+	var commands sync.WaitGroup
+	for index := range ids {
+		catalog := run.newCatalog()
+		catalog.timeouts.follower, catalog.timeouts.publication = time.Hour, time.Hour
+		commands.Go(func() {
+			shared, err := catalog.findSharedManifest(WithSharedSeal(run.ctx, SealRequirements{}), []*quorum.Run{snapshot})
+			if err == nil && shared != nil {
+				ids[index] = Hash(shared.id)
+			}
+		})
+	}
+	ctx, cancel := context.WithCancel(run.ctx)
+	var following sync.WaitGroup
+	following.Go(func() { _ = follower.FollowRun(ctx) })
+	commands.Wait()
+	cancel()
+	following.Wait()
+	sealed := listPreparedSeals(run.getSnapshot())
+	requireEqual(t, "number of recordings", len(sealed), 1)
+	for _, id := range ids {
+		requireEqual(t, "recording of a command", id, sealed[0].Recording)
+	}
+}
+
+func TestCommandRefusesTheFollowersRecordingIfItLacksSegments(t *testing.T) {
+	t.Parallel()
+	run := newFailingRun(t)
+	early := run.sealAsWorker(time.Second)
+	answer := sealRequestPrefix + Hash{}.String() + sealedSuffix + early.String()
+	requireNoError(t, run.client.PutRecord(run.ctx, growingRunName, answer, nil))
+	run.advanceTime(2*time.Second, 0)
+	ctx := WithSharedSeal(run.ctx, SealRequirements{})
+	shared, err := run.newCatalog().findSharedManifest(ctx, []*quorum.Run{run.getSnapshot()})
+	if shared != nil || err != nil {
+		t.Errorf("findSharedManifest gave a manifest (%v) and the error %v, expected neither", shared != nil, err)
+	}
+}
+
+func TestOutlineOmitsChildrenAndHasLaterFailures(t *testing.T) {
+	t.Parallel()
+	run := newFailingRun(t)
+	shell := run.log.AddScript("shell", "10.0.0.1")
+	for range minTableProcessCount {
+		shell.ForkChild()
+	}
+	run.streams = append(run.streams, recordingtest.NewStream("shell", shell))
+	run.advanceTime(0)
+	scanner := run.newCatalog().newSealer(1).scanners[0]
+	requireNoError(t, scanner.scanRun(run.ctx, run.getSnapshot()))
+	requireNoError(t, scanner.saveCheckpoint(run.ctx, 1))
+	saved, err := scanner.readOutline(run.ctx, listCheckpoints(run.getSnapshot())[0])
+	requireNoError(t, err)
+	requireEqual(t, "processes of the shell", len(saved[run.getSnapshot().Streams[3].Name].Processes), 1)
+
+	run.advanceTime(time.Second, 0, 1)
+	outline, err := run.newCatalog().scanOutline(run.ctx, run.getSnapshot())
+	requireNoError(t, err)
+	failedCount, endedCount := outline.countEndedScripts()
+	counts := [3]int{len(outline.Processes), failedCount, endedCount}
+	requireEqual(t, "counts of processes, failures and ends", counts, [3]int{4, 1, 2})
+	requireEqual(t, "data loss gaps", outline.countGaps(event.GapDataLoss), 0)
+}
+
+func FuzzDecodeOutline(f *testing.F) {
+	encoded, err := encodeOutline(map[string]*streamScan{"stream": newStreamScan(StreamKey{})})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encoded)
+	f.Fuzz(func(t *testing.T, prefix []byte) {
+		if _, err := decodeOutline(prefix); err == nil && getOutlineSize(prefix) > len(prefix) {
+			t.Errorf("an outline of %d bytes was decoded from %d", getOutlineSize(prefix), len(prefix))
+		}
+	})
 }

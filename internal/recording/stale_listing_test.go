@@ -50,3 +50,20 @@ func TestRunThatExpiresDuringAListingFailsNoFilterByPeer(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, "number of runs that may match", len(matches), 1)
 }
+
+func TestUnverifiedRelistingIsReported(t *testing.T) {
+	f := startFixture(t)
+	f.SaveRun("nightly", 0)
+	run, err := f.client.GetRun(f.ctx, "nightly")
+	requireNoError(t, err)
+	run.IsVerified = false
+	catalog, notices := f.newCatalog(), []string{}
+	catalog.options.Notify = func(message string) { notices = append(notices, message) }
+	_, err = catalog.getRelistedStatus(f.ctx, run, new(atomic.Bool))
+	requireNoError(t, err)
+	requireEqual(t, "notices", notices, []string{catalog.describeUnverifiedListing()})
+	run.Streams = nil
+	if _, err = catalog.getRelistedStatus(f.ctx, run, new(atomic.Bool)); err == nil {
+		t.Error("an unverified snapshot without streams was taken for an expired run")
+	}
+}

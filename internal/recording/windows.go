@@ -125,8 +125,8 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 	if r.listing.run == nil {
 		r.listing.run, r.listing.recordNames = r.runs[0], r.runs[0].ListRecordNames()
 	}
-	request, progressTime, progressCount := repackPrefix+r.ID.String(), time.Now(), 0
-	record, deadline := request, time.Now().Add(r.getPublicationTimeout())
+	request := repackPrefix + r.ID.String()
+	record, progress := request, r.catalog.newFollowerProgress(request, r.getPublicationTimeout())
 	if r.catalog.options.RequestsOnlyPack && prefix == getPackRecordPrefix(r.ID) {
 		record += packOnlySuffix
 	}
@@ -135,25 +135,11 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		if found := selectNames(names, prefix); len(found) > 0 {
 			return strings.TrimPrefix(found[0], prefix), nil
 		}
-		timeout := r.catalog.timeouts.follower
-		if count := len(selectNames(names, request+"/")); count > progressCount {
-			progressTime, progressCount = time.Now(), count
-		} else if count > 0 {
-			timeout += 2 * progressInterval
-		}
-		r.listing.isAbandoned = r.listing.isAbandoned || time.Since(progressTime) > timeout || time.Now().After(deadline)
+		r.listing.isAbandoned = r.listing.isAbandoned || progress.hasStalled(names)
 		if r.listing.isAbandoned || len(r.runs) > 1 || r.saveErr != nil || len(selectNames(names, request+doneSuffix)) > 0 || len(ListWindows(run)) == 0 {
 			return "", errNotPublished
 		}
-		if slices.Contains(names, record) {
-			err = retry.SleepFor(ctx, requestPollInterval)
-		} else {
-			err = r.catalog.client.PutRecord(ctx, run.Name, record, nil)
-		}
-		if err == nil {
-			names, err = r.catalog.client.ListRecordNames(ctx, run.Name)
-		}
-		if err != nil {
+		if names, err = r.catalog.pollRequest(ctx, run.Name, record, names); err != nil {
 			r.listing.isAbandoned = true
 			return "", errors.Join(errNotPublished, fmt.Errorf("ask the stores for recording %s: %w", FormatID(r.ID), err))
 		}
