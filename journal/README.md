@@ -63,6 +63,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 ## Decoding and order
 
 - [Protocol decoders](protocol-decoders.md)
+- [A line protocol that the user describes](line-protocol.md)
 - [The SQL parser](sql-parser.md)
 - [Footprints of SQL statements](sql-footprints.md)
 - [What the traffic does not show of a server](hidden-schema.md)

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/match"
 
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/line"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/tomlfile"
 	"reprise/internal/model/descriptor"
@@ -63,6 +64,8 @@ type ServiceConfig struct {
 	Addresses []string `toml:"addresses"`
 	Hosts     []string `toml:"hosts"`
 	Protocol  string   `toml:"protocol"`
+	// Line describes the protocol "line".
+	Line line.Grammar `toml:"line"`
 }
 
 // EdgeConfig adds an inferred edge between two accesses, each PROCESS:NUMBER, of one run.
@@ -154,6 +157,11 @@ func (s *ServiceConfig) parseService() (traffic.Service, error) {
 	var err error
 	if s.Protocol != "" {
 		service.Protocol, err = decode.FindProtocol(s.Protocol)
+	}
+	if service.Protocol == &line.Protocol {
+		service.Grammar, err = s.Line.Encode()
+	} else if err == nil && !s.Line.IsEmpty() {
+		err = fmt.Errorf("the table line needs protocol = %q", line.Protocol.Name)
 	}
 	return service, err
 }

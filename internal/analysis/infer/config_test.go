@@ -71,6 +71,12 @@ func TestInvalidConfigNamesLineAndValue(t *testing.T) {
 	for _, test := range []struct{ old, replacement, line, cause string }{
 		{"10.0.0.5:6379", "db.example:6379", ":2:", `"db.example:6379"`},
 		{"Redis", "memcached", ":2:", `"memcached"`},
+		{"Redis", "line", ":2:", "line.command is required"},
+		{`"Redis"`, `"redis"` + "\nline.error = 'E'", ":2:", `needs protocol = "line"`},
+		{`"Redis"`, `"line"` + "\nline.command = [{kind = 'read', request = 'G', reply = 'V'}]", ":2:", "lacks a group"},
+		{`"Redis"`, `"line"` + "\nline.command = [{kind = 'none', request = '(?P<name>.)'}]", ":2:", `group "name"`},
+		{`"Redis"`, `"line"` + "\nline.command = [{kind = 'none', request = '('}]", ":2:", "missing closing )"},
+		{`"Redis"`, `"line"` + "\nline.command = [{kind = 'get'}]", ":2:", `unknown kind "get"`},
 		{`run = "nightly"`, "", ":7:", "run, from and to"},
 		{"Timing", "clock", ":13:", `"clock"`},
 		{"channel", "chanel", ":14:", "chanel"},

@@ -34,6 +34,8 @@ type Service struct {
 	Hosts []string
 	// Protocol is nil to detect the protocol.
 	Protocol *protocol.Protocol
+	// Grammar is protocol.Conversation.Grammar.
+	Grammar string
 }
 
 // Channel is a peer to which scripts send requests, or the file system of one host.
@@ -49,6 +51,7 @@ type Channel struct {
 	IsFile bool
 
 	protocol *protocol.Protocol
+	grammar  string
 	identity string
 }
 
@@ -115,7 +118,7 @@ func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint, zone
 	}
 	if index := slices.IndexFunc(r.services, func(service Service) bool { return service.matchAddress(script, endpoint.Address) }); index >= 0 {
 		service := &r.services[index]
-		channel.protocol = service.Protocol
+		channel.protocol, channel.grammar = service.Protocol, service.Grammar
 		if service.Name != "" {
 			channel.Name, identity = service.Name, "service "+service.Name
 		}

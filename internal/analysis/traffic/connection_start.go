@@ -111,6 +111,7 @@ func (d *Decoder) newConnection(description *descriptor.Description, peer descri
 
 func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protocol) {
 	options := decode.Options{Protocol: selected, IsDatagram: connection.Endpoint.IsDatagram, FindScript: d.findScript}
+	options.Grammar = connection.Channel.grammar
 	connection.decoder = decode.NewConnection(options, d.newRequestHandler(connection))
 }
 

@@ -163,8 +163,8 @@ func (f *family) decodeConnections(ctx context.Context, resolver *Resolver) erro
 		shared.isClosed = shared.openCount == 0 && (len(shared.forks) == 0 || !resolver.isStepwise)
 		if shared.connection == nil && len(shared.chunks) > 0 {
 			channel := resolver.ResolveEndpoint(script, NewEndpoint(script, shared.socket.Remote, false), shared.socket.RemoteZone)
-			shared.connection = newSharedConnection(shared, decode.Options{Protocol: channel.protocol, FindScript: findScript},
-				resolver.isStepwise)
+			options := decode.Options{Protocol: channel.protocol, Grammar: channel.grammar, FindScript: findScript}
+			shared.connection = newSharedConnection(shared, options, resolver.isStepwise)
 		}
 		if shared.connection != nil {
 			shared.connection.addChunks(shared, shared.isClosed || !resolver.isGrowing)

@@ -40,7 +40,7 @@ func (r *Resolver) resolveTunnel(script *event.Script, name string) *Channel {
 		if r.services[index].Name != "" {
 			return r.ResolveEndpoint(script, Endpoint{Address: descriptor.Address{IP: address}}, 0)
 		}
-		channel.protocol = r.services[index].Protocol
+		channel.protocol, channel.grammar = r.services[index].Protocol, r.services[index].Grammar
 	}
 	if host, isNETCONF := strings.CutSuffix(target, netconfPort); isNETCONF {
 		channel.DeviceID = hashIdentity(tunnelPath + host + sshPort + "@" + relay)

@@ -17,6 +17,8 @@ import (
 type Options struct {
 	// Protocol is a result of FindProtocol, or nil to detect it from the first bytes.
 	Protocol *protocol.Protocol
+	// Grammar is protocol.Conversation.Grammar.
+	Grammar string
 	// IsDatagram says that each chunk is one message.
 	IsDatagram bool
 	// FindScript is protocol.Conversation.FindScript.
@@ -60,6 +62,7 @@ var errGap = errors.New("the recording has a gap")
 // NewConnection returns a Connection that passes each request to handler.
 func NewConnection(options Options, handler protocol.Handler) *Connection {
 	connection := &Connection{conversation: protocol.Conversation{IsDatagram: options.IsDatagram}}
+	connection.conversation.Grammar = options.Grammar
 	connection.Attach(options, handler)
 	if options.Protocol != nil {
 		connection.selectProtocol(options.Protocol)
