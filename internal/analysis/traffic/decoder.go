@@ -102,7 +102,7 @@ type Connection struct {
 	// LacksExitStatus is true while an SSH channel emits its last request, if only its EOF stands for the end of its command.
 	LacksExitStatus bool `snapshot:"-"`
 	// ClientProcess is the ssh process for which a ControlMaster opened the channel, and otherwise nil.
-	ClientProcess *int
+	ClientProcess *int `snapshot:"process"`
 	// SharedID is that of the socket if several processes transferred bytes on it, and otherwise zero.
 	// The offsets of their messages are then those of one stream.
 	SharedID descriptor.ID

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"reflect"
+	"slices"
 	"sync"
 
 	"reprise/internal/analysis/protocol/decode"
@@ -17,7 +19,7 @@ import (
 
 // ResumePoint is the saved state of the reader and the Decoder of a process between two events.
 type ResumePoint struct {
-	// Decoder is nil if its state cannot be saved, as while the process has an SSH or HTTP/2 connection.
+	// Decoder is nil if its state cannot be saved, as while the process has an HTTP/2 connection or a compressed SSH connection.
 	Position, Decoder []byte
 }
 
@@ -46,13 +48,16 @@ var hashResumeSchema = sync.OnceValue(func() uint64 {
 func (d *Decoder) SaveResumePoint(reader *access.Reader) (point ResumePoint) {
 	isDecrypting := false
 	for _, connection := range d.listConnections() {
-		connection.decoder.Compact()
+		if connection.decoder.Compact(); connection.ssh != nil {
+			connection.ssh.compactChannels()
+		}
 		isDecrypting = isDecrypting || connection.tls != nil && connection.tls.decryption != nil &&
 			connection.tls.decryption.GetError() == nil
 	}
 	if !isDecrypting {
 		d.sessions.decryptor.keys.DropOldKeys()
 	}
+	d.sshReader.Compact()
 	d.request.Request, d.request.Connection = nil, nil
 	codec := d.resolver.NewCodec(nil)
 	point.Position, _ = codec.Encode(reader.GetPosition()) // a reader then starts at an earlier point
@@ -69,8 +74,14 @@ func (d *Decoder) RestoreState(ctx context.Context, codec *snapshot.Codec, conte
 	}
 	d.request.ID.Process = d.processIndex
 	err := d.loadFamily(ctx)
+	d.sshReader.Attach()
 	for _, connection := range d.listConnections() {
 		connection.decoder.Attach(decode.Options{FindScript: d.findScript}, d.newRequestHandler(connection))
+		if connection.ssh != nil {
+			for _, channel := range sortConnections(slices.Collect(maps.Values(connection.ssh.channels))) {
+				channel.decoder.Attach(decode.Options{FindScript: d.findScript}, d.newRequestHandler(channel))
+			}
+		}
 		if connection.tls != nil && connection.tls.decryption != nil {
 			connection.tls.decryption.Attach(d.newPlaintextHandler(connection))
 		}

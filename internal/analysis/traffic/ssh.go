@@ -45,6 +45,19 @@ func (d *Decoder) addSSHCiphertext(connection *Connection, added chunk) {
 	}
 }
 
+// compactChannels forgets the channels that both sides have closed, and frees the consumed bytes of the others.
+func (s *sshState) compactChannels() {
+	isOpen := s.socket.session.ListOpenChannels()
+	maps.DeleteFunc(s.tunnels, func(channel *ssh.Channel, _ *descriptor.Description) bool { return !isOpen[channel] })
+	for channel, connection := range s.channels {
+		if connection != nil {
+			connection.decoder.Compact()
+		} else if !isOpen[channel] {
+			delete(s.channels, channel)
+		}
+	}
+}
+
 // endSSH closes the channels, and leaves the connection to the opaque decoder.
 func (d *Decoder) endSSH(connection *Connection) {
 	state := connection.ssh

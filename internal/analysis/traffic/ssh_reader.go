@@ -75,8 +75,10 @@ type SSHReader struct {
 // sshSocket is one connection. session is not used after err is set.
 type sshSocket struct {
 	session *ssh.Session
-	guard   protocol.PanicGuard
-	err     error
+	// description is what SSHReader.emit gets.
+	description *descriptor.Description
+	guard       protocol.PanicGuard
+	err         error
 	// A reply can reach one thread before the send of another has returned. deferred
 	// holds what is received while isSending, so that the request is decoded first.
 	isSending bool
@@ -195,12 +197,39 @@ func (r *SSHReader) openSocket(ctx context.Context, description *descriptor.Desc
 
 func (r *SSHReader) adoptSocket(description *descriptor.Description, socket *sshSocket) {
 	if r.sockets[description.ID] = socket; socket != nil {
-		socket.session.Keys, socket.session.Emit = &r.keys, func(message *ssh.Message) {
-			socket.guard.IsInHandler = true
-			r.emit(description, message)
-			socket.guard.IsInHandler = false
+		socket.description, r.active = description, append(r.active, socket)
+		r.attachSocket(socket)
+	}
+}
+
+func (r *SSHReader) attachSocket(socket *sshSocket) {
+	socket.session.Keys, socket.session.Emit = &r.keys, func(message *ssh.Message) {
+		socket.guard.IsInHandler = true
+		r.emit(socket.description, message)
+		socket.guard.IsInHandler = false
+	}
+}
+
+// Compact drops the bytes and the keys that no session can need. Call it before encoding the reader.
+func (r *SSHReader) Compact() {
+	needsKeys := false
+	for _, socket := range r.sockets {
+		if socket != nil {
+			socket.session.Compact()
+			needsKeys = needsKeys || socket.err == nil && (socket.session.IsExchangingKeys() || len(socket.deferred) > 0)
 		}
-		r.active = append(r.active, socket)
+	}
+	if !needsKeys {
+		r.keys.DropOldKeys()
+	}
+}
+
+// Attach completes a reader that package snapshot has restored.
+func (r *SSHReader) Attach() {
+	for _, socket := range r.sockets {
+		if socket != nil {
+			r.attachSocket(socket)
+		}
 	}
 }
 

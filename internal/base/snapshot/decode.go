@@ -90,7 +90,10 @@ func (d *decoder) decodeFields(owner reflect.Value, fields []field) {
 			d.pointers = append(d.pointers, value.Addr())
 		}
 		d.decodeValue(value)
-		if fields[index].isProcess && d.MapProcess != nil && !d.isMalformed && value.Int() >= 0 {
+		if !fields[index].isProcess || d.MapProcess == nil || d.isMalformed {
+			continue
+		}
+		if value = reflect.Indirect(value); value.IsValid() && value.Int() >= 0 {
 			value.SetInt(int64(d.MapProcess(int(value.Int()))))
 		}
 	}

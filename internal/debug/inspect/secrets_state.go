@@ -17,7 +17,7 @@ import (
 type savedSecrets struct {
 	log *growing.Log
 	// ended has the secrets of the processes that have been read, and running a runningSecretScan of each other whose state
-	// is plain data. A process with an SSH connection, for example, is in neither and is read again.
+	// is plain data. A process with an HTTP/2 connection, for example, is in neither and is read again.
 	ended   map[int][]Secret
 	running map[int][]byte
 }
@@ -47,6 +47,7 @@ func (b *SecretsBuilder) SaveState(ctx context.Context) ([]byte, error) {
 			continue
 		}
 		records.tls.Compact()
+		records.ssh.Compact()
 		running := runningSecretScan{records.reader.GetPosition(), &scan.collector, &records.exchanges, records.tls, records.ssh, nil}
 		for _, pending := range records.pending {
 			running.pendingNumbers = append(running.pendingNumbers, pending.GetNumber())
@@ -114,6 +115,7 @@ func (b *SecretsBuilder) restoreScan(ctx context.Context, number int, content []
 		return err
 	}
 	records.tls.Attach(reader.GetTable())
+	records.ssh.Attach()
 	for _, scanner := range scan.collector.scanners {
 		scanner.attachConnections()
 	}

@@ -22,6 +22,7 @@ const Name = "device"
 var Protocol = protocol.Protocol{
 	Name: Name, Traits: protocol.TraitDevice | protocol.TraitConfiguration,
 	Detect: detectShell, CompareReplies: opaque.Protocol.CompareReplies,
+	StateValues: []any{&iosDialect{}, &junosDialect{}},
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
 		return &shellDecoder{conversation: conversation}
 	},

@@ -41,7 +41,7 @@ const (
 // suite holds the algorithms of one direction.
 type suite struct {
 	mode             cipherMode
-	newBlock         func(key []byte) (cipher.Block, error)
+	isTripleDES      bool
 	keySize, ivSize  int
 	tagSize          int
 	isEncryptThenMAC bool
@@ -49,15 +49,15 @@ type suite struct {
 
 var cipherSuites = map[string]suite{
 	"chacha20-poly1305@openssh.com": {mode: modeChaCha, keySize: 2 * chacha20.KeySize, tagSize: aeadTagSize},
-	"aes128-gcm@openssh.com":        {mode: modeGCM, newBlock: aes.NewCipher, keySize: 16, ivSize: gcmNonceSize, tagSize: aeadTagSize},
-	"aes256-gcm@openssh.com":        {mode: modeGCM, newBlock: aes.NewCipher, keySize: 32, ivSize: gcmNonceSize, tagSize: aeadTagSize},
-	"aes128-ctr":                    {mode: modeCTR, newBlock: aes.NewCipher, keySize: 16, ivSize: aes.BlockSize},
-	"aes192-ctr":                    {mode: modeCTR, newBlock: aes.NewCipher, keySize: 24, ivSize: aes.BlockSize},
-	"aes256-ctr":                    {mode: modeCTR, newBlock: aes.NewCipher, keySize: 32, ivSize: aes.BlockSize},
-	"aes128-cbc":                    {mode: modeCBC, newBlock: aes.NewCipher, keySize: 16, ivSize: aes.BlockSize},
-	"aes192-cbc":                    {mode: modeCBC, newBlock: aes.NewCipher, keySize: 24, ivSize: aes.BlockSize},
-	"aes256-cbc":                    {mode: modeCBC, newBlock: aes.NewCipher, keySize: 32, ivSize: aes.BlockSize},
-	"3des-cbc":                      {mode: modeCBC, newBlock: des.NewTripleDESCipher, keySize: 24, ivSize: des.BlockSize},
+	"aes128-gcm@openssh.com":        {mode: modeGCM, keySize: 16, ivSize: gcmNonceSize, tagSize: aeadTagSize},
+	"aes256-gcm@openssh.com":        {mode: modeGCM, keySize: 32, ivSize: gcmNonceSize, tagSize: aeadTagSize},
+	"aes128-ctr":                    {mode: modeCTR, keySize: 16, ivSize: aes.BlockSize},
+	"aes192-ctr":                    {mode: modeCTR, keySize: 24, ivSize: aes.BlockSize},
+	"aes256-ctr":                    {mode: modeCTR, keySize: 32, ivSize: aes.BlockSize},
+	"aes128-cbc":                    {mode: modeCBC, keySize: 16, ivSize: aes.BlockSize},
+	"aes192-cbc":                    {mode: modeCBC, keySize: 24, ivSize: aes.BlockSize},
+	"aes256-cbc":                    {mode: modeCBC, keySize: 32, ivSize: aes.BlockSize},
+	"3des-cbc":                      {mode: modeCBC, isTripleDES: true, keySize: 24, ivSize: des.BlockSize},
 }
 
 var macSizes = map[string]int{
@@ -77,8 +77,9 @@ func findSuite(cipherName, macName string) (found suite, isSupported bool) {
 type packetCipher struct {
 	suite
 	key, iv []byte
-	block   cipher.Block
-	gcm     cipher.AEAD
+	// block and gcm are nil until expandKey, and again in a restored snapshot.
+	block cipher.Block `snapshot:"-"`
+	gcm   cipher.AEAD  `snapshot:"-"`
 }
 
 // newPacketCipher returns nil if the sizes are not those of the suite. GCM needs no iv.
@@ -87,18 +88,28 @@ func newPacketCipher(selected suite, key, iv []byte) *packetCipher {
 		return nil
 	}
 	created := &packetCipher{suite: selected, key: key, iv: iv}
-	if selected.newBlock != nil {
-		created.block, _ = selected.newBlock(key) // the size is valid
-	}
 	if selected.mode == modeGCM {
-		created.gcm, _ = cipher.NewGCM(created.block)
 		created.iv = nil
 	}
 	return created
 }
 
+// expandKey sets block and gcm if the mode needs them. The size of key is valid.
+func (c *packetCipher) expandKey() {
+	switch {
+	case c.block != nil || c.mode == modeNone || c.mode == modeChaCha:
+	case c.isTripleDES:
+		c.block, _ = des.NewTripleDESCipher(c.key) //nolint:gosec // see the import
+	default:
+		if c.block, _ = aes.NewCipher(c.key); c.mode == modeGCM {
+			c.gcm, _ = cipher.NewGCM(c.block)
+		}
+	}
+}
+
 // openPacket returns the payload of the first packet of content, and its size there. After an error, c is unchanged.
 func (c *packetCipher) openPacket(content []byte, sequence uint32) (payload []byte, size int, err error) {
+	c.expandKey()
 	length, err := c.readLength(content, sequence)
 	if err != nil {
 		return nil, 0, err

@@ -65,6 +65,7 @@ func isNotRandom(input *event.Event) bool {
 
 // decodeRequests returns a line for each request to port and for each of its operations, and the reasons of fallbacks.
 func decodeRequests(t *testing.T, log *shimtest.Log, port string) (lines, reasons []string) {
+	requireResumable(t, log)
 	resolver := traffic.NewResolver(access.NewSource(log), nil)
 	for index := range log.ListProcesses() {
 		err := resolver.ReadRequests(t.Context(), index, traffic.Handler{OnRequest: func(request *traffic.Request) {

@@ -63,6 +63,14 @@ func (k *Keys) AddRandomInput(content []byte) {
 	}
 }
 
+// DropOldKeys keeps only the most recent material. Call it only while no Session.IsExchangingKeys.
+func (k *Keys) DropOldKeys() {
+	const keptCount = 8
+	k.candidates = k.candidates[max(len(k.candidates)-keptCount, 0):]
+	k.randomInputs = k.randomInputs[max(len(k.randomInputs)-keptCount, 0):]
+	k.secrets = k.secrets[max(len(k.secrets)-keptCount, 0):]
+}
+
 // listCiphers yields a cipher for each key that fits the suite, the newest first. content starts with a packet.
 func (k *Keys) listCiphers(selected suite, content []byte, sequence uint32) iter.Seq[*packetCipher] {
 	return func(yield func(*packetCipher) bool) {

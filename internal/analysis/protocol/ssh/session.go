@@ -47,7 +47,9 @@ type direction struct {
 	cipher   *packetCipher
 	inflater *inflater
 	// exchange is set from NEWKEYS until a key for suite has been found.
-	exchange    *keyExchange
+	exchange *keyExchange
+	// keyed is the exchange of the last NEWKEYS.
+	keyed       *keyExchange
 	suite       suite
 	compression string
 }
@@ -55,8 +57,9 @@ type direction struct {
 // Session decodes one connection. It is not safe for concurrent use.
 type Session struct {
 	// Keys and Emit are set before the first chunk. They change when a forked process continues the connection.
-	Keys *Keys
-	Emit func(*Message)
+	// A snapshot lacks them. It can hold any Session that does not use compression.
+	Keys *Keys          `snapshot:"-"`
+	Emit func(*Message) `snapshot:"-"`
 
 	directions [2]direction
 	versions   [2][]byte
@@ -84,6 +87,34 @@ func (s *Session) LacksKey() bool {
 }
 
 func (d *direction) lacksKey() bool { return d.exchange != nil && d.GetSize() > 0 }
+
+// IsExchangingKeys reports whether a direction is before its first key, or between a KEXINIT and the key that follows from it.
+func (s *Session) IsExchangingKeys() bool {
+	for sender := range s.directions {
+		if own := &s.directions[sender]; own.keyed != s.latest || own.exchange != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Compact frees what has been decoded, so that a snapshot does not have it.
+func (s *Session) Compact() {
+	s.directions[client].Compact()
+	s.directions[server].Compact()
+	s.channels.message = Message{}
+}
+
+// ListOpenChannels returns those for which a Message can follow.
+func (s *Session) ListOpenChannels() map[*Channel]bool {
+	isOpen := map[*Channel]bool{}
+	for _, channels := range s.channels.byNumber {
+		for _, channel := range channels {
+			isOpen[channel] = true
+		}
+	}
+	return isOpen
+}
 
 // AddChunk decodes the bytes of one access. After an error the Session must not be used.
 func (s *Session) AddChunk(content []byte, tag protocol.Tag, isSent bool) error {
@@ -195,7 +226,7 @@ func (s *Session) applyMessage(sender side, payload []byte, tag protocol.Tag) (e
 	case number >= messageFirstKexMethod && number <= messageLastKexMethod && s.latest.messages[sender] != nil:
 		s.latest.messages[sender][number] = bytes.Clone(payload[1:])
 	case number == messageNewKeys:
-		own.exchange, own.compression = s.latest, s.latest.negotiateName(listCompression+int(sender))
+		own.exchange, own.keyed, own.compression = s.latest, s.latest, s.latest.negotiateName(listCompression+int(sender))
 		if own.suite, err = s.latest.negotiateSuite(sender); s.first.isStrict() {
 			own.sequence = 0
 		}
