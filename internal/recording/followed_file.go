@@ -67,7 +67,7 @@ type spilledState struct {
 const maxStateFailureCount = 3
 
 // followedChunkSize is small because the parts of the file that a reader needs alternate with others.
-const followedChunkSize = 256 << 10
+const followedChunkSize = 64 << 10
 
 // rebuildPauseFactor bounds the time that a follower spends on starting again unasked, to one part in this many.
 const rebuildPauseFactor = 5

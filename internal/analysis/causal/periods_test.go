@@ -168,6 +168,10 @@ func describeIndex(t *testing.T, index *causal.Index, processCount int) []any {
 		}
 		description = append(description, gatePlan)
 	}
+	for _, period := range index.ListPeriods() {
+		steps, err := period.ReadLevels(period.ListProcesses())
+		description = append(description, steps, err)
+	}
 	return description
 }
 
@@ -299,7 +303,7 @@ func listRecordedEdges(t *testing.T, index *causal.Index) []causal.Edge {
 
 func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 	t.Parallel()
-	dividedCount := 0
+	dividedCount, coarseCount := 0, 0
 	// With these seeds a query depends on an Exit that follows later entries of other threads.
 	seeds := []uint64{126, 140, 166, 223, 253, 255, 298, 343, 359, 366, 387, 408, 475, 523, 546, 601, 621}
 	for seed := range uint64(*caseCount / 15) {
@@ -348,12 +352,17 @@ func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				c.checkGates(random, gatePlan, selected, true)
+				if c.checkGates(random, gatePlan, selected, true); c.checkCoarseGates(random, index, selected) {
+					coarseCount++
+				}
 			}
 		})
 	}
 	if t.Logf("%d runs were divided", dividedCount); dividedCount < len(seeds)*3/4 {
 		t.Error("expected three quarters of the runs to be divided")
+	}
+	if coarseCount < len(seeds) {
+		t.Errorf("%d plans of %d runs used levels, expected one for each run", coarseCount, len(seeds))
 	}
 }
 

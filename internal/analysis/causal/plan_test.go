@@ -325,7 +325,29 @@ func (c *checker) checkPlan(random *rand.Rand, index *causal.Index, selected []i
 	}); err != nil {
 		c.t.Fatal(err)
 	}
-	c.checkGates(random, gatePlan, selected, useInferred)
+	if c.checkGates(random, gatePlan, selected, useInferred); useInferred {
+		c.checkCoarseGates(random, index, selected)
+	}
+}
+
+// checkCoarseGates uses levels in every period. It returns whether they give other gates than the exact plan has.
+func (c *checker) checkCoarseGates(random *rand.Rand, index *causal.Index, selected []int) (isCoarse bool) {
+	gatePlan, err := plan.BuildPlan(c.t.Context(), index, selected, true)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	exactGates := gatePlan.Gates
+	gatePlan.Gates = make([][]plan.Gate, len(exactGates))
+	if err := plan.StreamCoarseGates(c.t.Context(), index, selected, nil, plan.CoarseOptions{MaxShare: 1}, func(updates []plan.GateUpdate) error {
+		for _, update := range updates {
+			gatePlan.Gates[update.Process] = append(gatePlan.Gates[update.Process], update.Gates...)
+		}
+		return nil
+	}); err != nil {
+		c.t.Fatal(err)
+	}
+	c.checkGates(random, gatePlan, selected, true)
+	return !slices.EqualFunc(gatePlan.Gates, exactGates, slices.Equal)
 }
 
 // requireListedGates requires a path of listed edges for each gate. A rejected edge contributes only its own gate.

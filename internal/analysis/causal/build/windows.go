@@ -236,7 +236,26 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 	if err == nil {
 		b.period.stored.Progress, err = b.file.WriteValue(log.progress)
 	}
-	return cmp.Or(err, ctx.Err())
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	return b.writeLevels()
+}
+
+// writeLevels reads the order log back.
+func (b *builder) writeLevels() (err error) {
+	levels := indexfile.NewLevelBuilder(len(b.programs), b.period.stored.SlotCount)
+	var packed []byte
+	var instructions []indexfile.Instruction
+	for _, location := range b.metadata.Order {
+		if packed, err = b.file.ReadBlock(location, packed); err != nil {
+			return err
+		}
+		instructions = spill.UnpackRecords(instructions, packed)
+		levels.AddInstructions(instructions)
+	}
+	b.period.stored.Levels, err = levels.WriteBlocks(b.file)
+	return err
 }
 
 // handOff is what a window passes to the next one.

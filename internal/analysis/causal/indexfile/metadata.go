@@ -147,6 +147,7 @@ type PeriodMetadata struct {
 	SlotCount  int
 	// Labels is a []Label that the edges of the period index, and Progress the ProgressTable of its order log.
 	Labels, Progress BlockLocation
+	Levels           FlatSlice[LevelBlock]
 	// Footprints and Users are the key index.
 	Footprints, Users BlockLocation
 	// ResumePoints is a map from position to traffic.ResumePoint. The last period has none.
@@ -215,7 +216,10 @@ func (p Phase) String() string { return [...]string{"entry", "exit"}[p] }
 func (m *Metadata) HasSameBlocks(other *Metadata) bool {
 	isSame := func(a, b BlockLocation) bool { return a.Size == b.Size && a.Checksum == b.Checksum }
 	return slices.EqualFunc(m.Order, other.Order, isSame) && slices.Equal(m.ProcessIndexes, other.ProcessIndexes) &&
-		slices.EqualFunc(m.Periods, other.Periods, func(a, b PeriodMetadata) bool { return slices.Equal(a.Processes, b.Processes) }) &&
+		slices.EqualFunc(m.Periods, other.Periods, func(a, b PeriodMetadata) bool {
+			return slices.Equal(a.Processes, b.Processes) &&
+				slices.EqualFunc(a.Levels, b.Levels, func(a, b LevelBlock) bool { return isSame(a.Location, b.Location) })
+		}) &&
 		slices.EqualFunc(m.Processes, other.Processes, func(a, b ProcessMetadata) bool {
 			return slices.Equal(a.EdgeCounts, b.EdgeCounts) &&
 				slices.EqualFunc(a.EdgeBlocks, b.EdgeBlocks, func(a, b EdgeBlock) bool { return isSame(a.Location, b.Location) })
@@ -227,6 +231,9 @@ func (m *Metadata) ListBlocks() []BlockLocation {
 	locations := append([]BlockLocation{m.LocalKeys}, m.Order...)
 	for _, period := range m.Periods {
 		locations = append(locations, period.Labels, period.Progress, period.Footprints, period.Users, period.ResumePoints)
+		for _, block := range period.Levels {
+			locations = append(locations, block.Location)
+		}
 	}
 	for _, process := range m.Processes {
 		for _, block := range process.EdgeBlocks {
