@@ -26,7 +26,8 @@ func (p *Period) ListGaps(process PeriodProcess) []event.Gap {
 func (p *Period) selectLevelBlocks(processes []PeriodProcess) (selected []int) {
 	blocks := p.index.metadata.Periods[p.number].Levels
 	for _, process := range processes {
-		if count := sort.Search(len(blocks), func(index int) bool { return int(blocks[index].FirstPosition) > process.Position }); count > 0 {
+		isLater := func(index int) bool { return int(blocks[index].FirstPosition) > process.Position }
+		if count := sort.Search(len(blocks), isLater); count > 0 {
 			selected = append(selected, count-1)
 		}
 	}
@@ -55,7 +56,8 @@ func (p *Period) ReadLevels(processes []PeriodProcess) (map[int][]indexfile.Leve
 			return root.Periods[p.number].Levels[block].Location
 		})
 		if err == nil {
-			err = indexfile.DecodeLevels(content, int(p.index.metadata.Periods[p.number].Levels[block].FirstPosition), isSelected, byPosition)
+			err = indexfile.DecodeLevels(content, int(p.index.metadata.Periods[p.number].Levels[block].FirstPosition),
+				isSelected, byPosition)
 		}
 		if err != nil {
 			return nil, err

@@ -338,12 +338,13 @@ func (c *checker) checkCoarseGates(random *rand.Rand, index *causal.Index, selec
 	}
 	exactGates := gatePlan.Gates
 	gatePlan.Gates = make([][]plan.Gate, len(exactGates))
-	if err := plan.StreamCoarseGates(c.t.Context(), index, selected, nil, plan.CoarseOptions{MaxShare: 1}, func(updates []plan.GateUpdate) error {
-		for _, update := range updates {
-			gatePlan.Gates[update.Process] = append(gatePlan.Gates[update.Process], update.Gates...)
-		}
-		return nil
-	}); err != nil {
+	if err := plan.StreamCoarseGates(c.t.Context(), index, selected, nil, plan.CoarseOptions{MaxShare: 1},
+		func(updates []plan.GateUpdate) error {
+			for _, update := range updates {
+				gatePlan.Gates[update.Process] = append(gatePlan.Gates[update.Process], update.Gates...)
+			}
+			return nil
+		}); err != nil {
 		c.t.Fatal(err)
 	}
 	c.checkGates(random, gatePlan, selected, true)

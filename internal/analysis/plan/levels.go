@@ -10,15 +10,17 @@ import (
 	"reprise/internal/model/event"
 )
 
-// An exact plan reads the order log of the whole run, however few processes are selected. A coarse plan reads only their own
-// levels (see package indexfile), and makes each wait follow every selected Entry of a lower level. That implies each path of the
-// graph, and closes no cycle. It also orders events that no path connects. See journal/order-levels.md.
+// An exact plan reads the order log of the whole run, however few processes are selected. A coarse plan reads only
+// their own levels (see package indexfile), and makes each wait follow every selected Entry of a lower level. That
+// implies each path of the graph, and closes no cycle. It also orders events that no path connects. See
+// journal/order-levels.md.
 
 // CoarseOptions say in which periods StreamCoarseGates uses levels.
 type CoarseOptions struct {
 	// MinLogSize is the total size of the order logs, in bytes, below which the plan is exact.
 	MinLogSize int64
-	// MaxShare is the fraction of a period's accesses above which a selection gets that period's exact gates, which are then fewer.
+	// MaxShare is the fraction of a period's accesses above which a selection gets that period's exact gates, which are
+	// then fewer.
 	MaxShare float64
 }
 
@@ -28,13 +30,15 @@ var DefaultCoarseOptions = CoarseOptions{MinLogSize: 16 << 20, MaxShare: 0.25}
 // StreamCoarseGates is StreamGatesAfter with inferred edges, whose gates may enforce more order than the graph has.
 // skippedCounts may be nil.
 func StreamCoarseGates(
-	ctx context.Context, index *causal.Index, selected []int, skippedCounts []uint64, options CoarseOptions, deliver func([]GateUpdate) error,
+	ctx context.Context, index *causal.Index, selected []int, skippedCounts []uint64, options CoarseOptions,
+	deliver func([]GateUpdate) error,
 ) error {
 	if len(selected) < 2 {
 		return nil
 	}
 	isSelected := markProcesses(index.CountProcesses(), selected)
-	periods, usesLevels, logSize := dropSkippedPeriods(index.ListPeriods(), isSelected, skippedCounts), map[*causal.Period]bool{}, int64(0)
+	periods, usesLevels, logSize := dropSkippedPeriods(index.ListPeriods(), isSelected, skippedCounts),
+		map[*causal.Period]bool{}, int64(0)
 	for number := range periods {
 		if period := &periods[number]; options.allowsLevels(period, isSelected) {
 			usesLevels[period], logSize = true, logSize+period.GetOrderLogSize()
@@ -49,19 +53,21 @@ func StreamCoarseGates(
 		}
 	}
 	planExactly := newLogPlanner(newGateStreamer(true))
-	return projectPeriods(ctx, periods, isSelected, func(ctx context.Context, period *causal.Period, current *periodPlan) error {
-		if !usesLevels[period] {
-			return planExactly(ctx, period, current)
-		}
-		steps, err := period.ReadLevels(current.processes)
-		if err == nil {
-			current.projectLevels(steps)
-		}
-		return err
-	}, deliver)
+	return projectPeriods(ctx, periods, isSelected,
+		func(ctx context.Context, period *causal.Period, current *periodPlan) error {
+			if !usesLevels[period] {
+				return planExactly(ctx, period, current)
+			}
+			steps, err := period.ReadLevels(current.processes)
+			if err == nil {
+				current.projectLevels(steps)
+			}
+			return err
+		}, deliver)
 }
 
-// allowsLevels is false if a gap may halt a selected process in period, since the others must then go as far as the graph allows.
+// allowsLevels is false if a gap may halt a selected process in period, since the others must then go as far as the
+// graph allows.
 func (o CoarseOptions) allowsLevels(period *causal.Period, isSelected []bool) bool {
 	processCount, selectedAccessCount, accessCount := 0, 0.0, 0.0
 	for _, process := range period.ListProcesses() {
@@ -101,12 +107,14 @@ func (p *periodPlan) listLeveledEntries(steps map[int][]indexfile.LevelStep) (en
 
 // countEntriesBelow returns the number of entries whose level is lower than level.
 func countEntriesBelow(entries []leveledEntry, level uint32) int {
-	count, _ := slices.BinarySearchFunc(entries, level, func(entry leveledEntry, level uint32) int { return cmp.Compare(entry.level, level) })
+	count, _ := slices.BinarySearchFunc(entries, level, func(entry leveledEntry, level uint32) int {
+		return cmp.Compare(entry.level, level)
+	})
 	return count
 }
 
-// projectLevels sets gates and isAwaited. An Entry follows all entries of lower levels, so a wait needs only those of the highest
-// level below its own, and none of them if an earlier wait of its process lies above that level too.
+// projectLevels sets gates and isAwaited. An Entry follows all entries of lower levels, so a wait needs only those of
+// the highest level below its own, and none of them if an earlier wait of its process lies above that level too.
 func (p *periodPlan) projectLevels(steps map[int][]indexfile.LevelStep) {
 	entries, highestLevel := p.listLeveledEntries(steps), uint32(0)
 	p.gates = make([][]Gate, len(p.processes))

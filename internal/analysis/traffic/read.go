@@ -19,7 +19,8 @@ import (
 
 // ResumePoint is the saved state of the reader and the Decoder of a process between two events.
 type ResumePoint struct {
-	// Decoder is nil if its state cannot be saved, as while the process has an HTTP/2 connection or a compressed SSH connection.
+	// Decoder is nil if its state cannot be saved, as while the process has an HTTP/2 connection or a compressed SSH
+	// connection.
 	Position, Decoder []byte
 }
 

@@ -6,7 +6,7 @@
 //
 //	snapshot:"-"        the field is not saved, and keeps the value that the target of Decode has
 //	snapshot:"shared"   pointers that are saved after the field may point to it
-//	snapshot:"process"  the integer, or the target of an unshared pointer, is a process index, which Codec.MapProcess translates
+//	snapshot:"process"  the integer, or the target of an unshared pointer, is an index for Codec.MapProcess
 package snapshot
 
 import (

@@ -2,13 +2,15 @@ package indexfile
 
 import "encoding/binary"
 
-// The level of a node is its Lamport timestamp in the order log of its period: a wait raises the level of its process above that of
-// the node that it awaits. So every path leads to a higher level, and the levels of some processes order those without the others'.
+// The level of a node is its Lamport timestamp in the order log of its period: a wait raises the level of its process
+// above that of the node that it awaits. So every path leads to a higher level, and the levels of some processes order
+// those without the others'.
 //
 // The table of a period has the LevelSteps of each process. It is divided into blocks of consecutive positions:
 //
 //	block  (position - the previous position, size, steps of that size)...
-//	step   Level - the previous Level, (Access - the previous Access)<<3 | flags, [EnteredCount - Access], [Access - SavedAccess]
+//	step   Level - the previous Level, (Access - the previous Access)<<3 | flags,
+//	       [EnteredCount - Access], [Access - SavedAccess]
 //
 // The position, the size and the level are unsigned varints, and the other numbers signed ones.
 
@@ -18,7 +20,8 @@ type LevelBlock struct {
 	Location      BlockLocation
 }
 
-// LevelStep is a wait that raises the level of a process. The last step of a process may instead keep it, and have only a SavedAccess.
+// LevelStep is a wait that raises the level of a process. The last step of a process may instead keep it, and have only
+// a SavedAccess.
 type LevelStep struct {
 	Level uint32
 	// SavedAccess is the last Entry at the previous level from which an edge starts, or 0.
@@ -81,7 +84,8 @@ func (b *LevelBuilder) AddInstructions(instructions []Instruction) {
 	for _, next := range instructions {
 		switch process := &b.processes[next.Header>>ProcessShift]; next.Header & OpcodeMask {
 		case OpcodeSave:
-			if b.slotLevels[next.Slot] = process.last.Level; int32(next.Operand) > 0 { // an access of an earlier period is negative
+			b.slotLevels[next.Slot] = process.last.Level
+			if int32(next.Operand) > 0 { // an access of an earlier period is negative
 				process.savedAccess = max(process.savedAccess, next.Operand)
 			}
 		case OpcodeJoin:
@@ -108,7 +112,8 @@ func (b *LevelBuilder) WriteBlocks(file *BlockFile) (blocks []LevelBlock, err er
 			process.addStep(LevelStep{Level: process.last.Level, Access: process.savedAccess})
 		}
 		if len(process.encoded) > 0 {
-			content = binary.AppendUvarint(binary.AppendUvarint(content, uint64(position-previousPosition)), uint64(len(process.encoded)))
+			content = binary.AppendUvarint(binary.AppendUvarint(content, uint64(position-previousPosition)),
+				uint64(len(process.encoded)))
 			content, previousPosition = append(content, process.encoded...), position
 		}
 		if len(content) >= levelBlockSize || len(content) > 0 && position == len(b.processes)-1 {
@@ -124,7 +129,9 @@ func (b *LevelBuilder) WriteBlocks(file *BlockFile) (blocks []LevelBlock, err er
 }
 
 // DecodeLevels adds the steps of the positions that isSelected accepts to byPosition. content is a decompressed block.
-func DecodeLevels(content []byte, firstPosition int, isSelected func(position int) bool, byPosition map[int][]LevelStep) error {
+func DecodeLevels(
+	content []byte, firstPosition int, isSelected func(position int) bool, byPosition map[int][]LevelStep,
+) error {
 	for block, position := (varintReader{content: content}), firstPosition; block.hasMore(); {
 		position += int(block.readNumber())
 		size := int(block.readNumber())
@@ -147,7 +154,8 @@ func decodeSteps(content []byte) (steps []LevelStep) {
 	}
 	for last := (LevelStep{}); reader.hasMore(); steps = append(steps, last) {
 		level, header := last.Level+reader.readNumber(), readSigned()
-		last = LevelStep{Level: level, Access: last.Access + uint32(header>>levelAccessShift), Phase: Phase(header & levelExitFlag)}
+		last = LevelStep{Level: level, Access: last.Access + uint32(header>>levelAccessShift),
+			Phase: Phase(header & levelExitFlag)}
 		if header&levelEnteredFlag != 0 {
 			last.EnteredCount = last.Access + uint32(readSigned())
 		}

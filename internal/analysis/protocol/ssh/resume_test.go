@@ -30,7 +30,8 @@ func (r *resumeResult) addRequest(request *traffic.Request) {
 		request.GetSummary(), request.Operations))
 }
 
-// decodeWithResumes replaces the decoder of a process by a restored one after each transfer on a socket and each cipher key.
+// decodeWithResumes replaces the decoder of a process by a restored one after each transfer on a socket and each cipher
+// key.
 func decodeWithResumes(t *testing.T, log *shimtest.Log, processIndex int) (result resumeResult) {
 	source := access.NewSource(log)
 	resolver, handler := traffic.NewResolver(source, nil), traffic.Handler{OnRequest: result.addRequest}
@@ -43,7 +44,9 @@ func decodeWithResumes(t *testing.T, log *shimtest.Log, processIndex int) (resul
 	}
 	defer reader.Close()
 	decoder := newDecoder()
-	reader.GetTable().OnRelease = func(released *descriptor.Description) { decoder.Release(released, reader.GetLastEntry()) }
+	reader.GetTable().OnRelease = func(released *descriptor.Description) {
+		decoder.Release(released, reader.GetLastEntry())
+	}
 	for err == nil {
 		current, made, readErr := reader.ReadEvent()
 		if errors.Is(readErr, io.EOF) {
@@ -75,7 +78,8 @@ func decodeWithResumes(t *testing.T, log *shimtest.Log, processIndex int) (resul
 	return result
 }
 
-// requireResumable compares the requests of decodeWithResumes with those of one decoder. It returns the size of the largest point.
+// requireResumable compares the requests of decodeWithResumes with those of one decoder. It returns the size of the
+// largest point.
 func requireResumable(t *testing.T, log *shimtest.Log) (maxSize int) {
 	t.Helper()
 	resolver := traffic.NewResolver(access.NewSource(log), nil)
@@ -116,7 +120,9 @@ func TestInteractiveShellIsResumed(t *testing.T) {
 	port := startRouter(t)
 	script := `printf 'configure terminal\ninterface Gi0/1\ndescription uplink\nend\nexit\n' | ssh -tt 127.0.0.1`
 	lines, _ := decodeRequests(t, recordScript(t, script, port, isNotRandom), port)
-	if !slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, "acknowledged description uplink") }) {
+	if !slices.ContainsFunc(lines, func(line string) bool {
+		return strings.HasPrefix(line, "acknowledged description uplink")
+	}) {
 		t.Errorf("decoded %q, expected the command description", lines)
 	}
 }

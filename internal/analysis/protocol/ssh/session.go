@@ -88,7 +88,8 @@ func (s *Session) LacksKey() bool {
 
 func (d *direction) lacksKey() bool { return d.exchange != nil && d.GetSize() > 0 }
 
-// IsExchangingKeys reports whether a direction is before its first key, or between a KEXINIT and the key that follows from it.
+// IsExchangingKeys reports whether a direction is before its first key, or between a KEXINIT and the key that follows
+// from it.
 func (s *Session) IsExchangingKeys() bool {
 	for sender := range s.directions {
 		if own := &s.directions[sender]; own.keyed != s.latest || own.exchange != nil {
