@@ -98,6 +98,7 @@ install: build ## Install under PREFIX (and DESTDIR)
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise/docs/internals" docs/internals/*.md
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/reprise/editors/vscode" editors/vscode/*
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/reprise/editors/neovim" editors/neovim/*
+	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/reprise/prometheus" packaging/prometheus/*.yml
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/lib/systemd/system" packaging/systemd/*.service
 	sed -i 's|/usr/bin/reprise|$(PREFIX)/bin/reprise|' "$(INSTALL_DIRECTORY)"/lib/systemd/system/reprise-*.service
 	install -D -m 755 -t "$(INSTALL_DIRECTORY)/bin" packaging/cron/reprise-shell

@@ -29,7 +29,10 @@ func TestDocumentedMetricsExist(t *testing.T) {
 	_, storeMetrics := fetchPage(t, home.GetNode("store1").MetricsAddress, "/metrics")
 	manual, err := os.ReadFile("../../docs/operations.md")
 	requireNoError(t, err)
-	names := regexp.MustCompile(`reprise_(agent|store)_\w+`).FindAllString(string(manual), -1)
+	rules, err := os.ReadFile("../../packaging/prometheus/reprise-alerts.yml")
+	requireNoError(t, err)
+	text := string(manual) + strings.ReplaceAll(string(rules), "_bucket[", "[")
+	names := regexp.MustCompile(`reprise_(agent|store)_\w+`).FindAllString(text, -1)
 	if len(names) == 0 {
 		t.Fatal("docs/operations.md names no metric")
 	}
