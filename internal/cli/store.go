@@ -81,6 +81,7 @@ func runStore(command *cobra.Command, name string) error {
 		ReadsNeedPeer:    configuration.Store.ReadsNeedPeer && !pki.HasAuthority(configuration.GetAuthorityDirectory()),
 		Groups:           quorum.ConvertGroups(configuration.Groups),
 		Retention:        configuration.Store.Retention.Duration,
+		ClassifyObject:   recording.ClassifyObject,
 	}
 	if options.Identity, err = loadIdentity(configuration, name); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 // ListEvictable returns the objects of run that hold or announce a published pack or derived file, and its memory checkpoints.
@@ -17,7 +18,7 @@ func ListEvictable(run *quorum.Run) []quorum.Object {
 	return append(published, ListWindows(run)...)
 }
 
-// EstimateEvictableBytes returns about the space that ListEvictable frees in each group, by its name.
+// EstimateEvictableBytes returns about the space that ListEvictable frees on a store of each group, by its name.
 func EstimateEvictableBytes(run *quorum.Run) (sizes map[string]uint64) {
 	for _, listed := range ListEvictable(run) {
 		size := listed.Size
@@ -25,6 +26,8 @@ func EstimateEvictableBytes(run *quorum.Run) (sizes map[string]uint64) {
 			continue
 		} else if listed.Kind == object.KindLink {
 			size = uint64(listed.GetContentSize()) / uint64(len(Hash{})) * chunkSize
+		} else if storerpc.HasTwoCopies(listed.Key) {
+			size = size * 2 / quorum.GroupSize
 		}
 		if sizes == nil {
 			sizes = map[string]uint64{}

@@ -269,7 +269,7 @@ func (f *followedFile) saveChunks(ctx context.Context, chunkCount int) error {
 	if err != nil {
 		return err
 	}
-	name, err := f.follower.saveWindow(ctx, "", quorum.NewBytesContent(slices.Concat(frames...)))
+	name, err := f.follower.saveWindow(ctx, fileWindowTag, quorum.NewBytesContent(slices.Concat(frames...)))
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,7 @@ type Follower struct {
 	stateTime     time.Time
 	statePackSize int64
 	files         []*followedFile
+	sweep         windowSweep
 
 	// probeDisk returns once the disk of the follower's files has completed or failed a write.
 	probeDisk func()
@@ -83,6 +84,7 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 		growthTimes: map[string]time.Time{}, lengths: map[string]uint64{},
 		maxWindowSize: maxWindowSize, maxLocalSize: maxLocalSize, windowCache: catalog.newWindowCache(runName),
 		packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[followerRequest]*Summary{},
+		sweep: windowSweep{delay: supersededDelay, isOwnRemoved: map[string]bool{}},
 	}
 	follower.probeDisk = func() {
 		if probe, err := catalog.cache.CreateScratchFile(); err == nil {

@@ -64,7 +64,7 @@ func (s *followerState) listWindows() map[string]bool {
 	return isListed
 }
 
-// saveStateWhileIdle is saveState, which a request interrupts, since a large state takes seconds.
+// saveStateWhileIdle is saveState and removeSupersededWindows. A request interrupts it, since a large state takes seconds.
 func (f *Follower) saveStateWhileIdle(ctx context.Context, run *quorum.Run) error {
 	idleContext, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -74,7 +74,11 @@ func (f *Follower) saveStateWhileIdle(ctx context.Context, run *quorum.Run) erro
 	if len(f.listPending()) > 0 {
 		return nil
 	}
-	if err := f.saveState(idleContext, run); idleContext.Err() == nil {
+	err := f.saveState(idleContext, run)
+	if err == nil {
+		err = f.removeSupersededWindows(idleContext, run)
+	}
+	if idleContext.Err() == nil {
 		return err
 	}
 	return ctx.Err()

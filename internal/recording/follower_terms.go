@@ -44,16 +44,20 @@ func getLineage(name string) string {
 	return name
 }
 
+// compareFollower returns a positive number if the follower of that name is greater than this one.
+func (f *Follower) compareFollower(name string) int {
+	return cmp.Or(cmp.Compare(getFollowerTerm(name), getFollowerTerm(f.name)), cmp.Compare(name, f.name))
+}
+
 // isSuperseded reports whether the run has a greater follower, or had one that has removed windows of this one.
 func (f *Follower) isSuperseded(listing followerListing) bool {
-	ownCount := int64(0)
+	ownCount := int64(len(f.sweep.isOwnRemoved))
 	for _, window := range ListWindows(listing.run) {
-		name := getFollowerName(window)
-		order := cmp.Or(cmp.Compare(getFollowerTerm(name), getFollowerTerm(f.name)), cmp.Compare(name, f.name))
+		order := f.compareFollower(getFollowerName(window))
 		if order > 0 {
 			return true
 		}
-		if order == 0 && !isStateWindow(window) {
+		if order == 0 && !isStateWindow(window) && !f.sweep.isOwnRemoved[window.Name] {
 			ownCount++
 		}
 	}

@@ -133,7 +133,7 @@ func (r *growingRun) requireEvents(opened *Recording, savedCounts []int) {
 	}
 }
 
-func requireCountedFile(t *testing.T, opened *Recording) {
+func requireCountedFile(t testing.TB, opened *Recording) {
 	t.Helper()
 	published, err := opened.OpenPublishedFile(t.Context(), "counted")
 	requireNoError(t, err)

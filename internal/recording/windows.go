@@ -27,6 +27,7 @@ import (
 const (
 	packOnlySuffix   = "/pack"
 	windowPrefix     = "window1/"
+	fileWindowTag    = "file-"
 	doneSuffix       = "/done/"
 	progressInterval = 2 * time.Second
 	// A store syncs a window at once, and the segments of all runs wait behind that. maxWindowSize keeps it short.
@@ -54,16 +55,16 @@ func countStreamBytes(run *quorum.Run) (size uint64) {
 }
 
 // saveWindow returns the name of a new window. It is random, since a removed name cannot be saved again.
-// stateTag is empty unless it holds a part of a followerState.
+// tag is empty for a part of the pack.
 // Unless a reader waits, it then pauses, to leave the stores' disks to the agents.
-func (f *Follower) saveWindow(ctx context.Context, stateTag string, content quorum.Content) (string, error) {
-	name := windowPrefix + f.name + "/" + f.streamTag + "-" + stateTag + rand.Text()
+func (f *Follower) saveWindow(ctx context.Context, tag string, content quorum.Content) (string, error) {
+	name := windowPrefix + f.name + "/" + f.streamTag + "-" + tag + rand.Text()
 	startTime := time.Now()
 	err := f.catalog.client.PutDerived(ctx, f.runName, name, content)
 	if err != nil {
 		return "", err
 	}
-	if stateTag == "" {
+	if tag == "" || tag == fileWindowTag {
 		f.savedWindowCount.Add(1)
 	}
 	if len(f.listPending()) == 0 {

@@ -228,7 +228,12 @@ func (c *Client) getReadMembers(group *group, key object.Key) []*member {
 		return []*member{c.onlyStore}
 	}
 	first := group.getPreference(key).Load()
-	return slices.Concat(group.members[first:], group.members[:first])
+	members := slices.Concat(group.members[first:], group.members[:first])
+	if spareIndex := group.findSpare(key); spareIndex >= 0 {
+		spare := group.members[spareIndex]
+		members = append(slices.DeleteFunc(members, func(other *member) bool { return other == spare }), spare)
+	}
+	return members
 }
 
 // isQuorum reports whether two confirmations make a write saved: each store

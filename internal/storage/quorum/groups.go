@@ -73,6 +73,8 @@ type member struct {
 	isFull atomic.Bool
 	// isDown is the argument of the latest SetStoreDown.
 	isDown atomic.Bool
+	// lateTime is when the store last missed spareDelay, or nil.
+	lateTime atomic.Pointer[time.Time]
 	// statusTime is when the store answered the latest GetStatus, or nil if it did not.
 	statusTime atomic.Pointer[time.Time]
 	epoch      atomic.Uint64 // in its latest status

@@ -132,13 +132,13 @@ type unsavedError struct{ key object.Key }
 
 func (unsavedError) Error() string { return "two full stores lack a part of it" }
 
-// Repair returns once every object of the snapshot is saved. Stores that lack
+// Repair returns once every object of the snapshot is saved, except those with two copies. Stores that lack
 // one fetch it from their peers. Sealing calls it before it saves a manifest.
 func (c *Client) Repair(ctx context.Context, run *Run) error {
 	repairs, ctx := errgroup.WithContext(ctx)
 	repairs.SetLimit(repairConcurrency)
 	for _, listed := range run.objects {
-		if listed.isSaved {
+		if listed.isSaved || storerpc.HasTwoCopies(listed.Key) {
 			continue
 		}
 		repairs.Go(func() error {

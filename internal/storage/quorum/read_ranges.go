@@ -3,11 +3,13 @@ package quorum
 // This file reads blobs and derived objects. Their entries are chunks of one size, so any part can be asked for at once.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"reprise/internal/base/parallel"
@@ -27,9 +29,42 @@ const (
 // Range is a part of the content of a derived object.
 type Range = storerpc.Range
 
-// ReadRanges reads ranges of the derived objects of run in one request, within the limits of storerpc.DecodeRanges.
+// ReadRanges reads ranges of the derived objects of run in one round trip, within the limits of storerpc.DecodeRanges.
 // The caller verifies each result, and calls ReadDerived for one that is wrong or empty.
 func (c *Client) ReadRanges(ctx context.Context, run string, ranges []Range) ([][]byte, error) {
+	var indexesByRank [GroupSize][]int
+	for index, selected := range ranges {
+		rank := 0
+		if storerpc.HasTwoCopies(object.Key{Kind: object.KindDerived, Name: selected.Name}) {
+			rank = storerpc.GetSpareRank(selected.Name)
+		}
+		indexesByRank[rank] = append(indexesByRank[rank], index)
+	}
+	contents := make([][]byte, len(ranges))
+	var errs [GroupSize]error
+	var requests sync.WaitGroup
+	for rank, indexes := range indexesByRank {
+		if len(indexes) == 0 {
+			continue
+		}
+		requests.Go(func() {
+			subset := make([]Range, len(indexes))
+			for subsetIndex, index := range indexes {
+				subset[subsetIndex] = ranges[index]
+			}
+			var results [][]byte
+			results, errs[rank] = c.requestRanges(ctx, run, subset)
+			for subsetIndex, index := range indexes {
+				contents[index] = results[subsetIndex]
+			}
+		})
+	}
+	requests.Wait()
+	return contents, cmp.Or(errs[:]...)
+}
+
+// requestRanges is ReadRanges for objects that the same stores have.
+func (c *Client) requestRanges(ctx context.Context, run string, ranges []Range) ([][]byte, error) {
 	batch, err := c.fetchBatch(ctx, &storerpc.Request{
 		Method: storerpc.MethodRead, Key: object.Key{Run: run, Kind: object.KindDerived, Name: ranges[0].Name},
 		Payload: [][]byte{storerpc.EncodeRanges(ranges)},

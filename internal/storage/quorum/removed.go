@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/storage/object"
@@ -26,10 +27,15 @@ func (c *Client) addRemovals(ctx context.Context, listings, previous []listing) 
 	for removal := range countWitnesses(previous) {
 		reported = object.AppendRemoval(reported, removal)
 	}
-	for _, answer := range listings {
-		var err error
-		answer.removals, err = c.findRemovals(ctx, &answer, listings, reported)
-		if failures = append(failures, answer.member.wrapError(err)); err == nil {
+	removals, errs := make([][]object.Removal, len(listings)), make([]error, len(listings))
+	var requests sync.WaitGroup
+	for index := range listings {
+		requests.Go(func() { removals[index], errs[index] = c.findRemovals(ctx, &listings[index], listings, reported) })
+	}
+	requests.Wait()
+	for index, answer := range listings {
+		if failures = append(failures, answer.member.wrapError(errs[index])); errs[index] == nil {
+			answer.removals = removals[index]
 			completed = append(completed, answer)
 		}
 	}

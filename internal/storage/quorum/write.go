@@ -64,7 +64,7 @@ func (c *Client) putObject(ctx context.Context, group *group, key object.Key, wr
 		return err
 	}
 	for ; ; key.Generation++ {
-		if err := c.writeToQuorum(ctx, group, key, write); !errors.Is(err, ErrRemoved) {
+		if err := c.writeToQuorum(ctx, group, key, group.delaySpare(key, write)); !errors.Is(err, ErrRemoved) {
 			return err
 		}
 	}

@@ -170,7 +170,7 @@ func (p *peer) readChanges() error {
 		if !response.View.Recognizes(own) && !slices.Contains(response.View.Peers[:], 0) && p.isCaughtUp.Swap(false) {
 			p.backlog.resumeAt(p.backlog.getSafeCursor()) // the peer saves data with another process of this store's name
 		}
-		if !p.backlog.acceptPage(own, response, e.isLacking) {
+		if !p.backlog.acceptPage(own, response, e.needsCopy) {
 			return errPeerChanged
 		}
 		if !response.HasMore {
@@ -179,7 +179,13 @@ func (p *peer) readChanges() error {
 	}
 }
 
-// isLacking reports whether this store should fetch a peer's copy of an object.
+// needsCopy reports whether this store should fetch a peer's copy of an object.
+func (e *engine) needsCopy(info object.Info) bool {
+	peers := e.options.Peers
+	return !storerpc.IsSpare(info.Key, e.options.Name, peers[0].Name, peers[1].Name) && e.isLacking(info)
+}
+
+// isLacking reports whether a copy of an object has more than this repository, and is not removed.
 func (r *repository) isLacking(info object.Info) bool {
 	file, end := r.findFile(info.Key)
 	if file == nil {

@@ -131,8 +131,10 @@ type Options struct {
 	SearchRuns func(ctx context.Context, query []byte) ([]byte, error)
 	// ListLostRuns, if not nil, returns the LostRunNames and the LostRunCount of the status.
 	ListLostRuns func() (names []string, count int)
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// ClassifyObject, if not nil, names the categories of the metric of the stored bytes.
+	ClassifyObject Classifier
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 
 	// Disk, Dialer and Signer replace Directory, TLS connections and Identity, for tests.
 	Disk   Disk
@@ -210,6 +212,9 @@ func Open(options Options) (*Store, error) {
 	s.quarantine.parent, s.quarantine.logger = s.disk, s.logger.With("directory", quarantineDirectory)
 	s.quarantine.loadSize()
 	s.recoverEngine()
+	if options.Registerer != nil && options.ClassifyObject != nil {
+		options.Registerer.MustRegister(newUsageCollector(s))
+	}
 	return s, nil
 }
 

@@ -154,6 +154,21 @@ class Run:
                     "A store's children are its followers and index builds. Temporary bytes are the cache and the open"
                     " files without a name. The lag is from the lines of the log that have the attribute `lag`.")
 
+    def print_stored_bytes(self) -> None:
+        def parse_sizes(sample: dict) -> dict[str, float]:
+            return {name.split('"')[1]: size for name, size in sample["metrics"].items()
+                    if name.startswith("kind_bytes")}
+        columns = {}
+        for store in self.stores:
+            samples = [row for row in list_samples(store, (0, math.inf), "metrics") if parse_sizes(row)]
+            at_deadline = [row for row in samples if row["time"] <= self.interval[1]]
+            for label, rows in (("at the deadline", at_deadline), ("last", samples)):
+                columns[f"{store['name']}, {label}"] = parse_sizes(rows[-1]) if rows else {}
+        kinds = sorted({kind for sizes in columns.values() for kind in sizes})
+        rows = [[kind, *(sizes.get(kind, 0) / 1e6 for sizes in columns.values())] for kind in kinds]
+        print_table("Stored bytes", " | ".join(["Kind, MB", *columns]),
+                    [*rows, ["all", *(sum(sizes.values()) / 1e6 for sizes in columns.values())]])
+
     def compute_limit(self, row: measure.Measurement) -> float:
         if "--from" in row["arguments"] or not (names := measure.list_replayed_scripts(row)):
             return math.nan
@@ -230,5 +245,6 @@ def print_report(options: Namespace) -> None:
     run.print_machines()
     run.print_requests()
     run.print_stores()
+    run.print_stored_bytes()
     run.check_results(report)
     sys.exit(1 if report.violation_count else 0)

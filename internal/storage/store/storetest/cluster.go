@@ -146,6 +146,12 @@ func (c *Cluster) GetDirectory(index int) string {
 // GetStatus returns the status of a running store.
 func (c *Cluster) GetStatus(index int) quorum.Status { return c.nodes[index].store.GetStatus() }
 
+// MeasureUsage returns the store.Store.MeasureUsage of a running store.
+func (c *Cluster) MeasureUsage(index int, classifyObject store.Classifier) map[string]uint64 {
+	sizes, _ := c.nodes[index].store.MeasureUsage(classifyObject)
+	return sizes
+}
+
 // StartStore starts a stopped store, without waiting for its catch-up.
 func (c *Cluster) StartStore(index int) {
 	c.test.Helper()
@@ -232,16 +238,41 @@ func (c *Cluster) WaitUntilReplicated() {
 	}()
 	c.WaitUntil("the stores of each group are equal", func() bool {
 		for index := range c.nodes {
-			first := index - index%quorum.GroupSize
-			if c.GetStatus(index).StoredBytes != c.GetStatus(first).StoredBytes {
-				return false
-			}
-			if actual := c.nodes[index].listObjects(); actual == nil || !maps.Equal(actual, c.nodes[first].listObjects()) {
+			if index%quorum.GroupSize == 0 && !isReplicated(c.nodes[index:][:quorum.GroupSize]) {
 				return false
 			}
 		}
 		return true
 	})
+}
+
+// isReplicated reports whether each store of a group has the objects of the others, except those whose spare it is.
+func isReplicated(group []*node) bool {
+	var names []string
+	var listings []map[object.Key]object.Position
+	sharedSizes := map[uint64]bool{}
+	for _, member := range group {
+		objects, size := member.listObjects(), member.store.GetStatus().StoredBytes
+		for key, end := range objects {
+			if storerpc.HasTwoCopies(key) {
+				size -= end.Size
+			}
+		}
+		names, listings, sharedSizes[size] = append(names, member.endpoint.Name), append(listings, objects), true
+	}
+	for index, own := range listings {
+		for _, other := range listings {
+			for key, end := range other {
+				if own[key] != end && (own[key].Size > 0 || !storerpc.IsSpare(key, names[index], names...)) {
+					return false
+				}
+			}
+		}
+		if own == nil {
+			return false
+		}
+	}
+	return len(sharedSizes) == 1
 }
 
 // listObjects returns all objects of the store as a peer would list them, or nil if it cannot.
