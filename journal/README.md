@@ -51,6 +51,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Reading and saving while a group is down](absent-groups.md)
 - [Derived and temporary data give way to saves](derived-budget.md)
 - [What a store spends on a start and on a segment](store-cost.md)
+- [What a store holds for a long run](store-bytes.md)
 
 ## Recordings
 
