@@ -64,7 +64,7 @@ func (s *followerState) listWindows() map[string]bool {
 	return isListed
 }
 
-// saveStateWhileIdle is saveState and removeSupersededWindows. A request interrupts it, since a large state takes seconds.
+// saveStateWhileIdle is saveState and removeSupersededWindows, which take seconds. A request interrupts them.
 func (f *Follower) saveStateWhileIdle(ctx context.Context, run *quorum.Run) error {
 	idleContext, cancel := context.WithCancel(ctx)
 	defer cancel()
