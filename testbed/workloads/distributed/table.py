@@ -165,9 +165,9 @@ class Run:
             for label, rows in (("at the deadline", at_deadline), ("last", samples)):
                 columns[f"{store['name']}, {label}"] = parse_sizes(rows[-1]) if rows else {}
         kinds = sorted({kind for sizes in columns.values() for kind in sizes})
-        rows = [[kind, *(sizes.get(kind, 0) / 1e6 for sizes in columns.values())] for kind in kinds]
+        kind_rows = [[kind, *(sizes.get(kind, 0) / 1e6 for sizes in columns.values())] for kind in kinds]
         print_table("Stored bytes", " | ".join(["Kind, MB", *columns]),
-                    [*rows, ["all", *(sum(sizes.values()) / 1e6 for sizes in columns.values())]])
+                    [*kind_rows, ["all", *(sum(sizes.values()) / 1e6 for sizes in columns.values())]])
 
     def compute_limit(self, row: measure.Measurement) -> float:
         if "--from" in row["arguments"] or not (names := measure.list_replayed_scripts(row)):
