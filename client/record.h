@@ -111,8 +111,9 @@ struct record_thread {
   volatile bool was_call_interrupted; // by the deferred signal, in the kernel
   bool is_probing;                    // see record_probe.c
   int probed_page_count;
-  bool has_prompted; // see is_first_prompt
-  int skipped_count; // the valid elements of skipped_boundaries
+  bool is_ring_refused; // see the handlers of io_uring_setup
+  bool has_prompted;    // see is_first_prompt
+  int skipped_count;    // the valid elements of skipped_boundaries
 
   struct record_thread *next;
   volatile uint32_t is_in_use; // the kernel clears it when the thread no longer runs in this memory

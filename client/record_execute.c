@@ -160,6 +160,14 @@ OUT_OF_LINE long execute_memory_lock(UNUSED struct record_thread *thread, uint64
   return result || !(flags & MCL_FUTURE) ? result : INVOKE(SYS_mlockall, flags & ~MCL_CURRENT);
 }
 
+void set_ring_refusal(struct record_thread *thread, uint64_t is_refused) {
+  thread->is_ring_refused = is_refused;
+}
+
+long execute_optional_ring(struct record_thread *thread, UNUSED struct call *call) {
+  return thread->is_ring_refused ? -ENOSYS : invoke_call(thread);
+}
+
 // These pseudo-calls only report. The hooks pass their result.
 long get_reported_result(struct record_thread *thread, struct call *call) {
   return call->number == CALL_PREEMPT ? thread->base.step_count & INT64_MAX : call->arguments[3];

@@ -71,7 +71,9 @@ OUT_OF_LINE void kill_strict_thread(struct record_thread *thread) {
   INVOKE(SYS_tkill, thread->id, SIGKILL);
 }
 
-void prepare_landlock_rules(UNUSED struct record_thread *thread, UNUSED struct call *call) {
+// The rules may forbid opening the ring, but do not apply to a descriptor that is already open.
+void prepare_landlock_rules(struct record_thread *thread, UNUSED struct call *call) {
+  keep_descriptors(thread->process);
   if (!IS_PERMITTED(EXEC_CHECK))
     persistent_denials |= CAPABILITY_RECORDED_EXEC;
 }

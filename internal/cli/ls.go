@@ -59,6 +59,8 @@ type runRecord struct {
 	EndTime   *time.Time      `json:"end_time"`
 	Failed    bool            `json:"failed"`
 	GapCount  int             `json:"gap_count"`
+	// CaveatCount is not part of GapCount.
+	CaveatCount int `json:"caveat_count"`
 	// Expires is null for a run that is kept.
 	Expires *time.Time `json:"expires"`
 	// KeptFor names the failed or running runs without which this one would expire.
@@ -86,7 +88,8 @@ func writeRunRecords(output io.Writer, statuses []retention.Status) error {
 	for index := range statuses {
 		status, record := &statuses[index], &records[index]
 		*record = runRecord{
-			Run: status.Name, StartTime: status.StartTime, Failed: status.IsFailed(), GapCount: status.GapCount, State: getRunState(status),
+			Run: status.Name, StartTime: status.StartTime, Failed: status.IsFailed(), State: getRunState(status),
+			GapCount: status.GapCount - status.CaveatCount, CaveatCount: status.CaveatCount,
 			Pinned: status.IsPinned, Partial: status.IsPartial, Imported: status.IsImported, Runs: status.Runs,
 			Hosts: append([]string{}, status.Hosts...), Labels: append([]string{}, status.Labels...),
 			KeptFor: append([]string{}, status.KeptFor...), NotKeptFor: status.NotKeptFor, HasRepetitions: status.HasRepetitions,
@@ -129,7 +132,8 @@ func writeRunTable(output io.Writer, statuses []retention.Status) error {
 			id = recording.FormatID(status.Recording)
 		}
 		table.AddRow(status.Name, id, display.FormatTime(status.StartTime), display.FormatDuration(status.EndTime.Sub(status.StartTime)),
-			getRunState(status), fmt.Sprint(status.ProcessCount)+formatUnrecorded(&status.Summary), status.GapCount, display.FormatByteCount(int64(status.StoredBytes)),
+			getRunState(status), fmt.Sprint(status.ProcessCount)+formatUnrecorded(&status.Summary),
+			status.GapCount-status.CaveatCount, display.FormatByteCount(int64(status.StoredBytes)),
 			formatExpiry(status), formatNames(status.Hosts))
 	}
 	return table.Flush()

@@ -76,7 +76,8 @@ func checkCutSelection(processes []event.Process, origin *replay.Origin, result 
 		isScript := processes[status.Process].Parent == event.NoParent
 		return isScript && status.EnteredCount > 0 && !origin.HasEndedBeforeCut(status.Process)
 	}
-	isSuccess := result.Status == replay.StatusReproduced || result.Status == replay.StatusStopped
+	isSuccess := result.Status == replay.StatusReproduced || result.Status == replay.StatusStopped ||
+		result.Status == replay.StatusPartial
 	if origin == nil || origin.Cut == nil || !isSuccess || slices.ContainsFunc(result.Processes, hasRun) {
 		return nil
 	}

@@ -70,13 +70,15 @@ type recordingRecord struct {
 	UnrecordedCount int            `json:"unrecorded_count"`
 	AccessCount     uint64         `json:"access_count"`
 	GapCount        int            `json:"gap_count"`
+	CaveatCount     int            `json:"caveat_count"`
 	StoredBytes     uint64         `json:"stored_bytes"`
 }
 
 func newRecordingRecord(summary *recording.Summary) recordingRecord {
 	return recordingRecord{
 		Recording: summary.Recording, Run: summary.Runs[0], Runs: summary.Runs, ProcessCount: summary.ProcessCount,
-		AccessCount: summary.AccessCount, GapCount: summary.GapCount, StoredBytes: summary.StoredBytes, UnrecordedCount: summary.UnrecordedCount,
+		AccessCount: summary.AccessCount, StoredBytes: summary.StoredBytes, UnrecordedCount: summary.UnrecordedCount,
+		GapCount: summary.GapCount - summary.CaveatCount, CaveatCount: summary.CaveatCount,
 	}
 }
 
@@ -90,6 +92,7 @@ func writeRecordingSummary(output io.Writer, verb string, summary *recording.Sum
 	}
 	_, err := fmt.Fprintf(output, "%s recording %s of %s: %s, %s, %s, %s.\n", verb, recording.FormatID(summary.Recording), subject,
 		display.FormatCount(summary.ProcessCount, "process", "processes")+formatUnrecorded(summary), display.FormatCount(summary.AccessCount, "access", "accesses"),
-		display.FormatCount(summary.GapCount, "gap", "gaps"), display.FormatByteCount(int64(summary.StoredBytes)))
+		display.FormatCount(summary.GapCount-summary.CaveatCount, "gap", "gaps"),
+		display.FormatByteCount(int64(summary.StoredBytes)))
 	return err
 }

@@ -52,7 +52,8 @@ stores have lost a part of the run.`,
 			return fmt.Errorf("recording %s is incomplete: no store has some of its events; see 'reprise ps'", id)
 		}
 		if summary.IsIncomplete {
-			fmt.Fprintf(command.ErrOrStderr(), "Recording %s has %s; see 'reprise ps'.\n", id, display.FormatCount(summary.GapCount, "gap", "gaps"))
+			fmt.Fprintf(command.ErrOrStderr(), "Recording %s has %s; see 'reprise ps'.\n", id,
+				display.FormatCount(summary.GapCount-summary.CaveatCount, "gap", "gaps"))
 		}
 		return nil
 	})

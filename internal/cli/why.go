@@ -90,7 +90,7 @@ func addExperimentsFlag(command *cobra.Command) func(*inspect.Analyzer) *explain
 const threadsNotice = "Recorded threads take turns, which can hide a data race; to catch one, record with REPRISE_THREADS=parallel."
 
 func describeNoFailure(run *inspectedRun) string {
-	if gapCount := run.opened.GetSummary().GapCount; gapCount > 0 {
+	if gapCount := run.opened.GetSummary().GapCount - run.opened.GetSummary().CaveatCount; gapCount > 0 {
 		return "No script is known to have failed, but the recording has " + display.FormatCount(gapCount, "gap", "gaps") + " (see ps)."
 	}
 	return "No script failed."

@@ -88,6 +88,7 @@ func (s *Summary) addRun(run *Summary) {
 	s.EndTime = slices.MaxFunc([]time.Time{s.EndTime, run.EndTime}, time.Time.Compare)
 	s.SegmentCount, s.StoredBytes, s.AccessCount = s.SegmentCount+run.SegmentCount, s.StoredBytes+run.StoredBytes, s.AccessCount+run.AccessCount
 	s.ScriptCount, s.ProcessCount = s.ScriptCount+run.ScriptCount, s.ProcessCount+run.ProcessCount
+	s.CaveatCount += run.CaveatCount
 	s.GapCount, s.UnrecordedCount = s.GapCount+run.GapCount, s.UnrecordedCount+run.UnrecordedCount
 	s.HasFailed, s.HasSucceeded, s.IsRunning = s.HasFailed || run.HasFailed, s.HasSucceeded && run.HasSucceeded, s.IsRunning || run.IsRunning
 	s.HasLostHost, s.IsIncomplete = s.HasLostHost || run.HasLostHost, s.IsIncomplete || run.IsIncomplete

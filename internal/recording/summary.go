@@ -98,6 +98,10 @@ type Summary struct {
 	Peers     []string `json:"peers,omitempty"`
 	PeerCount int      `json:"peer_count,omitempty"`
 
+	// CaveatCount is the part of GapCount that commands list apart; see event.Gap.IsCaveat.
+	// Releases up to 0.4.0 saved none.
+	CaveatCount int `json:"caveat_count,omitempty"`
+
 	// Version is 0 in a summary of version 0.1.0, which lacks the remaining fields.
 	Version int `json:"version,omitempty"`
 	// HasLostHost says that the host of a script stopped saving before the script ended.
@@ -231,6 +235,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	for _, process := range processes {
 		summary.AccessCount += process.AccessCount
 		summary.GapCount += len(process.Gaps)
+		summary.CaveatCount += process.CountCaveats()
 		if process.Parent == event.NoParent && process.WaitStatus != 0 {
 			summary.HasSucceeded = false
 		}

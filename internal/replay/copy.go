@@ -37,7 +37,7 @@ func (p *process) newDetachedProcess() *process {
 // copyState gives p the state of the feeder and the verifier of a settled process, without its channel, events and gates.
 func (p *process) copyState(source *process) {
 	p.state, p.gap, p.waitStatus, p.outputLimits = source.state, source.gap, source.waitStatus, source.outputLimits
-	p.isOutputRelayed = source.isOutputRelayed
+	p.isOutputRelayed, p.answer, p.hasAbandonedVfork = source.isOutputRelayed, source.answer, source.hasAbandonedVfork
 	p.fedCount, p.enteredCount, p.recordedTime, p.timestamp = source.fedCount, source.enteredCount, source.recordedTime, source.timestamp
 	p.needsResume, p.isLoading, p.rawClockRead, p.hasCompetingThreads = source.needsResume, source.isLoading, source.rawClockRead, source.hasCompetingThreads
 	p.isVforkChild, p.isAwaitingVfork, p.hasParallelThreads = source.isVforkChild, source.isAwaitingVfork, source.hasParallelThreads

@@ -10,7 +10,9 @@ import (
 // A field that copyState forgets would make a restored process differ silently from its original.
 func TestEveryFieldOfAProcessIsCopiedOrExempt(t *testing.T) {
 	copied := strings.Fields(`state gap waitStatus outputLimits isOutputRelayed fedCount enteredCount recordedTime timestamp needsResume isLoading rawClockRead
-		hasCompetingThreads memory passedGaps streamWrites files openAccesses hasLeftImage outputTime table thread threads vforkChildren isVforkChild isAwaitingVfork hasParallelThreads`)
+		hasCompetingThreads memory passedGaps streamWrites files openAccesses hasLeftImage
+		outputTime table thread threads vforkChildren isVforkChild isAwaitingVfork hasParallelThreads
+		answer hasAbandonedVfork`)
 	exempt := strings.Fields(`session poller index summary children output emulation doorbell counter channel hostID firstIndex skippedCount isDiscarded holdTime suspended commits gates position core stopCount
 		events batch isForking isExitSent isQueueFull editor alignment checks polledRound record hasProgress stall barrierEvent isPausedAtExec hasFinishedOutput`)
 	for field := range reflect.TypeFor[process]().Fields() {

@@ -97,8 +97,8 @@ func (s *Session) getStatusAfterFailures(result *Result) Status {
 	switch {
 	case slices.ContainsFunc(result.Processes, isAtLostEvents):
 		return StatusGap
-	case result.Status == StatusReproduced:
-		return StatusReproduced
+	case result.Status == StatusReproduced || result.Status == StatusPartial:
+		return result.Status
 	case s.haveAwaitedScriptsEnded():
 		return StatusStopped
 	default:

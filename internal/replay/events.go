@@ -30,6 +30,7 @@ type eventSource struct {
 	cancel      context.CancelFunc
 
 	hasLargePayload bool // that of block
+	isExhausted     bool // block has only the result of findTrailingGap
 }
 
 // peekEvent returns the next event, or nil if the prefetcher has not delivered it yet.
@@ -54,7 +55,7 @@ func (p *process) decodeBatch() error {
 				return next.err
 			}
 			if source.block, source.hasLargePayload = next.block, next.hasLargePayload; !isOpen {
-				source.block = &event.DecodedBlock{event.NewGapEvent(p.findTrailingGap(), 0)}
+				source.block, source.isExhausted = &event.DecodedBlock{event.NewGapEvent(p.findTrailingGap(), 0)}, true
 			} else {
 				source.isTaken <- struct{}{}
 			}

@@ -69,8 +69,12 @@ func (p *process) closeChannel() bool {
 func (p *process) forkChild(owner *thread, entry *event.Event) error {
 	entry = new(*entry) // the checks that follow outlive its chunk
 	child, arguments := p.children[entry.Access], owner.call.Arguments
-	if p.channel == nil || child.state != StateNotStarted {
+	if p.channel == nil && !p.answer.IsSet() || child.state != StateNotStarted {
 		return p.describeDamage(entry, "it cannot have created "+child.summary.Name)
+	}
+	if p.answer.IsSet() {
+		p.forkAnsweredChild(child, entry)
+		return nil
 	}
 	if err := child.openChannel(entry); err != nil {
 		return err
@@ -119,7 +123,10 @@ func (p *process) isForkComplete(owner *thread, exit *event.Event) bool {
 			p.session.timeOrder.advanceProcess(p, exit.Time)
 			return false
 		}
-		delete(p.vforkChildren, owner)
+		if delete(p.vforkChildren, owner); child.hasAbandonedVfork {
+			p.passGap(event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access,
+				Detail: child.summary.Name + " reached a gap while it ran in its memory"})
+		}
 	}
 	return true
 }
@@ -152,7 +159,8 @@ func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
 	}
 	for _, gap := range p.summary.Gaps {
 		// feedEvent has met the events of these two kinds.
-		if gap.Kind != event.GapConcurrentThreads && gap.Kind != event.GapUnsupportedCall && gap.EventIndex >= p.firstIndex {
+		if gap.Kind != event.GapConcurrentThreads && gap.Kind != event.GapUnsupportedCall && gap.EventIndex >= p.firstIndex &&
+			!p.answer.IsSet() {
 			return p.haltAtGap(gap), nil
 		}
 	}

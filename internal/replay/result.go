@@ -15,9 +15,11 @@ type Status string
 // The outcomes.
 const (
 	StatusReproduced Status = "reproduced"
-	StatusDiverged   Status = "diverged"
-	StatusGap        Status = "gap"
-	StatusStopped    Status = "stopped" // Options.Control holds a process
+	// StatusPartial is StatusReproduced, except that the recording has answered for a child; see Options.AnswersGaps.
+	StatusPartial  Status = "partial"
+	StatusDiverged Status = "diverged"
+	StatusGap      Status = "gap"
+	StatusStopped  Status = "stopped" // Options.Control holds a process
 	// StatusUndecided is that of a live replay that matched, but whose scratch service may lack the recorded state.
 	StatusUndecided Status = "undecided"
 )
@@ -73,6 +75,8 @@ type ProcessStatus struct {
 	// Gate is what a waiting process waits for.
 	Gate plan.Gate
 	Gap  event.Gap
+	// Answer is set if the recording answers for the process.
+	Answer Answer
 	// WaitStatus is that of an ended process, and otherwise event.UnknownStatus.
 	WaitStatus int64
 	Output     OutputLimits
@@ -135,6 +139,8 @@ func NewResult(summaries []event.Process, statuses []ProcessStatus, divergence *
 		result.Status = StatusGap
 	case stateCounts[StateEnded] < len(statuses):
 		return nil, describeStall(summaries, statuses)
+	case result.HasAnswers():
+		result.Status = StatusPartial
 	}
 	return result, nil
 }

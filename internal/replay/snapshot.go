@@ -56,7 +56,7 @@ func (p *process) isCopyable() bool {
 // isAtSamePosition reports whether two settled instances of one process have been fed the same events.
 func (p *process) isAtSamePosition(other *process) bool {
 	if p.isStopped() && other.isStopped() {
-		return p.batch[0].Index == other.batch[0].Index
+		return p.batch[0].Index == other.batch[0].Index && p.fedCount == other.fedCount
 	}
 	return p.state == other.state && (p.state == StateEnded || p.state == StateAtGap)
 }
@@ -187,7 +187,7 @@ func (s *Session) clearQueues() {
 // restoreTree starts to restore p and its descendants, and leaves alone those that have not advanced.
 func (p *process) restoreTree(snapshot *Snapshot) (copies []*processCopy) {
 	saved, isSaved := snapshot.processes[p.index]
-	if !isSaved && (p.state == StateNotStarted || p.state == StateEnded && p.table == nil) {
+	if !isSaved && (p.state == StateNotStarted || p.state >= StateAtGap && p.table == nil) {
 		return nil
 	}
 	if !isSaved || !p.isCopyable() || !p.isAtSamePosition(saved.process) {

@@ -19,6 +19,8 @@ type OutputLimits struct {
 	// HasUnrecordedStdout and HasUnrecordedStderr are true if the process became an
 	// unrecorded program that inherited that stream of the script.
 	HasUnrecordedStdout, HasUnrecordedStderr bool
+	// HasLostOutput is true if the recording answers for the process, and lacks some of its events or of its output.
+	HasLostOutput bool
 	// HasPassedStream is true if the process sent a stream of the script over a Unix socket.
 	HasPassedStream bool
 	// HasUnfinishedWrite is true if SIGKILL or another thread ended the process inside a write to a stream, whose result is unknown.
@@ -37,7 +39,7 @@ func (p *process) getOutputLimits() OutputLimits {
 		limits.OverlapCount = p.output.overlapCount
 		p.output.mutex.Unlock()
 	}
-	if p.state == StateEnded && !p.summary.Recorded {
+	if p.state == StateEnded && !p.summary.Recorded && p.table != nil {
 		limits.HasUnrecordedStdout = p.table.IsStreamInherited(descriptor.Stdout) && !p.isOutputRelayed[descriptor.Stdout]
 		limits.HasUnrecordedStderr = p.table.IsStreamInherited(descriptor.Stderr) && !p.isOutputRelayed[descriptor.Stderr]
 	}

@@ -44,6 +44,7 @@ type plannedProcess struct {
 	// isSendExit says that next may release output. No gate can await an Exit, so a gate at this one could delay it beyond an Until.
 	isSendExit   bool
 	lastTimeGate plan.Gate
+	lostAccesses []uint64 // the entries that precede the reader's next event
 
 	gates                      []plan.Gate
 	coveredCount, enteredCount uint32
@@ -214,11 +215,16 @@ func (t *timePlanner) enterAccess(p *plannedProcess) {
 // readNextEvent reads up to the next Entry or Exit, or stops p at its end or at a gap that halts it.
 func (t *timePlanner) readNextEvent(p *plannedProcess) error {
 	for {
+		if len(p.lostAccesses) > 0 { // see feedLostEvents
+			p.next, p.isSendExit, p.lostAccesses = plan.Gate{Access: uint32(p.lostAccesses[0])}, false, p.lostAccesses[1:]
+			p.moveTo(&t.runnable)
+			return nil
+		}
 		e, made, err := p.reader.ReadEvent()
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if err != nil || haltsAtEvent(e, made, p.reader) {
+		if err != nil || t.haltsAtEvent(p, e, made) {
 			reader := p.reader
 			p.reader, p.hasStopped, t.getUpdate(p).CoveredCount = nil, true, plan.AllCovered
 			p.moveTo(nil)
@@ -233,13 +239,19 @@ func (t *timePlanner) readNextEvent(p *plannedProcess) error {
 	}
 }
 
-func haltsAtEvent(e *event.Event, made *access.Access, reader *access.Reader) bool {
+// haltsAtEvent reports whether e is a gap that halts p. If the recording answers instead, it sets p.lostAccesses.
+func (t *timePlanner) haltsAtEvent(p *plannedProcess, e *event.Event, made *access.Access) bool {
+	gap, isGap := event.FindGap(e, 0)
 	if e.Kind == event.KindExit && made != nil {
-		_, isGap := findOutputGap(reader.GetTable(), made.Entry, e)
-		return isGap
+		gap, isGap = findOutputGap(p.reader.GetTable(), made.Entry, e)
 	}
-	_, isGap := event.FindGap(e, 0)
-	return isGap && !event.IsGapApproximated(e)
+	if !isGap || event.IsGapApproximated(e) {
+		return false
+	} else if !t.options.answersGap(&t.options.Log.ListProcesses()[p.index], gap) {
+		return true
+	}
+	p.lostAccesses = listLostAccesses(gap, uint64(p.enteredCount), p.children)
+	return false
 }
 
 // holdProcesses closes the next event of every process except the one that Until holds.

@@ -80,9 +80,9 @@ func (tr *trial) replay(ctx context.Context, client driver.Client) {
 	switch {
 	case tr.failure == nil:
 		tr.outcome = reproduced
-	case replay.ExitStatus == driver.ExitReproduced:
+	case replay.ExitStatus == driver.ExitReproduced && replay.Report.Status != "partial":
 		tr.outcome = mismatched
-	case replay.Report.Status == "diverged" || replay.Report.Status == "gap":
+	case replay.Report.Status == "diverged" || replay.Report.Status == "gap" || replay.Report.Status == "partial":
 		tr.outcome = halted
 	default:
 		tr.outcome = replayFailed

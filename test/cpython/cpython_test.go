@@ -134,7 +134,7 @@ func checkReplay(t *testing.T, client *driver.Client, module string, recorded dr
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), *moduleTimeout)
 	defer cancel()
-	replay, err := client.Replay(ctx, module, t.TempDir())
+	replay, err := client.Replay(ctx, module, t.TempDir(), "--strict")
 	if err != nil {
 		t.Fatal(err)
 	}

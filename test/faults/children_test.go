@@ -33,7 +33,7 @@ func TestChildrenOfAFullRingAreOverflowGaps(t *testing.T) {
 	if len(gapCounts) != 1 || gapCounts["overflow"] == 0 {
 		t.Errorf("gaps are %v, expected only overflow", gapCounts)
 	}
-	if result := runReprise(t, fleet.Admin, "replay", "forks"); result.ExitStatus != driver.ExitGap {
+	if result := runReprise(t, fleet.Admin, "replay", "forks", "--strict"); result.ExitStatus != driver.ExitGap {
 		t.Errorf("replay: %+v, expected exit status %d", result, driver.ExitGap)
 	}
 }

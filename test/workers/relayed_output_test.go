@@ -34,7 +34,7 @@ func TestRelayedOutputKeepsItsPositionInEveryMode(t *testing.T) {
 	}{
 		{arguments: "order", output: "first\nsecond password=Zq7v7006652x\nend\n"},
 		{arguments: "order --until await_flag:12", output: "first\nsecond password=Zq7v7006652x\n"},
-		{arguments: "gap", output: "before\n", status: driver.ExitGap},
+		{arguments: "gap --strict", output: "before\n", status: driver.ExitGap},
 		{arguments: "daemon --until run_daemon:50", output: "before\n"},
 		{arguments: "overlap", output: "end\n", isInexact: true},
 	} {

@@ -220,7 +220,7 @@ func selectScripts(names []string) (flags []string) {
 func (j *judge) replayScripts(ctx context.Context, workers string, names ...string) (driver.Replay, error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
-	directory, location, flags := "replay", "", selectScripts(names)
+	directory, location, flags := "replay", "", append(selectScripts(names), "--strict")
 	if workers != "" {
 		directory, location, flags = "replay-on-workers", " on workers", append(flags, "--all-workers", "--workers", workers)
 	}

@@ -40,7 +40,7 @@ func TestRecordedWriteToForeignMemoryIsGap(t *testing.T) {
 	} {
 		run := fmt.Sprint("job", index)
 		recordLibraryUser(t, cluster, run, buildLibraries(t, cluster), statement, func() {})
-		if replayed := cluster.RunCommand("replay", run); replayed.ExitStatus != 3 || replayed.Stdout != "1\n" {
+		if replayed := cluster.RunCommand("replay", run, "--strict"); replayed.ExitStatus != 3 || replayed.Stdout != "1\n" {
 			t.Errorf("the replay of %s is %+v, expected a halt at a gap", statement, replayed)
 		}
 	}

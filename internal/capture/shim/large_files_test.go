@@ -94,7 +94,7 @@ func TestFileThatChangesBeforeItIsSavedGivesNoWrongBytes(t *testing.T) {
 		"stored":      formatPythonCommand(storeAfterRead),
 	} {
 		recordWithPausedAgent(t, cluster, name, script, createImage(t, 12<<20))
-		replayed := cluster.RunCommand("replay", "--reveal", name)
+		replayed := cluster.RunCommand("replay", "--reveal", "--strict", name)
 		if replayed.ExitStatus != 3 || replayed.Stdout != "\n" ||
 			!strings.Contains(replayed.Stderr, `image": it changed before it was saved`) {
 			t.Errorf("%s replayed as %+v, expected a halt at a gap that names the file", name, replayed)

@@ -56,7 +56,8 @@ func TestFileThatChangedBeforeItWasSavedIsGap(t *testing.T) {
 			t.Fatalf("%v failed", command)
 		}
 		resume()
-		if replayed := cluster.RunCommand("replay", run); replayed.ExitStatus != expectedStatus || !strings.Contains(replayed.Stderr, "may have been modified") {
+		if replayed := cluster.RunCommand("replay", run, "--strict"); replayed.ExitStatus != expectedStatus ||
+			!strings.Contains(replayed.Stderr, "may have been modified") {
 			t.Errorf("after %q replayed %+v, expected exit status %d and a gap", change, replayed, expectedStatus)
 		}
 	}

@@ -89,7 +89,8 @@ func buildCallFilter(call event.Call, shimSize uint32) (instructions []unix.Sock
 	}
 }
 
-// buildFilter takes a shimSize of 0 for an unrecorded script. That loses the same calls as a recorded one, such as those of io_uring.
+// buildFilter takes a shimSize of 0 for an unrecorded script. That loses the same calls as a recorded one.
+// Both lose asynchronous I/O, which the tracer cannot see.
 func buildFilter(shimSize uint32) []unix.SockFilter {
 	filter := []unix.SockFilter{
 		loadWord(architectureOffset), jumpIf(unix.BPF_JEQ, unix.AUDIT_ARCH_X86_64, 1, 0),
@@ -100,7 +101,8 @@ func buildFilter(shimSize uint32) []unix.SockFilter {
 	}
 	for call := range event.CallSignal {
 		_, hasVariants := variantFilters[call]
-		if shimSize == 0 && call.GetSpec().Flags&event.FlagDisabled != 0 {
+		isAsynchronous := call == unix.SYS_IO_URING_SETUP || call == unix.SYS_IO_SETUP
+		if isAsynchronous || shimSize == 0 && call.GetSpec().Flags&event.FlagDisabled != 0 {
 			refusal := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)}
 			filter = append(filter, jumpIf(unix.BPF_JEQ, uint32(call), 0, 1), refusal)
 		} else if hasVariants || isTraced(call) {

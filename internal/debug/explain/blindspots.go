@@ -169,6 +169,13 @@ func (s *search) hasHaltingGap(ctx context.Context, processIndex int) (isHalting
 	return isHalting
 }
 
+func (s *search) isAncestorOrSelf(ancestorIndex, processIndex int) bool {
+	for processIndex > ancestorIndex { // parents precede their children
+		processIndex = s.Processes[processIndex].Parent
+	}
+	return processIndex == ancestorIndex
+}
+
 // addScripts names the scripts to replay and the gaps that are relevant. A script that halts at a gap is
 // left to its stand-in, since the failing one might wait for it.
 func (s *search) addScripts(ctx context.Context, explanation *Explanation) {
@@ -181,7 +188,9 @@ func (s *search) addScripts(ctx context.Context, explanation *Explanation) {
 	listedCount, unlistedCount := 0, 0
 	for index := range s.Processes {
 		script := s.GetScriptIndex(index)
-		isHalted[script] = isHalted[script] || isInvolved[script] && s.hasHaltingGap(ctx, index)
+		// The recording answers for a child, which suffices unless the failure is in that child or a descendant.
+		isNeeded := index == script || s.isAncestorOrSelf(index, explanation.Failure.ID.Process)
+		isHalted[script] = isHalted[script] || isInvolved[script] && isNeeded && s.hasHaltingGap(ctx, index)
 		for _, gap := range s.Processes[index].Gaps {
 			if !isInvolved[script] || listedCount == maxGapCount {
 				unlistedCount++

@@ -23,6 +23,8 @@ type ProcessSummary struct {
 	// ExitStatus is as a shell reports it, or null if it was not observed.
 	ExitStatus *int `json:"exit_status"`
 	GapCount   int  `json:"gap_count"`
+	// CaveatCount is not part of GapCount.
+	CaveatCount int `json:"caveat_count"`
 
 	status, gapKinds, command string
 }
@@ -34,14 +36,15 @@ func (e *Engine) SummarizeProcesses(processIndexes []int) []ProcessSummary {
 		process := &e.Processes[processIndex]
 		var gapKinds []string
 		for _, gap := range process.Gaps {
-			if kind := gap.Kind.String(); !slices.Contains(gapKinds, kind) {
+			if kind := gap.Kind.String(); !gap.IsCaveat() && !slices.Contains(gapKinds, kind) {
 				gapKinds = append(gapKinds, kind)
 			}
 		}
 		summaries[position] = ProcessSummary{
 			Process: process.Name, Run: process.Script.Run, Host: process.Script.Host, Agent: process.Script.Agent, PID: process.PID, Argv: e.Formatter.MaskArgv(process.Argv),
 			Recorded: process.Recorded, AccessCount: process.AccessCount,
-			ExitStatus: display.GetExitStatus(process.WaitStatus), GapCount: len(process.Gaps),
+			ExitStatus: display.GetExitStatus(process.WaitStatus),
+			GapCount:   len(process.Gaps) - process.CountCaveats(), CaveatCount: process.CountCaveats(),
 			status: display.FormatWaitStatus(process.WaitStatus), gapKinds: strings.Join(gapKinds, ", "), command: e.Formatter.FormatArgv(process.Argv),
 		}
 	}
@@ -62,6 +65,9 @@ func WriteProcessTable(output io.Writer, summaries []ProcessSummary) error {
 		gaps, command := "0", display.Truncate(summary.command, maxCommandLength)
 		if summary.GapCount > 0 {
 			gaps = fmt.Sprintf("%d (%s)", summary.GapCount, summary.gapKinds)
+		}
+		if summary.CaveatCount > 0 {
+			gaps += ", " + display.FormatCount(summary.CaveatCount, "caveat", "caveats")
 		}
 		if !summary.Recorded {
 			command = "[not recorded] " + command

@@ -61,7 +61,8 @@ func (s *Server) getRun(context.Context, *query) (any, error) {
 		response.Processes = append(response.Processes, processResponse{
 			Index: index, Script: s.timeline.GetScriptIndex(index), Name: s.timeline.GetProcessName(index), Host: display.Escape(process.Script.Host),
 			Start: s.getOffset(start), End: s.getOffset(end), Status: display.FormatWaitStatus(process.WaitStatus),
-			HasFailed: recording.GetOutcome(process) == recording.OutcomeFailed, GapCount: len(process.Gaps),
+			HasFailed: recording.GetOutcome(process) == recording.OutcomeFailed,
+			GapCount:  len(process.Gaps) - process.CountCaveats(),
 		})
 	}
 	for _, component := range s.timeline.Index.ListComponents() {

@@ -71,7 +71,27 @@ type Gap struct {
 	Detail      string `json:"detail,omitempty"`
 }
 
-const sharedMemoryDetail = "shared writable memory"
+// The ends of the Detail of some gaps. They are stored in recordings.
+const (
+	sharedMemoryDetail = "shared writable memory"
+	probedCallDetail   = "may be incomplete"
+)
+
+// IsCaveat reports whether the gap lacks no event, and only says that the recording might lack a change of memory.
+// Replay goes on past it, and compares every later call.
+func (g Gap) IsCaveat() bool {
+	return g.IsSharedMemory() || g.Kind == GapUnsupportedCall && strings.HasSuffix(g.Detail, ") "+probedCallDetail)
+}
+
+// CountCaveats returns how many of Process.Gaps are caveats.
+func (p *Process) CountCaveats() (count int) {
+	for _, gap := range p.Gaps {
+		if gap.IsCaveat() {
+			count++
+		}
+	}
+	return count
+}
 
 // IsSharedMemory reports whether the gap is that of a shared writable mapping.
 func (g Gap) IsSharedMemory() bool {
@@ -142,6 +162,8 @@ func classifyInput(e *Event) (GapKind, string) {
 			"and runs unrecorded from here on"
 	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
 		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[0]))
+	case e.Call == unix.SYS_IO_URING_SETUP || e.Call == unix.SYS_IO_SETUP:
+		return GapUnsupportedCall, fmt.Sprintf("the asynchronous I/O that follows %v is not recorded", e.Call)
 	case isUnknownEthtoolCommand(e):
 		return GapUnsupportedCall, "a command of SIOCETHTOOL is not supported"
 	case (e.Call == unix.SYS_UNSHARE || e.Call == unix.SYS_SETNS) && e.Buffers.Find(RoleWatchedNamespace) != nil:
@@ -151,7 +173,7 @@ func classifyInput(e *Event) (GapKind, string) {
 	case e.Call == CallUnsupported && e.Arguments[0] == unix.SYS_CLONE:
 		return GapUnsupportedCall, "the process entered a PID namespace in which the agent cannot watch it"
 	case isProbed(e):
-		return GapUnsupportedCall, fmt.Sprintf("the output of %s(%#x, %#x) may be incomplete",
+		return GapUnsupportedCall, fmt.Sprintf("the output of %s(%#x, %#x) "+probedCallDetail,
 			Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
 	case e.Call == CallMappedChange && e.Buffers.Find(RoleChangedFile) != nil:
 		return GapUnsupportedCall, "a mapped file is being modified, and not every change may be recorded"

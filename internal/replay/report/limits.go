@@ -19,6 +19,9 @@ func describeOutputLimits(limits replay.OutputLimits) (descriptions []string) {
 	if len(streams) > 0 {
 		descriptions = append(descriptions, "ran an unrecorded program; whatever that wrote to "+strings.Join(streams, " and ")+" is absent")
 	}
+	if limits.HasLostOutput {
+		descriptions = append(descriptions, "has a gap; whatever it wrote there to stdout or stderr is absent")
+	}
 	if limits.HasPassedStream {
 		descriptions = append(descriptions, "passed stdout or stderr over a socket; whatever a process outside the script wrote to it is absent")
 	}

@@ -31,6 +31,11 @@ type Summary struct {
 	Cut *Cut `json:"cut,omitempty"`
 	// Gaps lists every gap of the recording, in replayed processes and elsewhere.
 	Gaps []Gap `json:"gaps"`
+	// Caveats lists, in the same form, what the recording holds only approximately, which seldom keeps a replay from
+	// being exact.
+	Caveats []Gap `json:"caveats,omitempty"`
+	// AnsweredProcesses lists the children that a gap kept from running to their end.
+	AnsweredProcesses []AnsweredProcess `json:"answered_processes,omitempty"`
 	// UnrecordedProcesses names the processes of the replayed scripts that were not recorded.
 	UnrecordedProcesses []string `json:"unrecorded_processes,omitempty"`
 	// SerializedProcesses names the processes whose threads computed in turns, where natively they may have raced.
@@ -114,7 +119,9 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	summary := &Summary{Status: result.Status, RecordedEdgeCount: options.Plan.RecordedEdgeCount, InferredEdgeCount: options.Plan.InferredEdgeCount, Gaps: []Gap{}}
 	summary.IsOutputExact = result.Status.HasMatched() && options.Sources == nil
 	if result.Status == replay.StatusStopped {
-		summary.Status, summary.IsStopped = replay.StatusReproduced, true
+		if summary.Status, summary.IsStopped = replay.StatusReproduced, true; result.HasAnswers() {
+			summary.Status = replay.StatusPartial
+		}
 	}
 	summary.Cut = describeCut(processes, options.Origin)
 	haltingGaps := map[int]event.Gap{}
@@ -135,6 +142,10 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 			haltingGaps[status.Process] = status.Gap
 			summary.addGap(process, status.Gap, summary.Cut == nil || !summary.IsStopped, true)
 		default:
+		}
+		if status.Answer.IsSet() {
+			summary.AnsweredProcesses = append(summary.AnsweredProcesses, describeAnswer(processes, status.Process,
+				status.Answer, formatter))
 		}
 		added.addVerifiers(processes, options.Origin, &status)
 		if status.HasCompetingThreads {
@@ -205,7 +216,11 @@ func containsSorted(sorted []int, value int) bool {
 }
 
 func (s *Summary) addGap(process *event.Process, gap event.Gap, hasHalted, isReplayed bool) {
-	s.Gaps = append(s.Gaps, Gap{process.Name, gap.Kind, gap.FirstAccess, hasHalted, display.FormatGap(gap), isReplayed})
+	list := &s.Gaps
+	if gap.IsCaveat() && !hasHalted {
+		list = &s.Caveats
+	}
+	*list = append(*list, Gap{process.Name, gap.Kind, gap.FirstAccess, hasHalted, display.FormatGap(gap), isReplayed})
 }
 
 // writeGaps lists those of the replayed processes, and counts the others. A process that is still running has one only if it has halted there.
@@ -225,6 +240,10 @@ func (s *Summary) writeGaps(text *strings.Builder) {
 	}
 	if unlistedCount > 0 {
 		fmt.Fprintf(text, "reprise: the recording has %s; see 'reprise ps'\n", display.FormatCount(unlistedCount, "other gap", "other gaps"))
+	}
+	if len(s.Caveats) > 0 {
+		fmt.Fprintf(text, "reprise: the recording has %s; see 'reprise ps'\n", display.FormatCount(len(s.Caveats), "caveat",
+			"caveats"))
 	}
 	if runningCount > 0 {
 		fmt.Fprintf(text, "reprise: %s still running at the end of the recording\n", display.FormatCount(runningCount, "process was", "processes were"))
@@ -270,6 +289,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	s.writeOutputLimits(&text)
 	s.writeGaps(&text)
+	s.writeAnswers(&text)
 	for _, cycle := range s.RejectedCycles {
 		fmt.Fprintf(&text, "reprise: rejected the first edge of this cycle: %s\n", display.Escape(strings.Join(cycle, ", ")))
 	}
@@ -311,19 +331,31 @@ func (s *Summary) WriteText(output io.Writer) error {
 			text.WriteString("  The process had shared memory. What the kernel or another process wrote there is not recorded, and may be the cause.\n")
 		}
 	} else {
-		headline := map[replay.Status]string{replay.StatusReproduced: "reproduced", replay.StatusGap: "halted at a gap after", replay.StatusUndecided: "undecided after"}[s.Status]
-		if s.IsStopped {
-			headline = "stopped after"
-		}
-		outputNote := ""
-		if slices.ContainsFunc(s.Processes, func(process ProcessSummary) bool { return len(process.OutputLimits) > 0 }) {
-			outputNote = "; the output may differ from the original, as listed above"
-		}
-		fmt.Fprintf(&text, "reprise: %s %s of %s, ordered by %d recorded and %d inferred edges%s\n", headline,
-			display.FormatCount(accessCount, "access", "accesses"), display.FormatCount(len(s.Processes), "process", "processes"), s.RecordedEdgeCount, s.InferredEdgeCount, outputNote)
+		s.writeHeadline(&text, accessCount)
 	}
 	_, err := io.WriteString(output, text.String())
 	return err
+}
+
+// writeHeadline writes the last line of a replay without a divergence.
+func (s *Summary) writeHeadline(text *strings.Builder, accessCount uint64) {
+	headline := map[replay.Status]string{replay.StatusReproduced: "reproduced", replay.StatusPartial: "partial replay of",
+		replay.StatusGap: "halted at a gap after", replay.StatusUndecided: "undecided after"}[s.Status]
+	if s.IsStopped && s.Status == replay.StatusPartial {
+		headline = "partial replay, stopped after"
+	} else if s.IsStopped {
+		headline = "stopped after"
+	}
+	note := ""
+	if count := len(s.AnsweredProcesses); count > 0 {
+		note = "; the recording answered for " + display.FormatCount(count, "child", "children")
+	}
+	if slices.ContainsFunc(s.Processes, func(process ProcessSummary) bool { return len(process.OutputLimits) > 0 }) {
+		note += "; the output may differ from the original, as listed above"
+	}
+	fmt.Fprintf(text, "reprise: %s %s of %s, ordered by %d recorded and %d inferred edges%s\n", headline,
+		display.FormatCount(accessCount, "access", "accesses"), display.FormatCount(len(s.Processes), "process", "processes"),
+		s.RecordedEdgeCount, s.InferredEdgeCount, note)
 }
 
 // writeUnknownOutcomes writes a line about the requests of a live replay that have the given sends, if any.

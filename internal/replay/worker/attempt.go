@@ -163,7 +163,7 @@ func (a *attempt) startWorker(ctx context.Context, ordinal int) error {
 	spec := jobSpec{
 		Recording: a.options.RecordingID, Ordinal: ordinal, Selected: a.workers[ordinal].share, MessageInterval: a.messageInterval,
 		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil, ReportsNotices: true, ReportsOpenWrites: true, SendsStartRounds: true,
-		TerminatesLines: local.TerminatesLines, ReportsOutputTimes: local.SortsOutput(),
+		TerminatesLines: local.TerminatesLines, ReportsOutputTimes: local.SortsOutput(), AnswersGaps: local.AnswersGaps,
 	}
 	for _, remote := range a.workers {
 		spec.Addresses = append(spec.Addresses, remote.address)

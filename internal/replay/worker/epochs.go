@@ -322,6 +322,9 @@ func (c *epochCommitter) listPaused(share []int) (paused []int) {
 func (c *epochCommitter) getStatus(verified replay.ProcessStatus) replay.ProcessStatus {
 	summary, current := &c.summaries[verified.Process], &c.processes[verified.Process]
 	status := replay.ProcessStatus{Process: verified.Process, State: replay.StateRunning, EnteredCount: uint64(current.enteredCount), WaitStatus: event.UnknownStatus}
+	if verified.Answer.FirstAccess <= status.EnteredCount {
+		status.Answer = verified.Answer
+	}
 	switch {
 	case summary.Parent != event.NoParent && uint64(c.processes[summary.Parent].enteredCount) < summary.ForkAccess:
 		status.State = replay.StateNotStarted

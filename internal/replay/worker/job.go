@@ -114,6 +114,7 @@ func (j *job) runJob(server *Server) (err error) {
 func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 	options := replay.Options{Log: log, Selected: j.spec.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, j.processCount)},
 		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount, StartsAllScripts: !j.spec.SendsStartRounds}
+	options.AnswersGaps = j.spec.AnswersGaps
 	if j.spec.ReportsNotices {
 		options.ForwardNotice = func(notice replay.WriteNotice) {
 			content, _ := binary.Append(nil, binary.LittleEndian, notice) // it has a fixed size

@@ -94,6 +94,8 @@ type jobSpec struct {
 	RunsAhead, ReportsEvents, ReportsOutput, TerminatesLines bool
 	// A coordinator of an earlier release may not know recordWriteNotice, recordOpenWrite, recordOutputTime and pollRequest.StartRound.
 	ReportsNotices, ReportsOpenWrites, ReportsOutputTimes, SendsStartRounds bool
+	// AnswersGaps is replay.Options.AnswersGaps. A worker of an earlier release halts at the gap instead.
+	AnswersGaps bool
 }
 
 // export asks for the counter of Process to be sent to the worker Peer once it reaches Access.

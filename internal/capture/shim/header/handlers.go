@@ -74,6 +74,15 @@ var handlers = []handler{
 	{function: "execute_lazy_free", calls: []event.Call{unix.SYS_MADVISE}, arguments: map[int]int{2: unix.MADV_FREE}, feature: event.FeatureMappedChanges},
 	{function: "execute_futex", calls: []event.Call{unix.SYS_FUTEX}},
 
+	// libuv, and so Node.js, sets up rings of these sizes between the creation of its epoll instance and that of its
+	// eventfd. It works as well without them, and is then recorded without a gap.
+	{function: "set_ring_refusal", calls: []event.Call{unix.SYS_EPOLL_CREATE1},
+		isPrologue: true, operands: []operand{"true"}},
+	{function: "set_ring_refusal", calls: []event.Call{unix.SYS_EVENTFD2, unix.SYS_EPOLL_CTL},
+		isPrologue: true, operands: []operand{"false"}},
+	{function: "execute_optional_ring", calls: []event.Call{unix.SYS_IO_URING_SETUP}, arguments: map[int]int{0: 64}},
+	{function: "execute_optional_ring", calls: []event.Call{unix.SYS_IO_URING_SETUP}, arguments: map[int]int{0: 256}},
+
 	{function: "read_auxiliary_vector", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_GET_AUXV}},
 	{function: "forbid_checkpoints", calls: []event.Call{unix.SYS_MADVISE},
 		isPrologue: true, arguments: map[int]int{2: unix.MADV_DONTFORK}},

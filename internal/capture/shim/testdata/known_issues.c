@@ -2,8 +2,6 @@
 #include "cases.h"
 #include <fcntl.h>
 
-CASE(asynchronous_io_is_refused) { printf("%ld\n", syscall(SYS_io_setup, 1, &(long){0})); }
-
 CASE(device_splice_to_output_is_refused) {
   printf("%ld\n", syscall(SYS_splice, open("/dev/zero", O_RDONLY), NULL, 1, NULL, 1L, 0L));
 }

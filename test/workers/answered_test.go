@@ -1,0 +1,134 @@
+package workers
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+	"reprise/internal/replay"
+	"reprise/internal/replay/report"
+	"reprise/testbed/driver"
+)
+
+// parentScript runs its arguments between two lines of output, and then fails.
+const parentScript = `echo before; "$@"; echo "status $?"; exit 1`
+
+// gapScripts each have a gap, and then write a line, run a child and exit with 7.
+var gapScripts = map[string]string{
+	"call":   `ctypes.CDLL(None).syscall(206, 1, ctypes.byref(ctypes.c_long()))`, // io_setup
+	"output": `os.sendfile(2, os.open("/proc/version", os.O_RDONLY), 0, 1)`,
+	// A store to a large shared mapping is not recorded unless a wait follows it.
+	"divergence": `memory = mmap.mmap(-1, 64 << 20); source, sink = os.pipe()
+if os.fork() == 0: memory[0] = 1; os.write(sink, b"x"); os._exit(0)
+os.read(source, 1); os.write(sink, memory[:1])`,
+}
+
+const gapScriptTemplate = `import ctypes, mmap, os
+%s
+print("child", flush=True); os.system("echo grandchild"); os._exit(7)`
+
+const expectedPartialOutput = "before\nchild\ngrandchild\nstatus 7\n"
+
+// listGateModes returns the flags of each way in which a replay enforces its gates.
+func (f *fleet) listGateModes() (modes [][]string) {
+	tracePath := filepath.Join(f.t.TempDir(), "trace")
+	for _, runsAhead := range []string{"--run-ahead=false", "--run-ahead"} {
+		for _, flags := range [][]string{{runsAhead}, {runsAhead, "--trace", tracePath}} {
+			modes = append(modes, flags, f.addWorkerFlags(flags...))
+		}
+	}
+	return append(modes, []string{"--from", "failure-1h"})
+}
+
+// requirePartialReplay replays the script "main" of run in every mode, and returns the last summary.
+func (f *fleet) requirePartialReplay(run, expectedOutput string) (summary report.Summary) {
+	f.t.Helper()
+	for _, flags := range f.listGateModes() {
+		directory := f.t.TempDir()
+		result := f.RunCommand(append([]string{"replay", run, "--json", "--output-directory", directory}, flags...)...)
+		if result.ExitStatus != 0 {
+			f.t.Fatalf("the replay of %s with %q gives %+v, expected the exit status 0", run, flags, result)
+		}
+		summary = testcluster.DecodeJSONLines[report.Summary](f.t, result.Stdout)[0]
+		output, _ := os.ReadFile(filepath.Join(directory, "main.stdout")) // an error fails the comparison
+		list, _ := os.ReadFile(filepath.Join(directory, "main.partial"))
+		exitStatus := summary.Processes[0].ExitStatus
+		if summary.Status != replay.StatusPartial || summary.IsOutputExact || exitStatus == nil || *exitStatus != 1 ||
+			string(output) != expectedOutput || len(summary.AnsweredProcesses) < 2 ||
+			!strings.HasPrefix(string(list), "main/1 (/usr/bin/python3) did not run from access") {
+			f.t.Errorf("the replay of %s with %q gives %s, the output %q and the list %q", run, flags, result.Stdout, output,
+				list)
+		}
+	}
+	return summary
+}
+
+func newParentArguments(run, childScript string) []string {
+	return []string{"record", "--required", "--run", run, "--name", "main", "--",
+		"sh", "-c", parentScript, "sh", "/usr/bin/python3", "-I", "-S", "-c", childScript}
+}
+
+func TestRecordingAnswersForChildAtGap(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	for run, statements := range gapScripts {
+		f.RunCommand(newParentArguments(run, fmt.Sprintf(gapScriptTemplate, statements))...)
+		f.requirePartialReplay(run, expectedPartialOutput)
+		text := f.RunCommand("replay", run).Stderr
+		if !strings.Contains(text, "reprise: partial replay of") ||
+			!strings.Contains(text, "main/1 (/usr/bin/python3) did not run") ||
+			strings.Contains(text, "reproduced") {
+			t.Errorf("the report of %s is %q, expected a partial replay that names main/1", run, text)
+		}
+		if result := f.RunCommand("replay", run, "--strict"); result.ExitStatus != driver.ExitGap ||
+			result.Stdout != "before\n" {
+			t.Errorf("--strict gives %+v for %s, expected a halt after the first line", result, run)
+		}
+		session := f.RequireSuccess("debug", run, "--batch", "-e", "continue", "-e", "reverse-continue", "-e", "continue",
+			"-e", "info processes")
+		if strings.Count(session, "status 7") == 0 || !strings.Contains(session,
+			"by the recording; it has not run since a GAP") {
+			t.Errorf("the debugger shows %q for %s, expected the parent's last line and the answered child", session, run)
+		}
+	}
+}
+
+// The agent is paused during the writes and the first fork, which no ring can hold.
+const overflowingScript = `import os, sys
+null = os.open(os.devnull, os.O_WRONLY); chunk = os.urandom(60000)
+print("paused", file=sys.stderr, flush=True); input()
+for _ in range(2500): os.write(null, chunk)
+os.system("true")
+print("resumed", file=sys.stderr, flush=True)
+for _ in sys.stdin: os.write(null, b"marker")
+print("child", flush=True); os.system("echo grandchild"); os._exit(7)`
+
+func TestRecordingAnswersForChildAcrossLostEvents(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	command := f.NewCommand(newParentArguments("lost", overflowingScript)...)
+	stdin, _ := command.StdinPipe() // neither fails before Start
+	stderr, _ := command.StderrPipe()
+	requireNoError(t, command.Start())
+	var line string
+	_, err := fmt.Fscanln(stderr, &line)
+	requireNoError(t, err)
+	resumeAgent := f.PauseNode("agent")
+	_, _ = fmt.Fprintln(stdin) // the next read fails if this has
+	_, err = fmt.Fscanln(stderr, &line)
+	resumeAgent()
+	requireNoError(t, err)
+	testcluster.WaitUntil(t, "the child's events are recorded again", func() bool {
+		_, _ = fmt.Fprintln(stdin)
+		return strings.Contains(f.RunCommand("grep", "^marker", "lost").Stdout, "marker")
+	})
+	requireNoError(t, stdin.Close())
+	_ = command.Wait() // the script fails
+	summary := f.requirePartialReplay("lost", expectedPartialOutput)
+	if !slices.ContainsFunc(summary.Processes[1].OutputLimits,
+		func(limit string) bool { return strings.Contains(limit, "is absent") }) {
+		t.Errorf("main/1 has the output limits %q, expected one for its lost events", summary.Processes[1].OutputLimits)
+	}
+}
