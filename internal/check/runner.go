@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -76,7 +77,9 @@ func (s *session) executePlan(ctx context.Context, code *version, plan search.Pl
 		return nil, errors.Join(ctx.Err(), err)
 	}
 	s.runner.timing, s.runner.pool.isForbidden = result.Timing, s.runner.pool.isForbidden || result.ForbidsPreparation
-	executed := &outcome{Result: result, plan: plan}
+	executed := &outcome{Result: result, plan: plan, followsAbortedAttempt: code.hasAbortedAttempt}
+	isAborted := func(ending attempt.Ending) bool { return !ending.HasEnded || ending.Status != 0 }
+	code.hasAbortedAttempt = code.hasAbortedAttempt || slices.ContainsFunc(result.Endings, isAborted)
 	if !result.IsInapplicable && !result.IsMistimed && result.Limit == "" {
 		executed.assertionError = s.runCommand(ctx, "--assert", s.Assert,
 			"REPRISE_ROOT="+supervisor.ResolvePath(isolation.GetRootDirectory(spec.StageDirectory, code.Hosts[0].Name)),

@@ -39,6 +39,7 @@ func readUntil(input *bufio.Reader, delimiter string) (message string, err error
 // serveNETCONF uses the chunked framing if the client announces version 1.1.
 func (c *client) serveNETCONF(channel io.ReadWriter) {
 	input, delimiter := bufio.NewReader(channel), "]]>]]>"
+	defer c.executeCall("close-session", "") // the end of a session releases its lock (RFC 6241, section 7.5)
 	_, _ = io.WriteString(channel, hello)
 	message, err := readUntil(input, delimiter)
 	if strings.Contains(message, "base:1.1") {
@@ -62,6 +63,8 @@ func (c *client) serveNETCONF(channel io.ReadWriter) {
 }
 
 func (c *client) executeCall(method, message string) (reply string) {
+	c.datastoreMutex.Lock()
+	defer c.datastoreMutex.Unlock()
 	state := &c.datastores
 	switch {
 	case method == "get-config":

@@ -22,7 +22,9 @@ type router struct {
 	// interfaces maps the name of an interface and of a setting to its value.
 	interfaces map[string]map[string]string
 	barrier    chan struct{}
-	datastores datastores
+	// datastoreMutex also guards datastores, which the end of a session changes.
+	datastoreMutex sync.Mutex
+	datastores     datastores
 }
 
 func newRouter() *router {

@@ -14,6 +14,7 @@ import (
 
 type loopPatterns struct {
 	comment, forHeader, whileHeader, libraryLock, earlyExit, sleep, call, builtinCall *regexp.Regexp
+	function, word, retryLibrary                                                      *regexp.Regexp
 	numericRange, literalList, operand, definition, update, assignment, result        *regexp.Regexp
 }
 
@@ -27,6 +28,12 @@ var getLoopPatterns = sync.OnceValue(func() *loopPatterns {
 		sleep:       regexp.MustCompile(`(?i)sleep|wait|pause|timeout|\bafter\b|select\W+undef`),
 		call:        regexp.MustCompile(`\w\(|\$|\bdo\b`),
 		builtinCall: regexp.MustCompile(`(?:^|[^.\w])(?:str|int|len|min|max|print|range|any|all|next|exit)\(`),
+		// The group that matches is the name of a function in Python, Ruby, Perl, JavaScript, Tcl or a shell.
+		function: regexp.MustCompile(`\b(?:def|sub|function|proc) +(\w+)|^\s*(\w+) *\(\) *\{`),
+		// The group that matches is a name that is called.
+		word: regexp.MustCompile(`(?m)(\w+)\(|(?:^|[;&|!{[]|\$\(|\b(?:if|until|while|then|do|else) )[ \t]*(\w+)\b(?:[ ;)\]]|$)`),
+		retryLibrary: regexp.MustCompile(`(?i)^\s*(?:import|from|use|require|const)\b.*(?:retry|tenacity|backoff|stamina|polling)|` +
+			`--retry\b|[(,] *(?:max_)?(?:retries|tries|attempts) *[=:]`),
 		// The group that matches has the operands of the range.
 		numericRange: regexp.MustCompile(`\b(?:range|count|repeat|islice)\((.*)\)|\bseq ([^)` + "`" + `]*)|` +
 			`([\w$]+ ?\.\. ?[^)}]+)|[;{][^;{]*?[<>]=?([^;}]*)[;}]`),
@@ -56,9 +63,61 @@ func newOwnCode(name, content string) ownCode {
 	return code
 }
 
-// DescribeCountedLoop takes the files of scripts that have polled pollLimit times. It returns the loops that may end
+// listFunctions returns the text of each function by its name.
+func listFunctions(codes []ownCode) map[string]string {
+	functions := map[string]string{}
+	for _, code := range codes {
+		for index, line := range code.lines {
+			if match := getLoopPatterns().function.FindStringSubmatch(line); match != nil {
+				functions[match[1]+match[2]] += "\n" + strings.Replace(code.getLoopText(index), match[0], "", 1)
+			}
+		}
+	}
+	return functions
+}
+
+// expandCalls appends to text that of each function which it calls, also indirectly. It returns their names too.
+func expandCalls(text string, functions map[string]string) (expanded string, isCalled map[string]bool) {
+	isCalled = map[string]bool{}
+	for pending := []string{text}; len(pending) > 0; pending = pending[1:] {
+		expanded += pending[0]
+		for _, word := range getLoopPatterns().word.FindAllStringSubmatch(pending[0], -1) {
+			if name := word[1] + word[2]; functions[name] != "" && !isCalled[name] {
+				isCalled[name], pending = true, append(pending, functions[name])
+			}
+		}
+	}
+	return expanded, isCalled
+}
+
+// polling is what is known of the loops that have reached the poll limit.
+type polling struct {
+	limit int
+	// isBusy says that one did not sleep between its tries.
+	isBusy    bool
+	functions map[string]string
+}
+
+// mayPoll reports whether code could be such a loop.
+func (p *polling) mayPoll(text string) bool {
+	expanded, _ := expandCalls(text, p.functions)
+	return p.isBusy || getLoopPatterns().sleep.MatchString(expanded)
+}
+
+// isRecursion reports whether line defines a function that may poll by calling itself.
+func (p *polling) isRecursion(line string) bool {
+	match := getLoopPatterns().function.FindStringSubmatch(line)
+	if match == nil {
+		return false
+	}
+	name := match[1] + match[2]
+	_, isCalled := expandCalls(p.functions[name], p.functions)
+	return isCalled[name] && p.mayPoll(p.functions[name])
+}
+
+// DescribeCountedLoop takes the files of scripts that have polled pollLimit times, without a sleep if isBusy. It returns the loops that may end
 // after more tries, as a plural noun phrase, or an empty string if their own code polls and has no such loop.
-func (e *Edit) DescribeCountedLoop(paths []string, pollLimit int) string {
+func (e *Edit) DescribeCountedLoop(paths []string, pollLimit int, isBusy bool) string {
 	var codes []ownCode
 	for _, script := range e.Scripts {
 		codes = append(codes, newOwnCode("the command of "+script.Name, strings.Join(script.Argv, " ")),
@@ -70,12 +129,15 @@ func (e *Edit) DescribeCountedLoop(paths []string, pollLimit int) string {
 		}
 	}
 	patterns, hasEndlessLoop := getLoopPatterns(), false
+	polled := &polling{limit: pollLimit, isBusy: isBusy, functions: listFunctions(codes)}
 	for _, code := range codes {
 		for index, line := range code.lines {
-			if code.isCountedFor(index, pollLimit) || code.isCounterUpdate(line, pollLimit) {
+			if code.isCountedFor(index, polled) || code.isCounterUpdate(line, pollLimit) || polled.isRecursion(line) ||
+				patterns.retryLibrary.MatchString(line) {
 				return fmt.Sprintf("more than %d tries, which line %d of %s may count", pollLimit, index+1, code.name)
 			}
-			hasEndlessLoop = hasEndlessLoop || patterns.whileHeader.MatchString(line) || patterns.libraryLock.MatchString(line)
+			hasEndlessLoop = hasEndlessLoop || patterns.libraryLock.MatchString(line) ||
+				patterns.whileHeader.MatchString(line) && polled.mayPoll(code.getLoopText(index))
 		}
 	}
 	if !hasEndlessLoop {
@@ -101,9 +163,9 @@ func (c ownCode) getLoopText(index int) string {
 	return strings.Join(c.lines[index:end], "\n")
 }
 
-// isCountedFor reports whether the line at index starts a for loop that may poll pollLimit times or more.
-func (c ownCode) isCountedFor(index, pollLimit int) bool {
-	patterns, header := getLoopPatterns(), c.lines[index]
+// isCountedFor reports whether the line at index starts a for loop that may poll polled.limit times or more.
+func (c ownCode) isCountedFor(index int, polled *polling) bool {
+	patterns, header, pollLimit := getLoopPatterns(), c.lines[index], polled.limit
 	if !patterns.forHeader.MatchString(header) || patterns.literalList.MatchString(header) {
 		return false
 	}
@@ -113,7 +175,7 @@ func (c ownCode) isCountedFor(index, pollLimit int) bool {
 	}
 	match := patterns.numericRange.FindStringSubmatch(header)
 	if match == nil {
-		return !patterns.whileHeader.MatchString(header) && patterns.sleep.MatchString(text)
+		return !patterns.whileHeader.MatchString(header) && polled.mayPoll(text)
 	}
 	isUnknown := func(operand string) bool { return !c.isBelowLimit(operand, pollLimit) }
 	operands := patterns.operand.Split(strings.TrimSpace(strings.Join(match[1:], "")), -1)

@@ -6,9 +6,11 @@ import (
 	"reprise/internal/check/attempt"
 )
 
-func describeLoops(code string) string {
+func describeLoops(code string) string { return describePolling(code, false) }
+
+func describePolling(code string, isBusy bool) string {
 	edit := &Edit{Scenario: attempt.Scenario{Scripts: []attempt.Script{{Name: "job", Input: []byte(code)}}}}
-	return edit.DescribeCountedLoop(nil, 128)
+	return edit.DescribeCountedLoop(nil, 128, isBusy)
 }
 
 func TestLoopsThatMayCountTheirTriesAreFound(t *testing.T) {
@@ -34,6 +36,11 @@ func TestLoopsThatMayCountTheirTriesAreFound(t *testing.T) {
 		"until (lock()) { last if ++$n > $max; }\n",
 		"for (let i = 0; i < limit * 2; i++) {\n  if (await lock()) break;\n}\n",
 		"while {![lock]} {\n  incr n\n  if {$n > $max} break\n}\n",
+		"def acquire(left):\n    if left and not lock():\n        sleep(1)\n        acquire(left - 1)\n",
+		"acquire() {\n  lock || retry $1\n}\nretry() {\n  sleep 1\n  [ $1 != 0 ] && acquire $(($1 - 1))\n}\n",
+		"def try_once():\n    return lock() or sleep(1)\nfor _ in plan:\n    if try_once():\n        break\n",
+		"from tenacity import retry\n",
+		"client.acquire(name, retries=count)\n",
 	} {
 		if describeLoops(code+endlessLoop) == "" {
 			t.Errorf("no counted loop was found in:\n%s", code)
@@ -41,6 +48,12 @@ func TestLoopsThatMayCountTheirTriesAreFound(t *testing.T) {
 	}
 	if describeLoops("@retry(stop=stop_after_attempt(count))\ndef lock(): pass\n") == "" {
 		t.Error("a loop outside the code of the script counts as endless")
+	}
+	if describeLoops("while line := input.readline():\n    print(line)\nlibrary.acquire()\n") == "" {
+		t.Error("a while loop without a sleep counts as the one that polls")
+	}
+	if describePolling("for _ in plan:\n    if lock():\n        break\n"+endlessLoop, true) == "" {
+		t.Error("a busy loop over a list counts as endless")
 	}
 }
 
@@ -56,6 +69,7 @@ func TestLoopsWithoutACounterAreEndless(t *testing.T) {
 		"for vlan in range(100, 4095):\n    if str(vlan) not in used:\n        return vlan\n",
 		"return [read_reply() for _ in range(int(line[1:]))]\n",
 		"run('update pool set used = used + 1 where used < 10 * size')\n",
+		"def read_reply():\n    return [read_reply(), read_reply()]\n",
 		"redis-cli incr count\n[ $count -gt $limit ] && exit\n",
 		"for row in rows:\n    if row.get('name') == name:\n        return row\n",
 		"for host in hosts:\n    send(host)\n    sleep(1)\nsys.exit()\n",

@@ -215,3 +215,20 @@ func findCycle(steps []Step, first, last int) (cycle []int) {
 	}
 	return cycle
 }
+
+// HasBusyLoop reports whether a script repeated a request many times with no sleep between the tries.
+func HasBusyLoop(steps []Step) bool {
+	counter, spinCounts := newPollCounter(), map[int]int{} // the latter by script
+	for index := range steps {
+		step := &steps[index]
+		if _, repetitionCount := counter.addStep(step); repetitionCount > 0 {
+			spinCounts[step.Script]++
+		} else if step.Kind == KindTimer {
+			spinCounts[step.Script] = 0
+		}
+		if spinCounts[step.Script] > 2*stretchCount {
+			return true
+		}
+	}
+	return false
+}

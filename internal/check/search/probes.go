@@ -20,8 +20,8 @@ type probe struct {
 }
 
 // Probes enumerates the attempts that test the assumptions of a complete Search: that writes which commute in pairs also commute
-// together, that a service executes each request atomically, and that it ends no lock and no wait by itself.
-// Call SelectPlan and AddTrace in turns.
+// together, that a service executes each request atomically, that it ends no lock and no wait by itself, and that
+// the time of a sleep does not matter. Call SelectPlan and AddTrace in turns.
 type Probes struct {
 	// OverlapCount is the number of times that two requests were sent together.
 	OverlapCount int
@@ -32,7 +32,8 @@ type Probes struct {
 
 // NewProbes returns those of a complete search, with the slowest last.
 func (s *Search) NewProbes() *Probes {
-	return &Probes{pending: slices.Concat(s.listPreemptions(), s.listOverlaps(), s.listPauses()), overlapCounts: map[[2]uint64]int{}}
+	pending := slices.Concat(s.listEarlyTimers(), s.listPreemptions(), s.listOverlaps(), s.listPauses())
+	return &Probes{pending: pending, overlapCounts: map[[2]uint64]int{}}
 }
 
 // SelectPlan returns false if no probe is left.

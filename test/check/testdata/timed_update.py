@@ -33,8 +33,12 @@ threading.Thread(target=receive_replies, daemon=True).start()
 deadline = time.monotonic() + (600 if VARIANT == "lock_or_continue" else float("inf"))
 while VARIANT != "bug" and send_command("SET", "lock", "held", "NX") != "+OK" and time.monotonic() < deadline:
     time.sleep(0.05)
+while VARIANT == "two_locks" and send_command("SET", "inner", "held", "NX") != "+OK":
+    time.sleep(0.05)
 count = int(send_command("GET", "count"))
 time.sleep(0.5)
 send_command("SET", "count", str(count + 1))
 if VARIANT != "bug":
     send_command("DEL", "lock")
+if VARIANT == "two_locks":
+    send_command("DEL", "inner")

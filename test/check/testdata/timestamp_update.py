@@ -20,11 +20,17 @@ if VARIANT != "bug":
     lock_time = send_command("GET", "lock_time")
     if lock_time != "$-1" and time.time() - float(lock_time) > MAX_LOCK_AGE:
         sys.exit("the lock is stale")
-    lock_file = open("lock", "a")
-    fcntl.flock(lock_file, fcntl.LOCK_EX)
+    if VARIANT == "long_polled_lock":
+        while send_command("SET", "lock", "held", "NX") != "+OK":
+            time.sleep(10)
+    else:
+        lock_file = open("lock", "a")
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
     send_command("SET", "lock_time", str(time.time()))
 count = int(send_command("GET", "count"))
 time.sleep(0.5 if VARIANT == "bug" else MAX_LOCK_AGE + 10)
 send_command("SET", "count", str(count + 1))
 if VARIANT != "bug":
     send_command("DEL", "lock_time")
+if VARIANT == "long_polled_lock":
+    send_command("DEL", "lock")
