@@ -42,6 +42,8 @@ type Options struct {
 	Timeout time.Duration
 	// MaxPause is attempt.Spec.MaxPause.
 	MaxPause time.Duration
+	// Jobs is the number of attempts that run at once. With 0 it is that of the processors, if that is known to be safe.
+	Jobs int
 	// Assumptions are the values of --assume.
 	Assumptions []attempt.Assumption
 	// ImportRun keeps the export file of the failing attempt.
@@ -59,6 +61,9 @@ type session struct {
 	runner    *runner
 	deadline  time.Time
 	report    Report
+	queue     *jobQueue
+	// serialReason is a clause that says why there is one worker, or empty.
+	serialReason string
 }
 
 // Check tests whether the edits of options.Sources fix the failure of a recording.
@@ -83,7 +88,6 @@ func trySelections(ctx context.Context, own *inspect.Analyzer, options Options, 
 	defer func() { err = errors.Join(err, os.Remove(stageDirectory)) }()
 	shared := &session{Options: options, deadline: time.Now().Add(cmp.Or(options.Timeout, DefaultTimeout))}
 	shared.runner = &runner{stageDirectory: stageDirectory, timing: attempt.NewServiceTiming()}
-	defer shared.runner.pool.closeSupervisors()
 	for isThorough := false; ; isThorough = true {
 		selection, err := selectScripts(ctx, own, options.Selected, isThorough)
 		if err != nil {
@@ -112,7 +116,8 @@ func tryCandidates(ctx context.Context, shared *session, candidates []candidate,
 			}
 			continue
 		}
-		if err := decide(&s, ctx, edit); err != nil || !s.report.needsOtherScripts {
+		err = s.runWorkers(ctx, func(ctx context.Context) error { return decide(&s, ctx, edit) })
+		if err != nil || !s.report.needsOtherScripts {
 			return &s.report, err
 		}
 		firstReport, shared.report.AttemptCount = cmp.Or(firstReport, &s.report), s.report.AttemptCount
@@ -136,8 +141,11 @@ func (s *session) buildScenario(ctx context.Context, ownProcessCount int) (*scen
 	if err != nil {
 		return nil, err
 	}
-	s.describeScenario()
-	return s.scenario.ApplySources(s.Sources)
+	edit, err := s.scenario.ApplySources(ctx, s.Sources)
+	if err == nil {
+		s.describeScenario(edit)
+	}
+	return edit, err
 }
 
 func (s *session) exploreEdit(ctx context.Context, edit *scenario.Edit) error {

@@ -2,7 +2,9 @@ package check
 
 import (
 	"context"
+	"slices"
 
+	"reprise/internal/check/proxy"
 	"reprise/internal/check/search"
 )
 
@@ -26,8 +28,9 @@ func (s *session) acceptFailure(ctx context.Context, result *searchResult, execu
 
 // findResidue returns a failed repetition of a plan that has passed, or an attempt in which the first script hangs by itself, or nil.
 func (s *session) findResidue(ctx context.Context, result *searchResult, executed *outcome) (*outcome, error) {
+	isShared := func(route proxy.Route) bool { return !route.IsPrivate() }
 	switch {
-	case !executed.followsAbortedAttempt || len(s.scenario.Routes) == 0:
+	case !executed.followsAbortedAttempt || !slices.ContainsFunc(s.scenario.Routes, isShared):
 	case result.passedPlan != nil:
 		repeated, err := s.runAttempt(ctx, result.version, *result.passedPlan)
 		if err != nil || repeated.hasFailed() {

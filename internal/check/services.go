@@ -31,7 +31,7 @@ func (f *serviceFinder) findProcesses(routes []proxy.Route) map[int][]string {
 	}
 	found := map[int][]string{}
 	for index, route := range routes {
-		if route.Peer != index {
+		if route.Peer != index || route.IsPrivate() {
 			continue
 		}
 		if known, isKnown := f.processes[index]; !isKnown || slices.ContainsFunc(known, hasEnded) {

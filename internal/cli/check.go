@@ -47,7 +47,7 @@ func init() {
 
 func newCheckCommand() *cobra.Command {
 	return addSearchFlags(check.Check, &cobra.Command{
-		Use:   "check RUN --source DIR --live RECORDED=SCRATCH",
+		Use:   "check RUN --source DIR [--live RECORDED=SCRATCH]",
 		Short: "Test a fix under every order of the racing requests",
 		Long: `Run the racing scripts again in a sandbox, against scratch services. The unedited scripts must fail as recorded.
 The edited ones then get the recorded order and fault, and every other order of their conflicting requests.
@@ -61,7 +61,7 @@ The exit status is 0 for fixed, 1 for still_fails, and 3 for race_not_exercised 
 
 func newExploreCommand() *cobra.Command {
 	return addSearchFlags(check.Explore, &cobra.Command{
-		Use:   "explore RUN --live RECORDED=SCRATCH",
+		Use:   "explore RUN [--live RECORDED=SCRATCH]",
 		Short: "Search a run that passed for an order or a timeout that fails",
 		Long: `Run the scripts again as check does, in every order of their conflicting requests and with a timeout of each write.
 
@@ -69,6 +69,8 @@ The exit status is 0 for no_failure, 1 for failure_found, and 3 for inconclusive
 		Example: "  reprise explore nightly --live 10.1.0.5:6379=127.0.0.1:7000",
 	})
 }
+
+const maxJobCount = 256
 
 // searchCommand holds the flags of check or explore.
 type searchCommand struct {
@@ -90,7 +92,7 @@ func addSearchFlags(
 		&s.options.Sources,
 		"source",
 		nil,
-		"use the edited output `DIR` of 'reprise source', or RECORDED_PATH=LOCAL_PATH (repeatable)",
+		"use a checkout `DIR`, the edited output of 'reprise source', or RECORDED_PATH=LOCAL_PATH (repeatable)",
 	)
 	flags.StringArrayVar(&s.options.Routes, "live", nil, "serve a peer from a scratch service, given as `RECORDED=SCRATCH` (repeatable)")
 	flags.StringVar(&s.options.Setup, "setup", "", "run the shell `COMMAND` before each attempt, to reset the scratch services")
@@ -103,6 +105,7 @@ func addSearchFlags(
 	)
 	flags.DurationVar(&s.options.Timeout, "timeout", check.DefaultTimeout, "start no attempt after this time")
 	flags.DurationVar(&s.options.MaxPause, "max-pause", check.DefaultMaxPause, "give an application or a device this time to expire a lock")
+	flags.IntVarP(&s.options.Jobs, "jobs", "j", 0, "run `COUNT` attempts at once (default: one for each processor, without --live and --setup)")
 	flags.Func("assume", fmt.Sprintf("accept an untested `PROPERTY`, one of %s (repeatable)", attempt.ListAssumptions()), s.addAssumption)
 	flags.StringVar(&s.junitPath, "junit", "", "also write the verdict to `FILE` as JUnit XML")
 	flags.BoolVarP(&s.isVerbose, "verbose", "v", false, "print the steps of every attempt")
@@ -110,6 +113,9 @@ func addSearchFlags(
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, cancel := newInterruptContext(command)
 		defer cancel()
+		if s.options.Jobs < 0 || s.options.Jobs > maxJobCount {
+			return newUsageError("--jobs is %d, expected 1 to %d", s.options.Jobs, maxJobCount)
+		}
 		if s.junitPath != "" { // a pipeline must not find the verdict of an earlier check after an error
 			if err := os.WriteFile(s.junitPath, nil, 0o666); err != nil {
 				return newUsageError("--junit: %w", err)

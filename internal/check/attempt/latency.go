@@ -46,6 +46,27 @@ func NewServiceTiming() ServiceTiming {
 	}
 }
 
+// HasSameWaits reports whether an attempt waits for the same silences with t as with other.
+func (t *ServiceTiming) HasSameWaits(other *ServiceTiming) bool {
+	return maps.Equal(t.IsSilent, other.IsSilent) && maps.Equal(t.Silences, other.Silences) &&
+		maps.Equal(t.SlowLatencies, other.SlowLatencies)
+}
+
+// MergeLatencies takes the result of an attempt that started with initial. It adds what current has gained since, and returns it.
+func (t *ServiceTiming) MergeLatencies(initial, current *ServiceTiming) ServiceTiming {
+	for peer, latency := range current.Latencies {
+		if latency != initial.Latencies[peer] {
+			t.Latencies[peer] = max(t.Latencies[peer], latency)
+		}
+	}
+	for kind, latency := range current.MinLatencies {
+		if own, isKnown := t.MinLatencies[kind]; !isKnown || latency < own {
+			t.MinLatencies[kind] = latency
+		}
+	}
+	return *t
+}
+
 // computeKind identifies the last request across attempts, and whether its reply has begun.
 func (s *streamState) computeKind() uint64 {
 	return search.HashValues(uint64(s.stream.Route.Peer), s.signature, map[bool]uint64{true: 1}[s.hasReply])

@@ -3,6 +3,7 @@ package attempt
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
@@ -14,11 +15,12 @@ import (
 func runSession(route *proxy.Route, spoken *protocol.Protocol, requests [][]byte, finish func(*scratch.Client) error) error {
 	result := make(chan error)
 	go func() {
-		client, err := scratch.Connect(context.Background(), route.Scratch, spoken)
+		socket, err := route.Dial(context.Background())
 		if err != nil {
-			result <- err
+			result <- fmt.Errorf("connect to the scratch service: %w", err)
 			return
 		}
+		client := scratch.NewClient(socket, spoken)
 		for index := 0; index < len(requests) && err == nil; index++ {
 			_, err = client.Execute(requests[index])
 		}

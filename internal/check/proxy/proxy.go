@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,14 +31,27 @@ type Route struct {
 	Name      string
 	Addresses []descriptor.Address
 	// Host restricts a local address to the scripts of one host, unless it is empty.
-	Host    string
-	Scratch []netip.AddrPort
+	Host string
+	// Scratch is empty for a server that Reprise starts. SocketPath is then that of the server of the attempt.
+	Scratch    []netip.AddrPort
+	SocketPath string
 	// Peer is equal for the routes to one scratch service.
 	Peer int
 	// Protocol is the name of the recorded protocol, or empty.
 	Protocol string
 	// IsScratchTLS says that the scratch service expects a handshake at once.
 	IsScratchTLS bool
+}
+
+// IsPrivate reports whether each worker starts its own scratch service.
+func (r *Route) IsPrivate() bool { return len(r.Scratch) == 0 }
+
+// Dial connects to the scratch service.
+func (r *Route) Dial(ctx context.Context) (net.Conn, error) {
+	if r.IsPrivate() {
+		return new(net.Dialer).DialContext(ctx, "unix", r.SocketPath)
+	}
+	return scratch.Dial(ctx, "tcp", r.Scratch)
 }
 
 // Owner is the process that opened a connection.
@@ -108,7 +122,7 @@ func (p *Proxy) dialScratch(route *Route) (*socketEndpoint, error) {
 	var group sync.WaitGroup
 	var socket int
 	var err error
-	group.Go(func() { socket, err = dialSocket(route.Scratch) })
+	group.Go(func() { socket, err = dialSocket(route) })
 	group.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("connect to the scratch service for %q: %w", route.Name, err)
@@ -116,13 +130,13 @@ func (p *Proxy) dialScratch(route *Route) (*socketEndpoint, error) {
 	return p.addSocket(socket), nil
 }
 
-func dialSocket(addresses []netip.AddrPort) (socket int, err error) {
-	connection, err := scratch.Dial(context.Background(), "tcp", addresses)
+func dialSocket(route *Route) (socket int, err error) {
+	connection, err := route.Dial(context.Background())
 	if err != nil {
 		return -1, err
 	}
 	defer connection.Close()
-	raw, err := connection.(*net.TCPConn).SyscallConn() //nolint:forcetypeassert // the network is "tcp"
+	raw, err := connection.(syscall.Conn).SyscallConn() //nolint:forcetypeassert // it is a socket
 	if err != nil {
 		return -1, err
 	}

@@ -87,6 +87,9 @@ func (e *Edit) AddInputBounds(paths []string) (hasRaised bool) {
 		inputs = append(inputs, e.readInputs(path)...)
 	}
 	plan := search.Plan{PollLimit: e.PollLimit}
+	for _, path := range paths {
+		e.addLoopBounds(e.addedFiles[path], nil)
+	}
 	for _, input := range inputs {
 		e.UnreachedBound = max(e.UnreachedBound, e.raisePollLimit(listBounds(getSettingPattern(), input), maxPollLimit))
 	}

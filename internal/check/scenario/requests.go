@@ -62,6 +62,11 @@ func (b *builder) listRequests(ctx context.Context, process, script int) (reques
 			decode.GetTraits(b.Routes[route].Protocol).HasAny(protocol.TraitResourcePaths) {
 			added.gatewayReply = bytes.Clone(request.Reply.Bytes)
 		}
+		isSame := func(login []byte) bool { return bytes.Equal(login, added.sent) }
+		if added.action.HasAny(protocol.ActionLogin) && request.Outcome != protocol.OutcomeFailed &&
+			!slices.ContainsFunc(b.Logins[route], isSame) {
+			b.Logins[route] = append(b.Logins[route], added.sent)
+		}
 		requests = append(requests, added)
 	}})
 	return requests, err

@@ -11,6 +11,7 @@ import (
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/check/proxy"
+	"reprise/internal/check/servers"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/replay/scratch"
 )
@@ -19,18 +20,36 @@ func isDevice(route scratch.Route) bool {
 	return decode.GetTraits(route.Component.Statistics.Protocol).HasAny(protocol.TraitDevice)
 }
 
+// addPrivateRoutes adds a route without an address for each peer of the scripts that --live omits and whose server is installed.
+func (b *builder) addPrivateRoutes(context.Context) error {
+	isSelected := func(process int) bool { return slices.Contains(b.options.Scripts, b.analyzer.GetScriptIndex(process)) }
+	for _, component := range b.analyzer.Index.ListComponents() {
+		isGiven := slices.ContainsFunc(b.options.Routes, func(given scratch.Route) bool {
+			return given.Component != nil && given.Component.ChannelID == component.ChannelID
+		})
+		if !isGiven && len(component.Addresses) > 0 && slices.ContainsFunc(component.Processes, isSelected) &&
+			servers.IsInstalled(component.Statistics.Protocol) {
+			b.options.Routes = append(b.options.Routes, scratch.Route{Name: component.Name, Component: &component})
+		}
+	}
+	return nil
+}
+
 // addRoutes serves each scratch service at its recorded addresses and at its own.
 func (b *builder) addRoutes(ctx context.Context) error {
 	for index, given := range b.options.Routes {
 		route := proxy.Route{Name: given.Name, Scratch: given.Scratch}
-		route.Peer = slices.IndexFunc(b.options.Routes, func(other scratch.Route) bool { return other.Scratch[0] == given.Scratch[0] })
+		if route.Peer = index; !route.IsPrivate() { // the private routes come last
+			isSame := func(other scratch.Route) bool { return other.Scratch[0] == given.Scratch[0] }
+			route.Peer = slices.IndexFunc(b.options.Routes, isSame)
+		}
 		b.UsesEncryption = b.UsesEncryption || given.Component == nil || given.Component.Statistics.IsEncrypted
 		texts := []string{given.Name}
 		if component := given.Component; component != nil {
 			b.routeIndexes[component.ChannelID] = index
 			_, route.Host, _ = strings.Cut(component.Name, "@")
 			texts, route.Protocol = component.Addresses, component.Statistics.Protocol
-			route.IsScratchTLS = component.Statistics.IsEncrypted && !isDevice(given) &&
+			route.IsScratchTLS = component.Statistics.IsEncrypted && !isDevice(given) && !route.IsPrivate() &&
 				!decode.GetTraits(route.Protocol).HasAny(protocol.TraitSQL) && proxy.ProbeTLS(ctx, given.Scratch)
 		}
 		for _, text := range texts {

@@ -58,6 +58,10 @@ type Scenario struct {
 	RefusedAddresses map[string]bool
 	// BackgroundCount is the number of requests in Backgrounds, and SkippedCount that of the writes that could not be included.
 	BackgroundCount, SkippedCount int
+	// Logins has the different login requests of each route.
+	Logins map[int][][]byte
+	// UnseededKeys are those that the scripts found, and whose values the recording does not show.
+	UnseededKeys []string
 
 	// originals has each version of each recorded file, by its path on this machine.
 	originals map[string][][]byte
@@ -79,8 +83,10 @@ type builder struct {
 // Build reads the recording.
 func Build(ctx context.Context, analyzer *inspect.Analyzer, options Options) (*Scenario, error) {
 	b := &builder{analyzer: analyzer, options: options, routeIndexes: map[uint64]int{}}
-	b.RefusedAddresses, b.originals = map[string]bool{}, map[string][][]byte{}
-	for _, step := range []func(context.Context) error{b.readScripts, b.addRoutes, b.readRequests, b.addHosts, b.addBackgrounds} {
+	b.RefusedAddresses, b.Logins, b.originals = map[string]bool{}, map[int][][]byte{}, map[string][][]byte{}
+	for _, step := range []func(context.Context) error{
+		b.readScripts, b.addPrivateRoutes, b.addRoutes, b.readRequests, b.addHosts, b.addBackgrounds,
+	} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}

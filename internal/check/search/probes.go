@@ -48,6 +48,14 @@ func (p *Probes) SelectPlan() (Plan, bool) {
 	return Plan{}, false
 }
 
+// ListNextPlans returns up to count plans that SelectPlan may return next.
+func (p *Probes) ListNextPlans(count int) (plans []Plan) {
+	for _, next := range p.pending[:min(count, len(p.pending))] {
+		plans = append(plans, next.plan)
+	}
+	return plans
+}
+
 // AddTrace takes the result of the last plan.
 func (p *Probes) AddTrace(trace *Trace) {
 	keys := listRequestKeys(trace.Steps)

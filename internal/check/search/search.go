@@ -107,28 +107,56 @@ func (s *Search) SelectPlan() (Plan, bool) {
 	if len(s.executions) == 0 {
 		return Plan{Hints: s.options.Hints}, true
 	}
-	for cost := range s.queues {
-		for ; len(s.queues[cost]) > 0; s.queues[cost] = s.queues[cost][1:] {
-			next := s.queues[cost][0]
+	candidates := s.listOpenCandidates(1)
+	if len(candidates) == 0 {
+		return Plan{}, false
+	}
+	s.current = candidates[0]
+	return s.buildPlan(s.current), true
+}
+
+// ListNextPlans returns up to count plans that SelectPlan may return next, starting with its last result.
+func (s *Search) ListNextPlans(count int) (plans []Plan) {
+	for _, next := range s.listOpenCandidates(count) {
+		plans = append(plans, s.buildPlan(next))
+	}
+	return plans
+}
+
+// listOpenCandidates returns the first count different ones that are neither tried nor covered. It removes the others that it passes.
+func (s *Search) listOpenCandidates(count int) (open []*candidate) {
+	for cost, queue := range s.queues {
+		keptCount, passedCount := 0, 0
+		for ; passedCount < len(queue) && len(open) < count; passedCount++ {
+			next := queue[passedCount]
 			indexes := next.source.listUnaffected(next.excluded, next.end)
 			next.key = next.source.hashTransition(next.last.ID, next.last.Fault)
 			for _, index := range indexes {
 				next.key += next.source.hashes[index]
 			}
-			if !s.isTried[next.key] && !s.isCovered(next, indexes) {
-				s.current = next
-				plan := Plan{
-					Prefix: next.source.buildPrefix(indexes, next.last), IsPollingTest: next.poll != nil,
-					PausesHolder: s.options.HasHiddenExpiry,
-				}
-				if next.isSwap {
-					plan.Continuation = ContinueAlternately
-				}
-				return plan, true
+			if s.isTried[next.key] || s.isCovered(next, indexes) {
+				continue
+			}
+			queue[keptCount] = next
+			keptCount++
+			if !slices.ContainsFunc(open, func(other *candidate) bool { return other.key == next.key }) {
+				open = append(open, next)
 			}
 		}
+		s.queues[cost] = slices.Delete(queue, keptCount, passedCount)
 	}
-	return Plan{}, false
+	return open
+}
+
+func (s *Search) buildPlan(next *candidate) Plan {
+	plan := Plan{
+		Prefix:        next.source.buildPrefix(next.source.listUnaffected(next.excluded, next.end), next.last),
+		IsPollingTest: next.poll != nil, PausesHolder: s.options.HasHiddenExpiry,
+	}
+	if next.isSwap {
+		plan.Continuation = ContinueAlternately
+	}
+	return plan
 }
 
 // isCovered reports whether an execution has the steps at indexes, and the last transition after none but those.

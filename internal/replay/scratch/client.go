@@ -2,12 +2,10 @@ package scratch
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"time"
 
 	"reprise/internal/analysis/protocol"
@@ -26,19 +24,15 @@ type Client struct {
 	chunkCount             uint64
 }
 
-// Connect takes a Route.Scratch, and a protocol whose replies are framed.
-func Connect(ctx context.Context, addresses []netip.AddrPort, spoken *protocol.Protocol) (*Client, error) {
-	socket, err := Dial(ctx, "tcp", addresses)
-	if err != nil {
-		return nil, fmt.Errorf("connect to the scratch service: %w", err)
-	}
+// NewClient takes a connected socket, and a protocol whose replies are framed.
+func NewClient(socket net.Conn, spoken *protocol.Protocol) *Client {
 	client := &Client{socket: socket}
 	client.decoder = decode.NewConnection(decode.Options{Protocol: spoken}, func(request *protocol.Request) {
 		if !request.IsNotification {
 			client.answeredSize, client.reply = request.Send.End, bytes.Clone(request.Reply.Bytes)
 		}
 	})
-	return client, nil
+	return client
 }
 
 // Execute returns the reply to request. Without a request it waits for a greeting.

@@ -104,10 +104,17 @@ END $reprise$`, ownSessionCount)
 }
 
 func parseDatabaseName(request []byte) (database string, isStartup bool) {
+	_, database, isStartup = ParseLogin(request)
+	return database, isStartup
+}
+
+// ParseLogin returns the parameters of request if that is a startup message.
+func ParseLogin(request []byte) (user, database string, isStartup bool) {
 	const lengthSize = 4
 	var startup pgproto3.StartupMessage
 	if len(request) < lengthSize || request[0] != 0 || startup.Decode(request[lengthSize:]) != nil {
-		return "", false
+		return "", "", false
 	}
-	return cmp.Or(startup.Parameters["database"], startup.Parameters["user"]), true
+	user = startup.Parameters["user"]
+	return user, cmp.Or(startup.Parameters["database"], user), true
 }

@@ -40,3 +40,24 @@ func formatSeed(read *protocol.Operation) []byte {
 		return nil
 	}
 }
+
+// FormatUserCreation returns the request after which a server accepts the password of login, or nil if that has none.
+func FormatUserCreation(login []byte) []byte {
+	name, arguments, _ := parseCommand(login)
+	if name == "HELLO" && len(arguments) >= 4 && bytes.EqualFold(arguments[1], []byte("AUTH")) {
+		name, arguments = "AUTH", arguments[2:4]
+	}
+	if name != "AUTH" || len(arguments) == 0 {
+		return nil
+	}
+	user, password := []byte("default"), fmt.Appendf(nil, ">%s", arguments[len(arguments)-1])
+	if len(arguments) > 1 {
+		user = arguments[0]
+	}
+	return formatCommand("ACL", []byte("SETUSER"), user, []byte("on"), password, []byte("~*"), []byte("&*"), []byte("+@all"))
+}
+
+// ListFlushRequests returns those that delete all keys and cached scripts.
+func ListFlushRequests() [][]byte {
+	return [][]byte{formatCommand("FLUSHALL"), formatCommand("SCRIPT", []byte("FLUSH"))}
+}
