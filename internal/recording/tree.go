@@ -113,11 +113,15 @@ func (t *processTree) listProcesses() []ProcessEntry {
 	return processes
 }
 
+// overflowReason names both causes, since the stored events do not distinguish them.
+const overflowReason = "because its script had reached script_quota or filled its ring"
+
 // listLostChildGaps returns the gaps that stand for descendants of which neither the fork nor an event is saved.
 func (t *processTree) listLostChildGaps(processes []ProcessEntry) (gaps []GapEntry) {
 	if t.lostChildCount > 0 {
 		// The forks of these children lie in gaps, or happened in other unrecorded children.
-		gaps = append(gaps, newWholeProcessGap(event.GapOverflow, fmt.Sprintf("%d descendants ran unrecorded because the ring was full", t.lostChildCount)))
+		detail := fmt.Sprintf("%d descendants ran unrecorded %s", t.lostChildCount, overflowReason)
+		gaps = append(gaps, newWholeProcessGap(event.GapOverflow, detail))
 	}
 	mayHideFork := func(gap GapEntry) bool { return gap.Kind == event.GapDataLoss && gap.AccessCount != 0 }
 	if slices.ContainsFunc(processes, func(process ProcessEntry) bool { return slices.ContainsFunc(process.Gaps, mayHideFork) }) {
@@ -135,7 +139,7 @@ func (t *processTree) appendSubtree(processes []ProcessEntry, node *processNode,
 	inheritedArgv, observedStatus := process.Argv, process.WaitStatus
 	tailGap := t.tailGap
 	if node.isLost {
-		tailGap = event.Gap{Kind: event.GapOverflow, Detail: "the process ran unrecorded because the ring was full"}
+		tailGap = event.Gap{Kind: event.GapOverflow, Detail: "the process ran unrecorded " + overflowReason}
 	}
 	mergeEvents(&process, &node.processScan, tailGap, t.isUnverified)
 	if process.WaitStatus == event.UnknownStatus {

@@ -114,7 +114,7 @@ func (t *Timeline) readWindowLane(ctx context.Context, processIndex int, options
 	if err != nil {
 		return result, err
 	}
-	if result.Gaps, err = t.locateGaps(loaded, processIndex, start, end); err != nil {
+	if result.Gaps, err = t.locateGaps(ctx, loaded, processIndex, start, end); err != nil {
 		return result, err
 	}
 	chunks, bins := loaded.selectChunks(start, end), timeBins{start, end, make([]float32, options.BinCount)}
@@ -170,9 +170,32 @@ func (b *timeBins) appendTime(times []int64, instant int64) []int64 {
 	return append(times, instant)
 }
 
-func (t *Timeline) locateGaps(loaded *Lane, processIndex int, start, end int64) ([]WindowGap, error) {
+// FindTimeSpan is GetTimeSpan, except that a child without events is at the last mark of an ancestor up to its fork.
+func (t *Timeline) FindTimeSpan(ctx context.Context, processIndex int) (start, end time.Time, err error) {
+	process := &t.Processes[processIndex]
+	start, end = t.GetTimeSpan(processIndex)
+	if process.Parent == event.NoParent || t.Index.GetSpan(processIndex).LastTime != 0 {
+		return start, end, nil
+	}
+	fork := causal.AccessID{Process: process.Parent, Number: process.ForkAccess}
+	if gaps := t.Processes[process.Parent].Gaps; fork.Number == 0 && len(gaps) > 0 { // the fork lies in a gap
+		fork.Number = gaps[0].FirstAccess
+	}
+	mark, err := t.FindMark(ctx, fork, true)
+	if mark != nil {
+		start = time.Unix(0, mark.Start)
+	} else if err == nil {
+		start, _, err = t.FindTimeSpan(ctx, process.Parent)
+	}
+	return start, start, err
+}
+
+func (t *Timeline) locateGaps(ctx context.Context, loaded *Lane, processIndex int, start, end int64) ([]WindowGap, error) {
 	const maxGapCount = 64
-	processStart, _ := t.GetTimeSpan(processIndex)
+	processStart, _, err := t.FindTimeSpan(ctx, processIndex)
+	if err != nil {
+		return nil, err
+	}
 	var gaps []WindowGap
 	chunks := loaded.selectChunks(start, end)
 	for _, gap := range t.Processes[processIndex].Gaps {

@@ -20,6 +20,8 @@ type replayResponse struct {
 	Stack []string `json:"stack"`
 	// IsNew is true if this move started a replay.
 	IsNew bool `json:"isNew"`
+	// Refusal says why the move did not reach its target, as when that follows a gap. The replay may have moved nonetheless.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 type positionResponse struct {
@@ -34,7 +36,8 @@ type positionResponse struct {
 }
 
 // moveReplay performs an action on the replay of a tab, and returns the stop. If the tab has no replay, or the action
-// seeks to a process that is not part of it, a replay of the scripts of the given processes starts first.
+// seeks to a process that is not part of it, a replay of the scripts of the given processes starts first. The action start is a seek
+// that steps into a new replay if its target cannot be reached.
 func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error) {
 	processIndexes, requiredProcess := parameters.getProcesses("processes"), -1
 	var move func(*player.Player) error
@@ -43,12 +46,12 @@ func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error)
 		move = func(replayer *player.Player) error { return replayer.StepFleet(ctx) }
 	case "backward":
 		move = func(replayer *player.Player) error { return replayer.StepFleetBack(ctx, 1) }
-	case "seek":
+	case "seek", "start":
 		id := parameters.getAccessID()
 		move = func(replayer *player.Player) error { return replayer.SeekAccess(ctx, id) }
 		processIndexes, requiredProcess = append(processIndexes, id.Process), id.Process
 	default:
-		return nil, fmt.Errorf("%w: action is %q, expected forward, backward or seek", errInvalidParameter, action)
+		return nil, fmt.Errorf("%w: action is %q, expected forward, backward, seek or start", errInvalidParameter, action)
 	}
 	if parameters.err != nil {
 		return nil, parameters.err
@@ -60,18 +63,38 @@ func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error)
 	defer replay.mutex.Unlock()
 	isNew := replay.player == nil || requiredProcess >= 0 && !slices.Contains(replay.player.ListSelected(), requiredProcess)
 	if isNew {
-		if err := replay.closePlayer(); err != nil {
+		if err := s.restartReplay(ctx, replay, processIndexes); err != nil {
 			return nil, err
 		}
-		if replay.player, err = player.New(ctx, s.timeline, processIndexes); err != nil {
+	}
+	refusal := move(replay.player)
+	if errors.Is(refusal, player.ErrNoEarlierStop) {
+		refusal = nil
+	}
+	if refusal != nil && parameters.getText("action") == "start" {
+		if err := s.restartReplay(ctx, replay, processIndexes); err != nil {
 			return nil, err
 		}
+		refusal = errors.Join(fmt.Errorf("%w. The replay starts at the beginning instead", refusal), replay.player.StepFleet(ctx))
+	}
+	response, err := s.describeStop(ctx, replay.player, isNew)
+	if err != nil {
+		return nil, errors.Join(refusal, err)
+	}
+	if refusal != nil {
+		response.Refusal = refusal.Error()
+	}
+	return response, nil
+}
+
+func (s *Server) restartReplay(ctx context.Context, replay *tabReplay, processIndexes []int) (err error) {
+	if err := replay.closePlayer(); err != nil {
+		return err
+	}
+	if replay.player, err = player.New(ctx, s.timeline, processIndexes); err == nil {
 		replay.player.EnableSnapshots()
 	}
-	if err := move(replay.player); err != nil && !errors.Is(err, player.ErrNoEarlierStop) {
-		return nil, err
-	}
-	return s.describeStop(ctx, replay.player, isNew)
+	return err
 }
 
 // closeReplay ends the replay of a tab that is being closed.

@@ -21,6 +21,8 @@ type runResponse struct {
 	AccessCount uint64              `json:"accessCount"`
 	Processes   []processResponse   `json:"processes"`
 	Components  []componentResponse `json:"components"`
+	// GapWarning is empty unless a gap may hide a failure or a match.
+	GapWarning string `json:"gapWarning"`
 }
 
 type processResponse struct {
@@ -49,14 +51,18 @@ func formatChannelID(id uint64) string {
 	return strconv.FormatUint(id, 36)
 }
 
-func (s *Server) getRun(context.Context, *query) (any, error) {
+func (s *Server) getRun(ctx context.Context, _ *query) (any, error) {
 	_, end := s.timeline.GetRunSpan()
 	hour, minute, second := s.origin.Local().Clock()
 	response := runResponse{Name: display.Escape(s.runName), Start: display.FormatTime(s.origin), Duration: s.getOffset(end),
 		TimeOfDay: float64((hour*60+minute)*60+second)*1e3 + float64(s.origin.Nanosecond())/1e6, Components: []componentResponse{}}
+	response.GapWarning = display.Escape(display.DescribeMissingAccesses(s.runName, s.timeline.Processes, s.selected))
 	for _, index := range s.selected {
 		process := &s.timeline.Processes[index]
-		start, end := s.timeline.GetTimeSpan(index)
+		start, end, err := s.timeline.FindTimeSpan(ctx, index)
+		if err != nil {
+			return nil, err
+		}
 		response.AccessCount += process.AccessCount
 		response.Processes = append(response.Processes, processResponse{
 			Index: index, Script: s.timeline.GetScriptIndex(index), Name: s.timeline.GetProcessName(index), Host: display.Escape(process.Script.Host),

@@ -120,6 +120,19 @@ func FormatGap(gap event.Gap) string {
 	return text
 }
 
+// DescribeMissingAccesses returns the warning for a result that rests on the selected processes, or "" if no gap hides their accesses.
+func DescribeMissingAccesses(run string, processes []event.Process, selected []int) string {
+	for _, processIndex := range selected {
+		for _, gap := range processes[processIndex].Gaps {
+			if gap.Kind != event.GapConcurrentThreads && gap.Kind != event.GapUnsupportedCall {
+				return fmt.Sprintf("the result may be incomplete: %s of %s has a gap (%s); 'reprise ps' shows all gaps",
+					processes[processIndex].Name, run, gap.Kind)
+			}
+		}
+	}
+	return ""
+}
+
 // FormatAddress formats a sockaddr as HOST:PORT, a path, or @NAME for an abstract socket.
 func FormatAddress(address []byte) string {
 	const familySize = 2

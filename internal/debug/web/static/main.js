@@ -19,6 +19,8 @@ let viewport, diagram;
 // explained is the access that the explanation is about, unless it is about the failure.
 let explained, searchedText = "";
 let pendingCount = 0, isWindowLoading = false, isWindowStale = false, isPlaying = false, isViewRestored = false;
+// These count the requests, so that a late reply does not replace that of a newer one.
+let searchCount = 0, explanationCount = 0;
 // lastMove ends when every move that was asked for has been made.
 let lastMove = Promise.resolve(), pendingMoveCount = 0;
 
@@ -109,10 +111,12 @@ function moveDiagram(deltaX, deltaY) {
 }
 
 async function loadExplanation(parameters) {
-  diagram.explanation = await fetchJSON("why", parameters);
-  explained = parameters;
+  const number = ++explanationCount;
+  const explanation = await fetchJSON("why", parameters);
+  if (number !== explanationCount) return;
+  [diagram.explanation, explained] = [explanation, parameters];
   viewport.arrangeLanes(diagram.explanation);
-  showExplanation(diagram.explanation, selectAccess);
+  showExplanation(diagram.explanation, selectAccess, viewport.run.gapWarning);
   measureCanvas();
   showCause();
 }
@@ -174,16 +178,16 @@ async function makeMove(action, id) {
   const steps = diagram.explanation?.steps ?? [];
   const isAtFirstStep = !id && steps.length && (diagram.replayStop?.hasEnded ?? true) && action === "forward";
   if (isAtFirstStep) {
-    [action, id] = ["seek", { process: steps[0].process, access: steps[0].access }];
+    [action, id] = ["start", { process: steps[0].process, access: steps[0].access }];
   }
   const processes = steps.length ? [diagram.explanation.process, ...steps.map((step) => step.process)] : viewport.listVisibleProcesses();
   const stop = await fetchJSON("replay", { tab: TAB, action, processes, ...id }, "POST");
   const reason = id ? "The previous one did not include this script." : "The previous one was ended, because several other tabs have replays.";
-  showNotice(diagram.replayStop && (isAtFirstStep ? "The replay had ended, and is back at step 1." : stop.isNew && `A new replay has started. ${reason}`));
+  showNotice(stop.refusal ?? (diagram.replayStop && (isAtFirstStep ? "The replay had ended, and is back at step 1." : stop.isNew && `A new replay has started. ${reason}`)));
   diagram.replayStop = stop;
   showReplayStop(stop);
-  if (stop.hasEnded) setPlaying(false);
-  else viewport.revealPoint(stop.current, stop.time);
+  if (stop.hasEnded || stop.refusal && !isAtFirstStep) setPlaying(false);
+  if (!stop.hasEnded) viewport.revealPoint(stop.current, stop.time);
   refreshDiagram();
 }
 
@@ -227,11 +231,12 @@ function searchRun(text) {
     moveDiagram(0, lane.position * viewport.getLaneHeight() - viewport.scrollTop);
     return searchRun("");
   }
-  const [processes, scope] = getScope();
+  const [[processes, scope], number] = [getScope(), ++searchCount];
   return runTask(`Searching ${scope}`, async () => {
     const matches = text && await fetchJSON("search", { text, processes });
+    if (number !== searchCount) return;
     [diagram.matches, searchedText] = [matches || [], text];
-    showMatches(matches, text, scope, selectAccess);
+    showMatches(matches, text, scope, selectAccess, viewport.run.gapWarning);
     refreshDiagram();
   });
 }

@@ -23,11 +23,22 @@ export function showNotice(text) {
   showPanel("notice", text);
 }
 
+// A panel keeps its scroll position and the focus. It scrolls into view if it appears or gets a new subject, which is its heading
+// unless that is the state of the replay.
 function showPanel(id, ...children) {
   const panel = document.getElementById(id);
+  const getSubject = () => (id === "replay-panel" ? panel.hidden : panel.firstElementChild?.textContent);
+  const listButtons = () => [...panel.querySelectorAll("button")];
+  const [subject, focusedIndex, { scrollTop }] = [getSubject(), listButtons().indexOf(document.activeElement), panel];
   panel.replaceChildren(...children.filter(Boolean));
   panel.hidden = !panel.hasChildNodes();
-  panel.firstElementChild?.scrollIntoView({ block: "nearest" });
+  listButtons()[focusedIndex]?.focus({ preventScroll: true });
+  panel.scrollTop = subject === getSubject() ? scrollTop : 0;
+  if (subject !== getSubject()) panel.firstElementChild?.scrollIntoView({ block: "nearest" });
+}
+
+function createWarning(text) {
+  return text && createElement("p", "failure", `${text[0].toUpperCase()}${text.slice(1)}.`);
 }
 
 function createLink(link, from = link.from) {
@@ -45,10 +56,10 @@ function createStepCard(step, index, steps, onSelect) {
     ...step.after.map((link) => createLink(link, findNumber(link.from))));
 }
 
-export function showExplanation(explanation, onSelect) {
+export function showExplanation(explanation, onSelect, gapWarning) {
   showPanel("banner", explanation?.title && createElement("strong", "", explanation.title), explanation?.description);
   if (!explanation) {
-    showPanel("explanation-panel", createElement("h2", "", "No script is known to have failed"),
+    showPanel("explanation-panel", createElement("h2", "", "No script is known to have failed"), createWarning(gapWarning),
       createElement("p", "muted", "Drag to pan, and use the wheel to zoom. Click an access to see its payload, or to ask what led to it."));
     return;
   }
@@ -56,6 +67,7 @@ export function showExplanation(explanation, onSelect) {
     createElement("h2", "failure", explanation.failure),
     explanation.output.length && createElement("div", "code output", explanation.output.join("\n")),
     ...explanation.steps.map((step, index, steps) => createStepCard(step, index, steps, onSelect)),
+    createWarning(gapWarning),
     ...explanation.caveats.map((caveat) => createElement("p", "muted", caveat)),
     createElement("p", "code muted", `$ ${explanation.command}`));
 }
@@ -70,12 +82,15 @@ export function showAccess(detail, searched, actions) {
   ] : []);
 }
 
-export function showMatches(matches, searched, scope, onSelect) {
+export function showMatches(matches, searched, scope, onSelect, gapWarning) {
   const maxMatchCountPerProcess = 50;
+  const count = matches.length, mayHaveMore = count >= maxMatchCountPerProcess;
+  const summary = count === 0 ? "Nothing matches" : `${mayHaveMore ? "First " : ""}${count} ${count === 1 ? "match" : "matches"}`;
   showPanel("search-panel", ...matches ? [
-    createElement("h2", "", `${matches.length ? "First matches" : "Nothing matches"} in ${scope}`),
+    createElement("h2", "", `${summary} in ${scope}`),
+    createWarning(gapWarning),
     ...matches.map((match) => createButton("card", () => onSelect(match), createElement("strong", "", match.location), createElement("div", "code", ...markMatches(match.text, searched)))),
-    matches.length >= maxMatchCountPerProcess &&
+    mayHaveMore &&
       createElement("p", "muted", `There may be more: the page lists ${maxMatchCountPerProcess} matches of a process, and 200 in all. Use reprise grep for all.`),
   ] : []);
 }
