@@ -74,7 +74,7 @@ func (s *session) runWorkers(ctx context.Context, decide func(context.Context) e
 	}
 	s.runner.pool.closeSupervisors()
 	if s.serialReason != "" && s.report.AttemptCount >= minNotedCount {
-		s.addNote("The attempts ran one after the other, since %s.", s.serialReason)
+		s.addNote("The attempts did not run in parallel, since %s.", s.serialReason)
 	}
 	return err
 }
