@@ -107,8 +107,9 @@ func (o *outcome) listSignatures(script int) (signatures []uint64) {
 	return signatures
 }
 
-// verifyPassWithoutJumps adds a doubt to result if a passed attempt takes another path without the jumps of the wall clock, as when
-// a script has handled a timeout. It repeats the attempt only if a script that read a jump has had no such history without one.
+// verifyPassWithoutJumps adds a doubt to result if a passed attempt takes another path without the jumps of the wall
+// clock, as when a script has handled a timeout. It repeats the attempt only if a script that read a jump has had no
+// such history without one.
 func (s *session) verifyPassWithoutJumps(ctx context.Context, result *searchResult, executed *outcome) error {
 	faultIndex, needsRepetition := search.FindFault(executed.Steps), false
 	isJumpIntended := faultIndex >= 0 && executed.Steps[faultIndex].Fault == search.FaultExpiry

@@ -15,8 +15,9 @@ import (
 	"reprise/internal/check/servers"
 )
 
-// The search is sequential. Idle workers execute the plans that it will probably select next, and it takes such a result only for
-// an equal plan. The number of workers thus changes neither the attempts that count nor their order. See journal/parallel-check.md.
+// The search is sequential. Idle workers execute the plans that it will probably select next, and it takes such a
+// result only for an equal plan. The number of workers thus changes neither the attempts that count nor their order.
+// See journal/parallel-check.md.
 
 // job is an attempt that a worker executes or has executed.
 type job struct {

@@ -26,7 +26,8 @@ func (s *session) acceptFailure(ctx context.Context, result *searchResult, execu
 	return nil
 }
 
-// findResidue returns a failed repetition of a plan that has passed, or an attempt in which the first script hangs by itself, or nil.
+// findResidue returns a failed repetition of a plan that has passed, or an attempt in which the first script hangs by
+// itself, or nil.
 func (s *session) findResidue(ctx context.Context, result *searchResult, executed *outcome) (*outcome, error) {
 	isShared := func(route proxy.Route) bool { return !route.IsPrivate() }
 	switch {

@@ -32,7 +32,8 @@ func (w *worker) stopServers() (err error) {
 	return err
 }
 
-// resetServers starts or empties those of the worker, and enters them in spec. It returns the variables with their addresses.
+// resetServers starts or empties those of the worker, and enters them in spec. It returns the variables with their
+// addresses.
 func (w *worker) resetServers(ctx context.Context, spec *attempt.Spec) (variables []string, err error) {
 	spec.Routes, spec.ServiceProcesses = slices.Clone(spec.Routes), w.finder.findProcesses(spec.Routes)
 	counts := map[string]int{} // by variable
@@ -68,7 +69,8 @@ func (w *worker) executeSpec(ctx context.Context, supervisor *attempt.Supervisor
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(runCommand(ctx, spec.StageDirectory, "--setup", s.Setup, variables), s.scenario.ResetServices(&spec.Scenario))
+	err = errors.Join(runCommand(ctx, spec.StageDirectory, "--setup", s.Setup, variables),
+		s.scenario.ResetServices(&spec.Scenario))
 	if err != nil {
 		return nil, err
 	}

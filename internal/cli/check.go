@@ -105,7 +105,8 @@ func addSearchFlags(
 	)
 	flags.DurationVar(&s.options.Timeout, "timeout", check.DefaultTimeout, "start no attempt after this time")
 	flags.DurationVar(&s.options.MaxPause, "max-pause", check.DefaultMaxPause, "give an application or a device this time to expire a lock")
-	flags.IntVarP(&s.options.Jobs, "jobs", "j", 0, "run `COUNT` attempts at once (default: one for each processor, without --live and --setup)")
+	flags.IntVarP(&s.options.Jobs, "jobs", "j", 0,
+		"run `COUNT` attempts at once (default: one for each processor, without --live and --setup)")
 	flags.Func("assume", fmt.Sprintf("accept an untested `PROPERTY`, one of %s (repeatable)", attempt.ListAssumptions()), s.addAssumption)
 	flags.StringVar(&s.junitPath, "junit", "", "also write the verdict to `FILE` as JUnit XML")
 	flags.BoolVarP(&s.isVerbose, "verbose", "v", false, "print the steps of every attempt")

@@ -15,19 +15,24 @@ func TestExportIsCheckedAgainstACheckoutWithNoSetup(t *testing.T) {
 	f.runShell(t, f.recordedPort, `printf 'rpush queue x y\nconfig set requirepass secret\n' | redis-cli -p $PORT`)
 	run := f.runShell(t, f.recordedPort, `export REDISCLI_AUTH=secret; for run in audit-{1..20}; do
 		{ redis-cli -p $PORT set count 3
-		for name in a b; do reprise record --required --run $run --name $name -- python3 checkout_update.py & done; wait; } >/dev/null
+		for name in a b; do reprise record --required --run $run --name $name -- python3 checkout_update.py & done
+		wait; } >/dev/null
 		reprise record --required --run $run --name audit -- sh cli_update.sh 5 2>/dev/null || break
 	done; printf %s $run`)
 	f.RequireSuccess("export", run, "-o", filepath.Join(f.directory, "incident.reprise"))
 	f.Cluster = testcluster.New(t)
-	f.runShell(t, "", `git init -q checkout; mkdir -p checkout/jobs checkout/build; mv checkout_update.py cli_update.sh checkout/jobs
+	f.runShell(t, "", `git init -q checkout; mkdir -p checkout/jobs checkout/build
+		mv checkout_update.py cli_update.sh checkout/jobs
 		cd checkout; echo build >.gitignore; cp jobs/* build; echo 'for _ in range(50000): pass' >jobs/unrelated.py
-		sed -i 's/^update_count()$/import fleet_lock\nwith fleet_lock.hold(client):\n    update_count()/' jobs/checkout_update.py
+		sed -i 's/^update_count()$/import fleet_lock\nwith fleet_lock.hold(client):\n    update_count()/' \
+			jobs/checkout_update.py
 		mv ../fleet_lock.py jobs`)
 
 	parallel := f.requireVerdict(t, fixed, "check", "incident.reprise", "--source", "checkout", "--jobs=3")
-	requireContains(t, strings.Join(parallel.Notes, " "), "=checkout/jobs.", "private redis server", "1 key, which started empty", ": queue.")
-	if serial := f.requireVerdict(t, fixed, "check", "incident.reprise", "--source", "checkout", "--jobs=1"); serial.Scope != parallel.Scope {
+	requireContains(t, strings.Join(parallel.Notes, " "),
+		"=checkout/jobs.", "private redis server", "1 key, which started empty", ": queue.")
+	serial := f.requireVerdict(t, fixed, "check", "incident.reprise", "--source", "checkout", "--jobs=1")
+	if serial.Scope != parallel.Scope {
 		t.Errorf("one job yields %q, and three yield %q", serial.Scope, parallel.Scope)
 	}
 	f.runShell(t, "", `sed -i 's/nx=True/nx=True, ex=60/' checkout/jobs/fleet_lock.py`)

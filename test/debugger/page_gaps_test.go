@@ -19,7 +19,8 @@ for word in "first", "second": print(word + "-line", flush=True)
 ctypes.CDLL(None).syscall(329, 0, 0, 0, -1)
 print("third" + "-line", flush=True)
 open(sys.argv[1])`
-	cluster.RunCommand("record", "--required", "--run", "gap", "--", "/usr/bin/python3", "-c", script, filepath.Join(t.TempDir(), "absent"))
+	cluster.RunCommand("record", "--required", "--run", "gap", "--",
+		"/usr/bin/python3", "-c", script, filepath.Join(t.TempDir(), "absent"))
 	page := openPage(t, startView(t, cluster, "gap"))
 	page.pressKey(".")
 	page.requireText("#notice", "cannot be reached", "starts at the beginning")
@@ -68,7 +69,8 @@ func TestPageShowsTheGapsOfAQuota(t *testing.T) {
 	page.requireText("#explanation-panel", "may be incomplete", "has a gap (overflow)")
 	page.searchText("started")
 	page.requireText("#search-panel", "may be incomplete")
-	evaluate[bool](page, `!!fetch("api/run").then((reply) => reply.json()).then((run) => { window.starts = run.processes.map((process) => process.start); })`)
+	evaluate[bool](page, `!!fetch("api/run").then((reply) => reply.json())
+		.then((run) => { window.starts = run.processes.map((process) => process.start); })`)
 	testcluster.WaitUntil(t, "the run is read", func() bool { return evaluate[bool](page, "!!window.starts") })
 	if starts := evaluate[[]float64](page, "window.starts"); len(starts) != 3 || starts[2] <= starts[0] {
 		t.Errorf("the processes start at %v, expected the unrecorded child after its parent", starts)
@@ -80,8 +82,12 @@ func testPageKeepsItsState(t *testing.T, cluster *testcluster.Cluster) {
 	page := openPage(t, startView(t, cluster, "vlans-tuesday"))
 	evaluate[bool](page, `(() => {
 		const fetchReply = window.fetch, isReleased = new Promise((resolve) => { window.release = resolve; });
-		window.fetch = async (url, options) => { if (url.includes("text=GET")) await isReleased; return fetchReply(url, options); };
-		return ["GET", "audit failed"].every((value) => Object.assign(document.getElementById("search"), {value}).dispatchEvent(new Event("change")));
+		window.fetch = async (url, options) => {
+			if (url.includes("text=GET")) await isReleased;
+			return fetchReply(url, options);
+		};
+		return ["GET", "audit failed"].every((value) =>
+			Object.assign(document.getElementById("search"), {value}).dispatchEvent(new Event("change")));
 	})()`)
 	testcluster.WaitUntil(t, "the newer search has ended", func() bool { return page.getText("#search-panel") != "" })
 	expected := page.getText("#search-panel")

@@ -52,7 +52,8 @@ func (t *ServiceTiming) HasSameWaits(other *ServiceTiming) bool {
 		maps.Equal(t.SlowLatencies, other.SlowLatencies)
 }
 
-// MergeLatencies takes the result of an attempt that started with initial. It adds what current has gained since, and returns it.
+// MergeLatencies takes the result of an attempt that started with initial. It adds what current has gained since, and
+// returns it.
 func (t *ServiceTiming) MergeLatencies(initial, current *ServiceTiming) ServiceTiming {
 	for peer, latency := range current.Latencies {
 		if latency != initial.Latencies[peer] {

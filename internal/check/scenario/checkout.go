@@ -12,13 +12,14 @@ import (
 	"strings"
 )
 
-// listIgnoredPaths returns what git ignores below root, each directory with a final slash. It returns nothing unless root is
-// the top directory of a checkout, since the output of `reprise source` may itself be ignored.
+// listIgnoredPaths returns what git ignores below root, each directory with a final slash. It returns nothing unless
+// root is the top directory of a checkout, since the output of `reprise source` may itself be ignored.
 func listIgnoredPaths(ctx context.Context, root string) []string {
 	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
 		return nil
 	}
-	command := exec.CommandContext(ctx, "git", "-C", root, "ls-files", "-z", "--others", "--ignored", "--exclude-standard", "--directory")
+	command := exec.CommandContext(ctx, "git", "-C", root,
+		"ls-files", "-z", "--others", "--ignored", "--exclude-standard", "--directory")
 	output, _ := command.Output() // without git, all files are taken
 	return strings.Split(string(output), "\x00")
 }

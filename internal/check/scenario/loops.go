@@ -31,8 +31,10 @@ var getLoopPatterns = sync.OnceValue(func() *loopPatterns {
 		// The group that matches is the name of a function in Python, Ruby, Perl, JavaScript, Tcl or a shell.
 		function: regexp.MustCompile(`\b(?:def|sub|function|proc) +(\w+)|^\s*(\w+) *\(\) *\{`),
 		// The group that matches is a name that is called.
-		word: regexp.MustCompile(`(?m)(\w+)\(|(?:^|[;&|!{[]|\$\(|\b(?:if|until|while|then|do|else) )[ \t]*(\w+)\b(?:[ ;)\]]|$)`),
-		retryLibrary: regexp.MustCompile(`(?i)^\s*(?:import|from|use|require|const)\b.*(?:retry|tenacity|backoff|stamina|polling)|` +
+		word: regexp.MustCompile(`(?m)(\w+)\(|` +
+			`(?:^|[;&|!{[]|\$\(|\b(?:if|until|while|then|do|else) )[ \t]*(\w+)\b(?:[ ;)\]]|$)`),
+		retryLibrary: regexp.MustCompile(`(?i)^\s*(?:import|from|use|require|const)\b.*` +
+			`(?:retry|tenacity|backoff|stamina|polling)|` +
 			`--retry\b|[(,] *(?:max_)?(?:retries|tries|attempts) *[=:]`),
 		// The group that matches has the operands of the range.
 		numericRange: regexp.MustCompile(`\b(?:range|count|repeat|islice)\((.*)\)|\bseq ([^)` + "`" + `]*)|` +
@@ -115,8 +117,9 @@ func (p *polling) isRecursion(line string) bool {
 	return isCalled[name] && p.mayPoll(p.functions[name])
 }
 
-// DescribeCountedLoop takes the files of scripts that have polled pollLimit times, without a sleep if isBusy. It returns the loops that may end
-// after more tries, as a plural noun phrase, or an empty string if their own code polls and has no such loop.
+// DescribeCountedLoop takes the files of scripts that have polled pollLimit times, without a sleep if isBusy. It
+// returns the loops that may end after more tries, as a plural noun phrase, or an empty string if their own code polls
+// and has no such loop.
 func (e *Edit) DescribeCountedLoop(paths []string, pollLimit int, isBusy bool) string {
 	var codes []ownCode
 	for _, script := range e.Scripts {

@@ -20,7 +20,8 @@ func isDevice(route scratch.Route) bool {
 	return decode.GetTraits(route.Component.Statistics.Protocol).HasAny(protocol.TraitDevice)
 }
 
-// addPrivateRoutes adds a route without an address for each peer of the scripts that --live omits and whose server is installed.
+// addPrivateRoutes adds a route without an address for each peer of the scripts that --live omits and whose server is
+// installed.
 func (b *builder) addPrivateRoutes(context.Context) error {
 	isSelected := func(process int) bool { return slices.Contains(b.options.Scripts, b.analyzer.GetScriptIndex(process)) }
 	for _, component := range b.analyzer.Index.ListComponents() {

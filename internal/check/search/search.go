@@ -123,7 +123,8 @@ func (s *Search) ListNextPlans(count int) (plans []Plan) {
 	return plans
 }
 
-// listOpenCandidates returns the first count different ones that are neither tried nor covered. It removes the others that it passes.
+// listOpenCandidates returns the first count different ones that are neither tried nor covered. It removes the others
+// that it passes.
 func (s *Search) listOpenCandidates(count int) (open []*candidate) {
 	for cost, queue := range s.queues {
 		keptCount, passedCount := 0, 0

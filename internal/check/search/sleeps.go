@@ -5,11 +5,13 @@ import (
 	"time"
 )
 
-// WallClockResource is the name in Footprint.Resources of the wall clock, which only the expiry of a stored deadline writes.
+// WallClockResource is the name in Footprint.Resources of the wall clock, which only the expiry of a stored deadline
+// writes.
 const WallClockResource = "wall clock"
 
-// A timer conflicts with no reading of the wall clock, since that would multiply the orders of all scripts that log. But a script
-// may compute the age of anything that another wrote before a sleep, in any encoding, so each such sleep also ends as early as possible.
+// A timer conflicts with no reading of the wall clock, since that would multiply the orders of all scripts that log.
+// But a script may compute the age of anything that another wrote before a sleep, in any encoding, so each such sleep
+// also ends as early as possible.
 
 // isLongWait reports whether a step is a timer that is long enough for a limit on an age.
 func (s *Step) isLongWait() bool {
@@ -17,8 +19,8 @@ func (s *Step) isLongWait() bool {
 	return s.Kind == KindTimer && (s.Remaining >= minWait || s.IsSleep && s.Remaining >= minSleep)
 }
 
-// listObservations identifies each step of another script that can follow the step timer, and that uses what preceded it.
-// It omits the scripts that did not read the wall clock before timer although they could have done so after it.
+// listObservations identifies each step of another script that can follow the step timer, and that uses what preceded
+// it. It omits the scripts that did not read the wall clock before timer although they could have done so after it.
 func (o *partialOrder) listObservations(timer int) (keys []uint64) {
 	script, past := o.steps[timer].Script, &o.pasts[timer]
 	concurrent := slices.DeleteFunc(o.listUnaffected(timer, len(o.steps)), func(index int) bool {

@@ -48,7 +48,9 @@ func newPostgresEngine(directory string) engine { return &postgresEngine{directo
 func quoteIdentifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
 func formatURL(server *Server, user, database string) string {
-	parameters := url.Values{"host": {server.socketDirectory}, "port": {postgresPort}, "user": {user}, "sslmode": {"disable"}}
+	parameters := url.Values{
+		"host": {server.socketDirectory}, "port": {postgresPort}, "user": {user}, "sslmode": {"disable"},
+	}
 	return "postgresql:///" + url.PathEscape(database) + "?" + parameters.Encode()
 }
 
@@ -56,7 +58,8 @@ func (e *postgresEngine) start(ctx context.Context, server *Server, logins [][]b
 	const nobodyID = 65534
 	if os.Geteuid() == 0 { // PostgreSQL refuses to run as root
 		server.credential = &syscall.Credential{Uid: nobodyID, Gid: nobodyID}
-		err := errors.Join(os.Chown(server.socketDirectory, nobodyID, nobodyID), os.Chown(server.dataDirectory, nobodyID, nobodyID))
+		err := errors.Join(os.Chown(server.socketDirectory, nobodyID, nobodyID),
+			os.Chown(server.dataDirectory, nobodyID, nobodyID))
 		if err != nil {
 			return err
 		}
@@ -68,7 +71,8 @@ func (e *postgresEngine) start(ctx context.Context, server *Server, logins [][]b
 		return fmt.Errorf("initdb: %w: %s", err, bytes.TrimSpace(output))
 	}
 	connect := func() error { return e.connect(ctx, server.SocketPath) }
-	err := server.launch(ctx, connect, filepath.Join(e.directory, "postgres"), "-D", ".", "-F", "-h", "", "-p", postgresPort,
+	err := server.launch(ctx, connect, filepath.Join(e.directory, "postgres"),
+		"-D", ".", "-F", "-h", "", "-p", postgresPort,
 		"-k", server.socketDirectory, "-c", "autovacuum=off", "-c", "full_page_writes=off", "-c", "max_wal_size=32MB")
 	if err != nil {
 		return err

@@ -39,7 +39,8 @@ func (e *redisEngine) start(ctx context.Context, server *Server, logins [][]byte
 		}
 		return err
 	}
-	err := server.launch(ctx, connect, e.path, "--port", "0", "--unixsocket", server.SocketPath, "--save", "", "--databases", "1024")
+	err := server.launch(ctx, connect, e.path,
+		"--port", "0", "--unixsocket", server.SocketPath, "--save", "", "--databases", "1024")
 	for _, login := range logins {
 		if request := redis.FormatUserCreation(login); request != nil && err == nil {
 			err = e.executeRequest(request)

@@ -1,7 +1,7 @@
 // Package servers starts private Redis and PostgreSQL servers for the attempts of `reprise check`.
 //
-// A server listens only on a Unix socket in a directory that no other user may enter, since it holds recorded data and trusts its
-// clients. The kernel kills it if its parent is killed.
+// A server listens only on a Unix socket in a directory that no other user may enter, since it holds recorded data and
+// trusts its clients. The kernel kills it if its parent is killed.
 package servers
 
 import (
@@ -81,7 +81,8 @@ func Start(ctx context.Context, protocolName string, logins [][]byte) (*Server, 
 		err = server.engine.start(ctx, server, logins)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("start a scratch %s server (--live names another): %w", protocolName, err), server.Stop())
+		err = fmt.Errorf("start a scratch %s server (--live names another): %w", protocolName, err)
+		return nil, errors.Join(err, server.Stop())
 	}
 	return server, nil
 }

@@ -190,7 +190,9 @@ func (t *Timeline) FindTimeSpan(ctx context.Context, processIndex int) (start, e
 	return start, start, err
 }
 
-func (t *Timeline) locateGaps(ctx context.Context, loaded *Lane, processIndex int, start, end int64) ([]WindowGap, error) {
+func (t *Timeline) locateGaps(ctx context.Context, loaded *Lane, processIndex int,
+	start, end int64,
+) ([]WindowGap, error) {
 	const maxGapCount = 64
 	processStart, _, err := t.FindTimeSpan(ctx, processIndex)
 	if err != nil {

@@ -20,7 +20,8 @@ type replayResponse struct {
 	Stack []string `json:"stack"`
 	// IsNew is true if this move started a replay.
 	IsNew bool `json:"isNew"`
-	// Refusal says why the move did not reach its target, as when that follows a gap. The replay may have moved nonetheless.
+	// Refusal says why the move did not reach its target, as when that follows a gap. The replay may have moved
+	// nonetheless.
 	Refusal string `json:"refusal,omitempty"`
 }
 
@@ -36,8 +37,8 @@ type positionResponse struct {
 }
 
 // moveReplay performs an action on the replay of a tab, and returns the stop. If the tab has no replay, or the action
-// seeks to a process that is not part of it, a replay of the scripts of the given processes starts first. The action start is a seek
-// that steps into a new replay if its target cannot be reached.
+// seeks to a process that is not part of it, a replay of the scripts of the given processes starts first. The action
+// start is a seek that steps into a new replay if its target cannot be reached.
 func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error) {
 	processIndexes, requiredProcess := parameters.getProcesses("processes"), -1
 	var move func(*player.Player) error
@@ -75,7 +76,8 @@ func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error)
 		if err := s.restartReplay(ctx, replay, processIndexes); err != nil {
 			return nil, err
 		}
-		refusal = errors.Join(fmt.Errorf("%w. The replay starts at the beginning instead", refusal), replay.player.StepFleet(ctx))
+		refusal = errors.Join(fmt.Errorf("%w. The replay starts at the beginning instead", refusal),
+			replay.player.StepFleet(ctx))
 	}
 	response, err := s.describeStop(ctx, replay.player, isNew)
 	if err != nil {

@@ -120,7 +120,8 @@ func FormatGap(gap event.Gap) string {
 	return text
 }
 
-// DescribeMissingAccesses returns the warning for a result that rests on the selected processes, or "" if no gap hides their accesses.
+// DescribeMissingAccesses returns the warning for a result that rests on the selected processes, or "" if no gap hides
+// their accesses.
 func DescribeMissingAccesses(run string, processes []event.Process, selected []int) string {
 	for _, processIndex := range selected {
 		for _, gap := range processes[processIndex].Gaps {

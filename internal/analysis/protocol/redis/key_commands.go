@@ -54,7 +54,8 @@ func FormatUserCreation(login []byte) []byte {
 	if len(arguments) > 1 {
 		user = arguments[0]
 	}
-	return formatCommand("ACL", []byte("SETUSER"), user, []byte("on"), password, []byte("~*"), []byte("&*"), []byte("+@all"))
+	return formatCommand("ACL", []byte("SETUSER"), user, []byte("on"), password,
+		[]byte("~*"), []byte("&*"), []byte("+@all"))
 }
 
 // ListFlushRequests returns those that delete all keys and cached scripts.
