@@ -15,9 +15,10 @@ import (
 
 // homonyms has, by file, a string that spells the name of a protocol and means something else.
 var homonyms = map[string]string{
-	"model/display/command.go":  "mysql",    // a program
-	"check/servers/postgres.go": "postgres", // a program
-	"replay/live/http2.go":      "http",     // the scheme of a URL
+	"model/display/command.go":   "mysql",    // a program
+	"check/scenario/checkout.go": "git",      // a program
+	"check/servers/postgres.go":  "postgres", // a program
+	"replay/live/http2.go":       "http",     // the scheme of a URL
 }
 
 // A new protocol must not need a change outside the decoders.
