@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -44,9 +45,34 @@ type chunkList struct {
 	Chunks, Blobs []event.Hash
 	// Ranges locate the frames of the first chunks in windows. Blobs has those of the others.
 	Ranges []windowRange
+	// RangeChunkSize, unless it is 0, replaces ChunkSize for the chunks that have a range. Many ranges take one request.
+	RangeChunkSize int64
 }
 
-func (l *chunkList) countChunks() int { return int((l.Size + l.ChunkSize - 1) / l.ChunkSize) }
+// findChunk returns the index of the chunk that has the byte at offset, and the offset and the full size of that chunk.
+func (l *chunkList) findChunk(offset int64) (index int, start, size int64) {
+	rangeChunkSize := cmp.Or(l.RangeChunkSize, l.ChunkSize)
+	blobOffset := offset - int64(len(l.Ranges))*rangeChunkSize
+	if blobOffset < 0 {
+		return int(offset / rangeChunkSize), offset - offset%rangeChunkSize, rangeChunkSize
+	}
+	return len(l.Ranges) + int(blobOffset/l.ChunkSize), offset - blobOffset%l.ChunkSize, l.ChunkSize
+}
+
+// findChunks returns the chunks [first, end) that overlap size bytes from offset on.
+func (l *chunkList) findChunks(offset, size int64) (first, end int) {
+	if offset+size <= max(offset, 0) {
+		return 0, 0
+	}
+	first, _, _ = l.findChunk(max(offset, 0))
+	last, _, _ := l.findChunk(offset + size - 1)
+	return first, last + 1
+}
+
+func (l *chunkList) countChunks() int {
+	_, end := l.findChunks(0, l.Size)
+	return end
+}
 
 func getDerivedRecordPrefix(id event.Hash, name string) string {
 	return derivedPrefix + id.String() + "/" + name + "/"
@@ -73,10 +99,9 @@ var getChunkCompressor = sync.OnceValue(func() *zstd.Encoder {
 	return encoder
 })
 
-// compressChunk returns the frame of a chunk of the first fileSize bytes of file, and the hash of its content.
-func compressChunk(file *os.File, fileSize, chunkSize int64, index int) (frame []byte, hash event.Hash, err error) {
-	offset := int64(index) * chunkSize
-	chunk := make([]byte, min(chunkSize, fileSize-offset))
+// compressChunk returns the frame of size bytes of file, and the hash of those bytes.
+func compressChunk(file *os.File, offset, size int64) (frame []byte, hash event.Hash, err error) {
+	chunk := make([]byte, size)
 	_, err = file.ReadAt(chunk, offset)
 	return getChunkCompressor().EncodeAll(chunk, nil), sha256.Sum256(chunk), err
 }
@@ -86,7 +111,8 @@ func (r *Recording) publishChunks(ctx context.Context, name string, file *os.Fil
 	savedCount := len(list.Chunks)
 	list.Chunks = append(list.Chunks, make([]event.Hash, list.countChunks()-savedCount)...)
 	list.Blobs, err = r.saveChunks(ctx, len(list.Chunks)-savedCount, func(index int) (frame []byte, err error) {
-		frame, list.Chunks[savedCount+index], err = compressChunk(file, list.Size, list.ChunkSize, savedCount+index)
+		offset := int64(savedCount)*list.RangeChunkSize + int64(index)*list.ChunkSize
+		frame, list.Chunks[savedCount+index], err = compressChunk(file, offset, min(list.ChunkSize, list.Size-offset))
 		return frame, err
 	})
 	if err != nil {
@@ -103,7 +129,8 @@ func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.Sec
 	if err := r.fetchAnnouncedValue(ctx, getDerivedRecordPrefix(r.ID, name), &file.chunkList); err != nil {
 		return nil, err
 	}
-	if file.Size < 0 || file.ChunkSize <= 0 || file.ChunkSize > derivedChunkSize || file.countChunks() != len(file.Chunks) || len(file.Ranges)+len(file.Blobs) != len(file.Chunks) ||
+	if file.RangeChunkSize < 0 || file.RangeChunkSize > derivedChunkSize ||
+		file.Size < 0 || file.ChunkSize <= 0 || file.ChunkSize > derivedChunkSize || file.countChunks() != len(file.Chunks) || len(file.Ranges)+len(file.Blobs) != len(file.Chunks) ||
 		slices.ContainsFunc(file.Ranges, func(frame windowRange) bool {
 			return frame.Window == "" || frame.Offset < 0 || frame.Size < 0 || frame.Size > 2*derivedChunkSize
 		}) {
@@ -131,10 +158,11 @@ func (f *publishedFile) ReadAt(buffer []byte, offset int64) (size int, err error
 		f.requestChunks(first, end)
 	}
 	for size < len(buffer) {
-		index, chunkOffset := int((offset+int64(size))/f.ChunkSize), (offset+int64(size))%f.ChunkSize
-		part := buffer[size:min(len(buffer), size+int(f.ChunkSize-chunkOffset))]
+		index, chunkStart, chunkSize := f.findChunk(offset + int64(size))
+		chunkOffset := offset + int64(size) - chunkStart
+		part := buffer[size:min(len(buffer), size+int(chunkSize-chunkOffset))]
 		if !f.states[index].isRead.Swap(true) && !f.isAdvised.Load() && index > 1 && f.states[index-1].isRead.Load() && f.states[index-2].isRead.Load() {
-			f.requestChunks(index+1, index+1+int(fileAheadSize/f.ChunkSize))
+			f.requestChunks(f.findChunks(chunkStart+chunkSize, fileAheadSize))
 		}
 		if err := f.readChunk(index, part, chunkOffset); err != nil {
 			return size, err
@@ -148,10 +176,6 @@ func (f *publishedFile) ReadAt(buffer []byte, offset int64) (size int, err error
 func (f *publishedFile) Prefetch(offset, size int64) {
 	f.isAdvised.Store(true)
 	f.requestChunks(f.findChunks(offset, size))
-}
-
-func (f *publishedFile) findChunks(offset, size int64) (first, end int) {
-	return int(max(offset, 0) / f.ChunkSize), int((offset + size + f.ChunkSize - 1) / f.ChunkSize)
 }
 
 func (f *publishedFile) requestChunks(first, end int) {

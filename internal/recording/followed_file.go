@@ -67,7 +67,8 @@ type spilledState struct {
 const maxStateFailureCount = 3
 
 // followedChunkSize is small because the parts of the file that a reader needs alternate with others.
-const followedChunkSize = 64 << 10
+// Each chunk after the stable bytes is a blob, which takes a request of its own.
+const followedChunkSize, tailChunkSize = 64 << 10, 256 << 10
 
 // rebuildPauseFactor bounds the time that a follower spends on starting again unasked, to one part in this many.
 const rebuildPauseFactor = 5
@@ -263,7 +264,8 @@ func (f *followedFile) wrapError(err error) error {
 func (f *followedFile) saveChunks(ctx context.Context, chunkCount int) error {
 	frames, hashes := make([][]byte, chunkCount), make([]event.Hash, chunkCount)
 	err := parallel.RunWithLimit(ctx, chunkCount, uploadConcurrency, func(_ context.Context, index int) (err error) {
-		frames[index], hashes[index], err = compressChunk(f.file, f.stableSize, followedChunkSize, len(f.saved.Chunks)+index)
+		offset := int64(len(f.saved.Chunks)+index) * followedChunkSize
+		frames[index], hashes[index], err = compressChunk(f.file, offset, followedChunkSize)
 		return err
 	})
 	if err != nil {
@@ -301,7 +303,8 @@ func (f *followedFile) publishContent(ctx context.Context, opened *Recording, si
 	if err := f.saveStableChunks(ctx); err != nil { // as blobs they would be saved again in the next window
 		return err
 	}
-	list := chunkList{Size: size, ChunkSize: followedChunkSize, Chunks: slices.Clone(f.saved.Chunks), Ranges: f.saved.Ranges}
+	list := chunkList{Size: size, ChunkSize: tailChunkSize, RangeChunkSize: followedChunkSize,
+		Chunks: slices.Clone(f.saved.Chunks), Ranges: f.saved.Ranges}
 	return opened.publishChunks(ctx, f.Name, f.file, list)
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"reflect"
+	"unsafe"
 )
 
 // maxDepth bounds the stack that malformed content can take.
@@ -12,7 +13,7 @@ const maxDepth = 100_000
 type decoder struct {
 	*Codec
 	content     []byte
-	pointers    []reflect.Value
+	pointers    []typedPointer
 	depth       int
 	isMalformed bool
 }
@@ -22,10 +23,11 @@ type decoder struct {
 func (c *Codec) Decode(content []byte, root any) error {
 	d := decoder{Codec: c, content: content}
 	for _, pointer := range c.Constants {
-		d.pointers = append(d.pointers, reflect.ValueOf(pointer))
+		d.pointers = append(d.pointers, newTypedPointer(pointer))
 	}
-	d.pointers = append(d.pointers, reflect.ValueOf(root))
-	d.decodeValue(reflect.ValueOf(root).Elem())
+	pointer := newTypedPointer(root)
+	d.pointers = append(d.pointers, pointer)
+	d.decodeValue(pointer.address, pointer.target)
 	if d.isMalformed || len(d.content) > 0 {
 		return ErrMalformed
 	}
@@ -54,100 +56,110 @@ func (d *decoder) readBytes(size int) (content []byte) {
 
 func (d *decoder) readText() []byte { return d.readBytes(d.readNumber(len(d.content))) }
 
-func (d *decoder) decodeValue(value reflect.Value) {
+func (d *decoder) decodeValue(address unsafe.Pointer, described *layout) {
 	d.depth++
-	switch described, kind := getLayout(value.Type()), value.Kind(); {
+	switch kind := described.kind; {
 	case d.isMalformed || d.depth > maxDepth:
 		d.isMalformed = true
 	case described.isFlat:
-		copy(viewBytes(value, 1), d.readBytes(int(value.Type().Size())))
+		copy(described.viewBytes(address, 1), d.readBytes(int(described.size)))
 	case described.isMarshaler:
-		marshaler, _ := value.Addr().Interface().(binaryMarshaler)
+		marshaler, _ := described.getValue(address).Addr().Interface().(binaryMarshaler)
 		d.isMalformed = marshaler.UnmarshalBinary(d.readText()) != nil || d.isMalformed
 	case kind == reflect.Struct:
-		d.decodeFields(value, described.fields)
+		d.decodeFields(address, described.fields)
 	case kind == reflect.String:
-		value.SetString(string(d.readText()))
+		*(*string)(address) = string(d.readText())
 	case kind == reflect.Array:
-		d.decodeElements(value)
+		d.decodeElements(address, described.described.Len(), described.getElement())
 	case kind == reflect.Slice || kind == reflect.Map:
-		d.decodeCollection(value)
+		d.decodeCollection(described.getValue(address), described)
 	case kind == reflect.Pointer:
-		d.decodePointer(value)
+		d.decodePointer((*unsafe.Pointer)(address), described.getElement())
 	case kind == reflect.Interface:
-		d.decodeInterface(value)
+		d.decodeInterface(described.getValue(address))
 	default:
 		d.readNumber(markNil)
-		value.SetZero()
+		described.getValue(address).SetZero()
 	}
 	d.depth--
 }
 
-func (d *decoder) decodeFields(owner reflect.Value, fields []field) {
+func (d *decoder) decodeFields(owner unsafe.Pointer, fields []field) {
 	for index := range fields {
-		value := fields[index].getValue(owner)
-		if fields[index].isShared {
-			d.pointers = append(d.pointers, value.Addr())
+		member := &fields[index]
+		address := unsafe.Add(owner, member.Offset)
+		if member.isShared {
+			d.pointers = append(d.pointers, typedPointer{address, member.layout})
 		}
-		d.decodeValue(value)
-		if !fields[index].isProcess || d.MapProcess == nil || d.isMalformed {
+		if d.decodeValue(address, member.layout); !member.isProcess || d.MapProcess == nil || d.isMalformed {
 			continue
 		}
-		if value = reflect.Indirect(value); value.IsValid() && value.Int() >= 0 {
+		if value := reflect.Indirect(member.layout.getValue(address)); value.IsValid() && value.Int() >= 0 {
 			value.SetInt(int64(d.MapProcess(int(value.Int()))))
 		}
 	}
 }
 
-func (d *decoder) decodeElements(value reflect.Value) {
-	if value.Len() > 0 && getLayout(value.Type().Elem()).isFlat {
-		target := viewBytes(value.Index(0), value.Len())
+func (d *decoder) decodeElements(first unsafe.Pointer, count int, element *layout) {
+	if element.isFlat {
+		target := element.viewBytes(first, count)
 		copy(target, d.readBytes(len(target)))
 		return
 	}
-	for index := 0; index < value.Len() && !d.isMalformed; index++ {
-		d.decodeValue(value.Index(index))
+	for index := 0; index < count && !d.isMalformed; index++ {
+		d.decodeValue(unsafe.Add(first, uintptr(index)*element.size), element)
 	}
 }
 
 // decodeCollection relies on each element taking at least one byte.
-func (d *decoder) decodeCollection(value reflect.Value) {
+func (d *decoder) decodeCollection(value reflect.Value, described *layout) {
 	switch length := d.readNumber(len(d.content)) - 1; {
 	case length < 0:
 		value.SetZero()
-	case value.Kind() == reflect.Slice:
-		value.Set(reflect.MakeSlice(value.Type(), length, length))
-		d.decodeElements(value)
+	case described.kind == reflect.Slice:
+		value.Set(reflect.MakeSlice(described.described, length, length))
+		d.decodeElements(value.UnsafePointer(), length, described.getElement())
 	default:
-		value.Set(reflect.MakeMapWithSize(value.Type(), length))
+		value.Set(reflect.MakeMapWithSize(described.described, length))
+		keyLayout, elementLayout := described.getKey(), described.getElement()
+		key, element := reflect.New(keyLayout.described).Elem(), reflect.New(elementLayout.described).Elem()
 		for ; length > 0 && !d.isMalformed; length-- {
-			key, element := reflect.New(value.Type().Key()).Elem(), reflect.New(value.Type().Elem()).Elem()
-			d.decodeValue(key)
-			d.decodeValue(element)
+			key.SetZero()
+			element.SetZero()
+			d.decodeValue(key.Addr().UnsafePointer(), keyLayout)
+			d.decodeValue(element.Addr().UnsafePointer(), elementLayout)
 			value.SetMapIndex(key, element)
 		}
 	}
 }
 
-func (d *decoder) decodePointer(value reflect.Value) {
+func (d *decoder) decodePointer(pointer *unsafe.Pointer, target *layout) {
 	switch mark := d.readNumber(firstIndex + len(d.pointers) - 1); mark {
 	case markNil:
-		value.SetZero()
+		*pointer = nil
 	case markNew:
-		target := reflect.ValueOf(value.Interface())
-		if target.IsNil() {
-			target = reflect.New(value.Type().Elem())
+		address := *pointer
+		if address == nil {
+			address = reflect.New(target.described).UnsafePointer()
 		}
 		index := len(d.pointers)
-		d.pointers = append(d.pointers, target)
-		d.decodeValue(target.Elem())
-		if d.Intern != nil && !d.isMalformed {
-			d.pointers[index] = reflect.ValueOf(d.Intern(target.Interface()))
+		d.pointers = append(d.pointers, typedPointer{address, target})
+		if d.decodeValue(address, target); d.Intern != nil && !d.isMalformed {
+			d.pointers[index] = newTypedPointer(d.Intern(reflect.NewAt(target.described, address).Interface()))
 		}
-		value.Set(d.pointers[index])
+		d.assignPointer(pointer, target, d.pointers[index])
 	default:
-		d.assignValue(value, d.pointers[mark-firstIndex])
+		d.assignPointer(pointer, target, d.pointers[mark-firstIndex])
 	}
+}
+
+func (d *decoder) assignPointer(pointer *unsafe.Pointer, target *layout, source typedPointer) {
+	if source.target != target {
+		d.isMalformed = true
+		return
+	}
+	*pointer = source.address
 }
 
 func (d *decoder) decodeInterface(value reflect.Value) {
@@ -158,7 +170,7 @@ func (d *decoder) decodeInterface(value reflect.Value) {
 		d.assignValue(value, reflect.ValueOf(errors.New(string(d.readText()))))
 	default:
 		decoded := reflect.New(d.Types[mark-firstIndex]).Elem()
-		d.decodeValue(decoded)
+		d.decodeValue(decoded.Addr().UnsafePointer(), getLayout(decoded.Type()))
 		d.assignValue(value, decoded)
 	}
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unsafe"
 )
 
 type encoder struct {
@@ -17,7 +19,7 @@ type encoder struct {
 	output io.Writer
 	ctx    context.Context
 	// pointerIndexes has the pointers that have been saved.
-	pointerIndexes map[any]int
+	pointerIndexes map[typedPointer]int
 	err            error
 }
 
@@ -32,16 +34,17 @@ func (c *Codec) Encode(root any) ([]byte, error) {
 }
 
 func (e *encoder) encodeRoot(root any) {
-	e.pointerIndexes = map[any]int{}
+	e.pointerIndexes = map[typedPointer]int{}
 	for _, pointer := range append(slices.Clip(e.Constants), root) {
-		e.addPointer(pointer)
+		e.addPointer(newTypedPointer(pointer))
 	}
-	e.encodeValue(reflect.ValueOf(root).Elem())
+	pointer := newTypedPointer(root)
+	e.encodeValue(pointer.address, pointer.target)
 }
 
-func (e *encoder) addPointer(pointer any) {
+func (e *encoder) addPointer(pointer typedPointer) {
 	if _, isKnown := e.pointerIndexes[pointer]; isKnown {
-		e.err = fmt.Errorf("%w: a %T precedes the field to which it points", ErrUnsupported, pointer)
+		e.err = fmt.Errorf("%w: a *%s precedes the field to which it points", ErrUnsupported, pointer.target.described)
 	}
 	e.pointerIndexes[pointer] = len(e.pointerIndexes)
 }
@@ -55,10 +58,13 @@ func (e *encoder) appendBytes(content []byte) {
 		e.err = fmt.Errorf("%w: it exceeds %d bytes", ErrUnsupported, e.MaxSize)
 		return
 	}
-	e.content = append(e.content, content...)
-	if e.output != nil && len(e.content) >= flushSize {
-		e.flushContent()
+	if e.output == nil || len(e.content)+len(content) < flushSize {
+		e.content = append(e.content, content...)
+		return
 	}
+	e.flushContent()
+	_, err := e.output.Write(content)
+	e.err = cmp.Or(e.err, err)
 }
 
 func (e *encoder) appendText(content []byte) {
@@ -67,82 +73,82 @@ func (e *encoder) appendText(content []byte) {
 }
 
 // appendLength distinguishes a nil slice or map from an empty one.
-func (e *encoder) appendLength(value reflect.Value) {
-	if value.IsNil() {
+func (e *encoder) appendLength(isNil bool, length int) {
+	if isNil {
 		e.appendNumber(markNil)
 	} else {
-		e.appendNumber(value.Len() + 1)
+		e.appendNumber(length + 1)
 	}
 }
 
-// encodeValue takes an addressable value.
-func (e *encoder) encodeValue(value reflect.Value) { e.encodeDescribed(value, getLayout(value.Type())) }
-
-func (e *encoder) encodeDescribed(value reflect.Value, described *layout) {
-	switch kind := value.Kind(); {
+func (e *encoder) encodeValue(address unsafe.Pointer, described *layout) {
+	switch kind := described.kind; {
 	case e.err != nil:
 	case described.isFlat:
-		e.appendBytes(viewBytes(value, 1))
+		e.appendBytes(described.viewBytes(address, 1))
 	case described.isMarshaler:
-		marshaler, _ := value.Addr().Interface().(binaryMarshaler)
+		marshaler, _ := described.getValue(address).Addr().Interface().(binaryMarshaler)
 		var content []byte
 		content, e.err = marshaler.MarshalBinary()
 		e.appendText(content)
 	case kind == reflect.Struct:
-		e.encodeFields(value, described.fields)
+		e.encodeFields(address, described.fields)
 	case kind == reflect.String:
-		e.appendText([]byte(value.String()))
+		text := *(*string)(address)
+		e.appendText(unsafe.Slice(unsafe.StringData(text), len(text)))
 	case kind == reflect.Array:
-		e.encodeElements(value)
+		e.encodeElements(address, described.described.Len(), described.getElement())
 	case kind == reflect.Slice:
-		e.appendLength(value)
-		e.encodeElements(value)
-	case kind == reflect.Map:
-		e.encodeMap(value)
-	case value.IsNil():
+		first, length := viewSlice(address)
+		e.appendLength(first == nil, length)
+		e.encodeElements(first, length, described.getElement())
+	case *(*unsafe.Pointer)(address) == nil: // every other kind starts with a pointer
 		e.appendNumber(markNil)
+	case kind == reflect.Map:
+		e.encodeMap(described.getValue(address), described.getKey(), described.getElement())
 	case kind == reflect.Pointer:
-		e.encodePointer(value)
+		e.encodePointer(typedPointer{*(*unsafe.Pointer)(address), described.getElement()})
 	case kind == reflect.Interface:
-		e.encodeInterface(value)
+		e.encodeInterface(described.getValue(address))
 	default:
-		e.err = fmt.Errorf("%w: it has a %s", ErrUnsupported, value.Type())
+		e.err = fmt.Errorf("%w: it has a %s", ErrUnsupported, described.described)
 	}
 }
 
-func (e *encoder) encodeFields(owner reflect.Value, fields []field) {
+func (e *encoder) encodeFields(owner unsafe.Pointer, fields []field) {
 	for index := range fields {
-		value := fields[index].getValue(owner)
-		if fields[index].isShared {
-			e.addPointer(value.Addr().Interface())
+		member := &fields[index]
+		address := unsafe.Add(owner, member.Offset)
+		if member.isShared {
+			e.addPointer(typedPointer{address, member.layout})
 		}
-		e.encodeDescribed(value, fields[index].layout)
+		e.encodeValue(address, member.layout)
 	}
 }
 
-func (e *encoder) encodeElements(value reflect.Value) {
-	if value.Len() > 0 && getLayout(value.Type().Elem()).isFlat {
-		e.appendBytes(viewBytes(value.Index(0), value.Len()))
+func (e *encoder) encodeElements(first unsafe.Pointer, count int, element *layout) {
+	if element.isFlat {
+		e.appendBytes(element.viewBytes(first, count))
 		return
 	}
-	for index := 0; index < value.Len() && e.err == nil; index++ {
-		e.encodeValue(value.Index(index))
+	for index := 0; index < count && e.err == nil; index++ {
+		e.encodeValue(unsafe.Add(first, uintptr(index)*element.size), element)
 	}
 }
 
 // encodeMap sorts keys that are strings, so that similar snapshots compress well together.
-func (e *encoder) encodeMap(value reflect.Value) {
-	e.appendLength(value)
-	if value.Len() == 0 {
+func (e *encoder) encodeMap(value reflect.Value, keyLayout, elementLayout *layout) {
+	if e.appendLength(false, value.Len()); value.Len() == 0 {
 		return
 	}
-	key, element := reflect.New(value.Type().Key()).Elem(), reflect.New(value.Type().Elem()).Elem()
-	if key.Kind() != reflect.String {
+	key, element := reflect.New(keyLayout.described).Elem(), reflect.New(elementLayout.described).Elem()
+	keyAddress, elementAddress := key.Addr().UnsafePointer(), element.Addr().UnsafePointer()
+	if keyLayout.kind != reflect.String {
 		for entries := value.MapRange(); entries.Next() && e.err == nil; {
 			key.SetIterKey(entries)
 			element.SetIterValue(entries)
-			e.encodeValue(key)
-			e.encodeValue(element)
+			e.encodeValue(keyAddress, keyLayout)
+			e.encodeValue(elementAddress, elementLayout)
 		}
 		return
 	}
@@ -151,19 +157,19 @@ func (e *encoder) encodeMap(value reflect.Value) {
 	for _, listed := range keys {
 		key.Set(listed)
 		element.Set(value.MapIndex(listed))
-		e.encodeValue(key)
-		e.encodeValue(element)
+		e.encodeValue(keyAddress, keyLayout)
+		e.encodeValue(elementAddress, elementLayout)
 	}
 }
 
-func (e *encoder) encodePointer(value reflect.Value) {
-	if index, isKnown := e.pointerIndexes[value.Interface()]; isKnown {
+func (e *encoder) encodePointer(pointer typedPointer) {
+	if index, isKnown := e.pointerIndexes[pointer]; isKnown {
 		e.appendNumber(firstIndex + index)
 		return
 	}
-	e.addPointer(value.Interface())
+	e.pointerIndexes[pointer] = len(e.pointerIndexes)
 	e.appendNumber(markNew)
-	e.encodeValue(value.Elem())
+	e.encodeValue(pointer.address, pointer.target)
 }
 
 func (e *encoder) encodeInterface(value reflect.Value) {
@@ -173,7 +179,7 @@ func (e *encoder) encodeInterface(value reflect.Value) {
 		copied := reflect.New(dynamicType).Elem()
 		copied.Set(value.Elem())
 		e.appendNumber(firstIndex + index)
-		e.encodeValue(copied)
+		e.encodeValue(copied.Addr().UnsafePointer(), getLayout(dynamicType))
 	case value.Type() == reflect.TypeFor[error]():
 		e.appendNumber(markNew)
 		e.appendText(fmt.Append(nil, value.Interface()))

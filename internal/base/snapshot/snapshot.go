@@ -45,6 +45,11 @@ type Codec struct {
 
 // layout is what the codec needs to know of a type.
 type layout struct {
+	described reflect.Type
+	kind      reflect.Kind
+	size      uintptr
+	// getElement and getKey return the layouts of described.Elem and described.Key. They are lazy, since types can be recursive.
+	getElement, getKey func() *layout
 	// isFlat means that the bytes in memory are the value.
 	isFlat bool
 	// isMarshaler means that the type has its own binary form, as netip.Addr does.
@@ -75,33 +80,56 @@ func getLayout(described reflect.Type) *layout {
 }
 
 func newLayout(described reflect.Type) *layout {
-	switch kind := described.Kind(); {
-	case kind == reflect.Array:
-		return &layout{isFlat: getLayout(described.Elem()).isFlat}
-	case kind != reflect.Struct:
-		return &layout{isFlat: kind <= reflect.Complex128}
-	case reflect.PointerTo(described).Implements(reflect.TypeFor[binaryMarshaler]()):
-		return &layout{isMarshaler: true}
+	result := &layout{
+		described: described, kind: described.Kind(), size: described.Size(),
+		getElement: sync.OnceValue(func() *layout { return getLayout(described.Elem()) }),
+		getKey:     sync.OnceValue(func() *layout { return getLayout(described.Key()) }),
 	}
-	result := &layout{isFlat: true}
-	for member := range described.Fields() {
-		tag := member.Tag.Get("snapshot")
-		result.isFlat = result.isFlat && tag == "" && getLayout(member.Type).isFlat
-		if tag != "-" {
-			result.fields = append(result.fields, field{member, getLayout(member.Type), tag == "shared", tag == "process"})
+	switch {
+	case result.kind == reflect.Array:
+		result.isFlat = result.getElement().isFlat
+	case result.kind != reflect.Struct:
+		result.isFlat = result.kind <= reflect.Complex128
+	case reflect.PointerTo(described).Implements(reflect.TypeFor[binaryMarshaler]()):
+		result.isMarshaler = true
+	default:
+		result.isFlat = true
+		for member := range described.Fields() {
+			tag, memberLayout := member.Tag.Get("snapshot"), getLayout(member.Type)
+			result.isFlat = result.isFlat && tag == "" && memberLayout.isFlat
+			if tag != "-" {
+				result.fields = append(result.fields, field{member, memberLayout, tag == "shared", tag == "process"})
+			}
 		}
 	}
 	return result
 }
 
-// getValue returns the field of an addressable struct, without the restrictions on unexported fields.
-func (f *field) getValue(owner reflect.Value) reflect.Value {
-	return reflect.NewAt(f.Type, unsafe.Add(owner.Addr().UnsafePointer(), f.Offset)).Elem()
+// getValue returns the value at address, without the restrictions on unexported fields.
+func (l *layout) getValue(address unsafe.Pointer) reflect.Value {
+	return reflect.NewAt(l.described, address).Elem()
 }
 
-// viewBytes returns the memory of count flat values that start with the addressable value first.
-func viewBytes(first reflect.Value, count int) []byte {
-	return unsafe.Slice((*byte)(first.Addr().UnsafePointer()), count*int(first.Type().Size()))
+// viewBytes returns the memory of count flat values from address on.
+func (l *layout) viewBytes(address unsafe.Pointer, count int) []byte {
+	return unsafe.Slice((*byte)(address), count*int(l.size))
+}
+
+// viewSlice returns the first element and the length of the slice at address, whatever its type.
+func viewSlice(address unsafe.Pointer) (first unsafe.Pointer, length int) {
+	elements := *(*[]struct{})(address)
+	return unsafe.Pointer(unsafe.SliceData(elements)), len(elements)
+}
+
+// typedPointer has the layout of its target, since a struct and its first field have the same address.
+type typedPointer struct {
+	address unsafe.Pointer
+	target  *layout
+}
+
+func newTypedPointer(pointer any) typedPointer {
+	value := reflect.ValueOf(pointer)
+	return typedPointer{value.UnsafePointer(), getLayout(value.Type().Elem())}
 }
 
 // HashSchema returns a hash of the saved fields of every type that roots or c.Types can reach.
