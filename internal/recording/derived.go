@@ -130,7 +130,8 @@ func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.Sec
 		return nil, err
 	}
 	if file.RangeChunkSize < 0 || file.RangeChunkSize > derivedChunkSize ||
-		file.Size < 0 || file.ChunkSize <= 0 || file.ChunkSize > derivedChunkSize || file.countChunks() != len(file.Chunks) || len(file.Ranges)+len(file.Blobs) != len(file.Chunks) ||
+		file.Size < 0 || file.ChunkSize <= 0 || file.ChunkSize > derivedChunkSize ||
+		file.countChunks() != len(file.Chunks) || len(file.Ranges)+len(file.Blobs) != len(file.Chunks) ||
 		slices.ContainsFunc(file.Ranges, func(frame windowRange) bool {
 			return frame.Window == "" || frame.Offset < 0 || frame.Size < 0 || frame.Size > 2*derivedChunkSize
 		}) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,7 @@ type Follower struct {
 	stateTime     time.Time
 	statePackSize int64
 	files         []*followedFile
+	upload        *stateUpload
 	sweep         windowSweep
 
 	// probeDisk returns once the disk of the follower's files has completed or failed a write.
@@ -128,10 +130,11 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 	var polling sync.WaitGroup
 	defer polling.Wait()
 	defer cancel()
+	defer f.cancelStateUpload()
 	listings := make(chan followerListing, 1)
 	polling.Go(func() { f.pollRun(ctx, listings) })
 	var input, examinedInput, extendedInput Hash
-	var extensionTime time.Time
+	var extensionTime, endTime time.Time
 	for growthTime, isFirst := time.Now(), true; ; isFirst = false {
 		var listing followerListing
 		select {
@@ -146,6 +149,7 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 		}
 		if f.isSuperseded(listing) {
 			f.logger.Info("the follower ends, since another has taken over or its windows were removed", "run", f.runName)
+			f.cancelStateUpload()
 			return f.removeOwnWindows(ctx)
 		}
 		// After a request the listing is outdated, so the follower does not end with it.
@@ -158,15 +162,18 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 		case err != nil:
 		case isUnchanged && input != examinedInput:
 			examinedInput, err = input, f.sealIfEnded(ctx, run)
+		case f.upload != nil && (listing.time.Sub(growthTime) > FollowerIdleTimeout || len(run.Streams) == 0):
+			f.cancelStateUpload()
+			endTime = time.Now()
+		case listing.time.Before(endTime): // it may lack windows of the canceled upload
 		case listing.time.Sub(growthTime) > FollowerIdleTimeout || len(run.Streams) == 0:
 			return f.removeUnusedWindows(ctx, run, ListWindows(run))
 		case input != extendedInput && time.Since(extensionTime) >= windowInterval:
 			extendedInput, extensionTime = input, time.Now()
 			if err = f.extendWindows(ctx, run, listing.time); err == nil {
-				f.logger.Info("run indexed", "run", f.runName, "lag", time.Since(listing.time), "pack_size", f.pack.GetSize())
-			}
-			if err == nil && time.Now().After(f.stateTime) && f.packWindows.size >= f.statePackSize {
-				err = f.saveStateWhileIdle(ctx, run)
+				f.logger.Info("run indexed", "run", f.runName, "lag", time.Since(listing.time), "pack_size", f.pack.GetSize(),
+					"live_heap_size", readLiveHeapSize())
+				err = f.maintainState(ctx, run)
 			}
 		}
 		if _, isFatal := errors.AsType[followerError](err); isFatal {
@@ -175,6 +182,12 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 			f.logger.Warn("following a run failed and will be retried", "run", f.runName, "error", err)
 		}
 	}
+}
+
+func readLiveHeapSize() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 // pollRun keeps the latest verified listing in listings, and shows the readers that wait that the follower is alive.

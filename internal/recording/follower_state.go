@@ -64,8 +64,16 @@ func (s *followerState) listWindows() map[string]bool {
 	return isListed
 }
 
-// saveStateWhileIdle is saveState and removeSupersededWindows, which take seconds. A request interrupts them.
-func (f *Follower) saveStateWhileIdle(ctx context.Context, run *quorum.Run) error {
+// stateUpload is a state that is being saved while the follower goes on.
+type stateUpload struct {
+	cancel context.CancelFunc
+	// err is set once isDone is closed.
+	isDone chan struct{}
+	err    error
+}
+
+// runWhileIdle calls work unless a request is pending. A new request interrupts it, which is no error.
+func (f *Follower) runWhileIdle(ctx context.Context, work func(context.Context) error) error {
 	idleContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	f.mutex.Lock()
@@ -74,25 +82,78 @@ func (f *Follower) saveStateWhileIdle(ctx context.Context, run *quorum.Run) erro
 	if len(f.listPending()) > 0 {
 		return nil
 	}
-	err := f.saveState(idleContext, run)
-	if err == nil {
-		err = f.removeSupersededWindows(idleContext, run)
-	}
-	if idleContext.Err() == nil {
+	if err := work(idleContext); idleContext.Err() == nil {
 		return err
 	}
 	return ctx.Err()
 }
 
-// saveState follows a successful extendWindows. It then removes the states that run has.
-func (f *Follower) saveState(ctx context.Context, run *quorum.Run) error {
+// maintainState follows a successful extendWindows. It completes the last upload of a state, or starts the next if that
+// is due.
+func (f *Follower) maintainState(ctx context.Context, run *quorum.Run) error {
+	if f.upload != nil {
+		select {
+		case <-f.upload.isDone:
+			if err := f.finishStateUpload(ctx, run); err != nil {
+				return err
+			}
+		default:
+			return nil
+		}
+	}
+	if time.Now().Before(f.stateTime) || f.packWindows.size < f.statePackSize {
+		return nil
+	}
+	return f.startStateUpload(ctx, run)
+}
+
+// startStateUpload sets f.upload, unless it fails or a request interrupts the encoding.
+func (f *Follower) startStateUpload(ctx context.Context, run *quorum.Run) error {
+	return f.runWhileIdle(ctx, func(idleContext context.Context) error {
+		content, err := f.encodeState(idleContext)
+		if err != nil {
+			return err
+		}
+		uploadContext, cancel := context.WithCancel(ctx)
+		upload, packSize := &stateUpload{cancel: cancel, isDone: make(chan struct{})}, f.packWindows.size
+		f.upload, f.statePackSize = upload, packSize+int64(len(content))
+		go func() {
+			defer close(upload.isDone)
+			defer cancel()
+			upload.err = f.uploadState(uploadContext, run, content, packSize)
+		}()
+		return nil
+	})
+}
+
+// finishStateUpload waits for f.upload, and then removes the windows to which no state refers any longer.
+func (f *Follower) finishStateUpload(ctx context.Context, run *quorum.Run) error {
+	upload := f.upload
+	<-upload.isDone
+	if f.upload = nil; upload.err != nil {
+		f.statePackSize = 0
+		return upload.err
+	}
+	return f.runWhileIdle(ctx, func(ctx context.Context) error { return f.removeSupersededWindows(ctx, run) })
+}
+
+// cancelStateUpload returns once no further window of a state can be saved.
+func (f *Follower) cancelStateUpload() {
+	if f.upload != nil {
+		f.upload.cancel()
+		<-f.upload.isDone
+		f.upload = nil
+	}
+}
+
+func (f *Follower) encodeState(ctx context.Context) ([]byte, error) {
 	startTime := time.Now()
 	defer func() { f.stateTime = time.Now().Add(max(minStateInterval, statePauseFactor*time.Since(startTime))) }()
 	state := followerState{f.streamTag, f.pack, f.packWindows, map[string]*fileState{}}
 	for _, file := range f.files {
 		added, err := file.saveState(ctx)
 		if ctx.Err() != nil {
-			return ctx.Err()
+			return nil, ctx.Err()
 		} else if err != nil {
 			f.logger.Warn("the state of a derived file was not saved", "run", f.runName, "error", file.wrapError(err))
 		}
@@ -101,10 +162,15 @@ func (f *Follower) saveState(ctx context.Context, run *quorum.Run) error {
 		}
 	}
 	content, err := new(snapshot.Codec).EncodeWithSchema(ctx, &state, 0)
-	if err != nil {
-		return err
+	if err == nil {
+		f.logger.Info("state encoded", "run", f.runName, "size", len(content), "duration", time.Since(startTime))
 	}
-	list := stateList{Hash: sha256.Sum256(content)}
+	return content, err
+}
+
+// uploadState saves a result of encodeState, and then removes the states that run has. It may run beside other calls.
+func (f *Follower) uploadState(ctx context.Context, run *quorum.Run, content []byte, packSize int64) error {
+	startTime, list := time.Now(), stateList{Hash: sha256.Sum256(content)}
 	for chunk := range slices.Chunk(content, maxWindowSize) {
 		name, err := f.saveWindow(ctx, stateChunkTag, quorum.NewBytesContent(chunk))
 		if err != nil {
@@ -116,10 +182,10 @@ func (f *Follower) saveState(ctx context.Context, run *quorum.Run) error {
 	if err != nil {
 		return err
 	}
-	if _, err := f.saveWindow(ctx, fmt.Sprintf("%s%020d-", stateListTag, f.packWindows.size), quorum.NewBytesContent(encoded)); err != nil {
+	listTag := fmt.Sprintf("%s%020d-", stateListTag, packSize)
+	if _, err := f.saveWindow(ctx, listTag, quorum.NewBytesContent(encoded)); err != nil {
 		return err
 	}
-	f.statePackSize = f.packWindows.size + int64(len(content))
 	f.logger.Info("state saved", "run", f.runName, "size", len(content), "duration", time.Since(startTime))
 	return f.catalog.client.RemoveObjects(ctx, slices.DeleteFunc(ListWindows(run), func(window quorum.Object) bool {
 		return !isStateWindow(window)

@@ -171,3 +171,18 @@ func TestRequestInterruptsTheSavingOfAState(t *testing.T) {
 	requireNoError(t, follower.saveStateWhileIdle(run.ctx, run.listRun()))
 	requireEqual(t, "pending requests", len(follower.listPending()), 1)
 }
+
+func (f *Follower) saveState(ctx context.Context, run *quorum.Run) error {
+	content, err := f.encodeState(ctx)
+	if err != nil {
+		return err
+	}
+	return f.uploadState(ctx, run, content, f.packWindows.size)
+}
+
+func (f *Follower) saveStateWhileIdle(ctx context.Context, run *quorum.Run) error {
+	if err := f.startStateUpload(ctx, run); err != nil || f.upload == nil {
+		return err
+	}
+	return f.finishStateUpload(ctx, run)
+}

@@ -68,7 +68,7 @@ func (f *Follower) selectDueWindows(run *quorum.Run) (due []quorum.Object) {
 	return due
 }
 
-// removeSupersededWindows follows a successful saveState. It first removes the publications that need those windows.
+// removeSupersededWindows follows a successful uploadState. It first removes the publications that need those windows.
 func (f *Follower) removeSupersededWindows(ctx context.Context, run *quorum.Run) error {
 	due := f.selectDueWindows(run)
 	if len(due) == 0 || slices.ContainsFunc(f.files, func(file *followedFile) bool { return file.builder == nil }) {

@@ -4,20 +4,16 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/model/event"
 )
 
 func getProcessorTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // the arguments are valid
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	user, system := getCPUTimes()
+	return user + system
 }
 
 func simulateHardTraffic(change func(*workload)) event.Log {
@@ -38,7 +34,9 @@ var hardTraffic = []struct {
 	{"one key", func() event.Log {
 		return simulateHardTraffic(func(changed *workload) { changed.commands = []string{"SET key VALUE", "GET key"} })
 	}},
-	{"undecoded peer", func() event.Log { return simulateHardTraffic(func(changed *workload) { changed.isOpaque = true }) }},
+	{"undecoded peer", func() event.Log {
+		return simulateHardTraffic(func(changed *workload) { changed.isOpaque = true })
+	}},
 	{"inexact clocks", func() event.Log {
 		return simulateHardTraffic(func(changed *workload) {
 			changed.skew, changed.clockError = 50*time.Millisecond/20, 50*time.Millisecond
@@ -98,5 +96,4 @@ func measureFollower(b *testing.B, log event.Log) {
 	b.ReportMetric(float64(liveSize)/1e6, "live-MB")
 	b.ReportMetric(float64(len(state))/1e6, "state-MB")
 	b.ReportMetric(stateTime.Seconds(), "state-cpu-s")
-	runtime.KeepAlive(log)
 }

@@ -48,7 +48,8 @@ type layout struct {
 	described reflect.Type
 	kind      reflect.Kind
 	size      uintptr
-	// getElement and getKey return the layouts of described.Elem and described.Key. They are lazy, since types can be recursive.
+	// getElement and getKey return the layouts of described.Elem and described.Key. They are lazy, since types can be
+	// recursive.
 	getElement, getKey func() *layout
 	// isFlat means that the bytes in memory are the value.
 	isFlat bool
