@@ -13,6 +13,7 @@ import (
 	"reprise/internal/fleet/pki"
 	"reprise/internal/recording"
 	"reprise/internal/storage/disk"
+	"reprise/internal/storage/lease"
 	"reprise/internal/storage/membership"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
@@ -63,6 +64,17 @@ group has joined the others, which it does by itself.`,
 	return command
 }
 
+// lockUnlessFull returns a nil Disk if there is no space for the directory. Its content then stays in memory.
+func lockUnlessFull(path string) (_ disk.Disk, unlock func(), _ error) {
+	directory, err := disk.Lock(path)
+	if disk.IsFull(err) {
+		return nil, func() {}, nil
+	} else if err != nil {
+		return nil, func() {}, err
+	}
+	return directory, directory.Unlock, nil
+}
+
 func runStore(command *cobra.Command, name string) error {
 	configuration, err := loadConfig()
 	if err != nil {
@@ -104,13 +116,15 @@ func runStore(command *cobra.Command, name string) error {
 	nodeOptions := node.Options{Role: "store", Name: name, MetricsAddress: member.MetricsAddress}
 	return runNode(command, configuration, nodeOptions, func(ctx context.Context, running *node.Node) error {
 		options.Logger, options.Registerer = running.Logger, running.Registerer
-		var indexDisk disk.Disk
-		if directory, err := disk.Lock(filepath.Join(options.Directory, "runs")); err == nil {
-			defer directory.Unlock()
-			indexDisk = directory
-		} else if !disk.IsFull(err) { // the index then stays in memory
+		indexDisk, unlockIndex, indexErr := lockUnlessFull(filepath.Join(options.Directory, "runs"))
+		defer unlockIndex()
+		leaseDisk, unlockLeases, leaseErr := lockUnlessFull(filepath.Join(options.Directory, "leases"))
+		defer unlockLeases()
+		if err := cmp.Or(indexErr, leaseErr); err != nil {
 			return err
 		}
+		leases := lease.OpenTable(leaseDisk)
+		options.ServeLeases = leases.ServeRequest
 		var opened *store.Store
 		budget := tempspace.NewBudget(getStoreCacheDirectory(configuration, name), func(usedBytes uint64) uint64 {
 			return opened.GetAvailableBytes(usedBytes)
@@ -137,6 +151,7 @@ func runStore(command *cobra.Command, name string) error {
 			membership.UpdateCachedList(ctx, opened, client, listPathPrefix, running.Logger)
 		})
 		maintenance.Go(func() { budget.Run(ctx) })
+		maintenance.Go(func() { leases.Run(ctx, client.FetchLeases) })
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
 		if configuration.Local != nil && name == group.Stores[0].Name { // a local cluster has no worker
 			maintenance.Go(func() { serveTrailing(ctx, configuration, running, name, client) })

@@ -81,6 +81,7 @@ type Catalog struct {
 	imports      importDirectory
 	blobFetches  singleflight.Group
 	manifestMemo manifestMemo
+	leases       leaseCache
 	// repackedSize of repackTotalSize bytes of segments have been read to build packs.
 	repackedSize, repackTotalSize atomic.Uint64
 

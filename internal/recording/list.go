@@ -210,7 +210,7 @@ func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFail
 	if len(status.Holds) > 0 && !c.areHoldsConfirmed(ctx, run) {
 		status.Holds = nil
 	}
-	if !status.IsSealed {
+	if c.updateLostHosts(ctx, &status); !status.IsSealed {
 		if _, err := c.summarizeUnsealed(ctx, run, &status, hasSaveFailed); err != nil {
 			return RunStatus{}, err
 		}
@@ -335,6 +335,7 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 			return nil, err
 		}
 	}
+	sealer.markUnknownScripts(ctx, manifest)
 	status.Summary = manifest.summarizeFully()
 	return manifest, nil
 }

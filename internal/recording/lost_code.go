@@ -256,8 +256,11 @@ func (m *Manifest) mayLackLinks(run *quorum.Run) bool {
 	})
 }
 
-// isOutdated reports whether code of runs was lost, or has returned, after manifest was sealed from the same streams.
+// isOutdated reports whether code or a host was lost, or has returned, after manifest was sealed from the same streams.
 func (c *Catalog) isOutdated(ctx context.Context, manifest *Manifest, runs []*quorum.Run) (bool, error) {
+	if c.hasOtherLostHosts(ctx, manifest) {
+		return true, nil
+	}
 	hasAbsentBlob := func(checked *Manifest) (bool, error) {
 		hashes := make([]quorum.Hash, len(checked.Blobs))
 		for index, hash := range checked.Blobs {

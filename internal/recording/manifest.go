@@ -306,11 +306,11 @@ func (m *Manifest) countOpenProcesses() (gapCount int) {
 	return gapCount
 }
 
-// countGaps returns the number of gaps of the kind in all processes.
+// countGaps returns the number of gaps of the kind in all processes but lostHostName.
 func (m *Manifest) countGaps(kind event.GapKind) (gapCount int) {
 	for index := range m.Processes {
 		for _, gap := range m.Processes[index].Gaps {
-			if gap.Kind == kind {
+			if gap.Kind == kind && !isLostHostGap(gap.Gap) {
 				gapCount++
 			}
 		}

@@ -228,6 +228,7 @@ func (s *sealer) saveManifest(ctx context.Context, manifest *Manifest) (*sealedM
 	if err := s.markAbsentBlobs(ctx, manifest); err != nil {
 		return nil, err
 	}
+	s.markUnknownScripts(ctx, manifest)
 	sealed, err := sealManifest(manifest)
 	if err != nil {
 		return nil, err

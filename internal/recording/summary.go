@@ -108,6 +108,8 @@ type Summary struct {
 	HasLostHost bool `json:"lost_host,omitempty"`
 	// LostEnds are the ends of the saved events of the latest such scripts, at most maxFailureCount.
 	LostEnds []time.Time `json:"lost_ends,omitempty"`
+	// LostHostDetail names the hosts that may have been lost with further scripts (lost_hosts.go), or is empty.
+	LostHostDetail string `json:"lost_host_detail,omitempty"`
 	// HasLostData says that the stores have lost a part of a run, so that whole scripts may be missing.
 	HasLostData bool `json:"lost_data,omitempty"`
 	// HasLostEvents says that no store has some events of a process, although one has later events. It is not saved.
@@ -196,7 +198,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, RunningCount: m.countGaps(event.GapStillRunning),
 		Peers: peers, PeerCount: len(peers), Version: summaryVersion,
 	}
-	summary.IsRunning = summary.RunningCount > 0
+	summary.IsRunning, summary.LostHostDetail = summary.RunningCount > 0, m.getLostHostDetail()
 	lastTime := int64(0)
 	for _, stream := range m.Streams {
 		summary.SegmentCount += stream.SegmentCount

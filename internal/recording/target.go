@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/model/event"
 	"reprise/internal/recording/archive"
@@ -104,9 +105,26 @@ func (c *Catalog) lookUpTarget(ctx context.Context, name string) (*target, error
 		return found, nil
 	case isFile:
 		return nil, fmt.Errorf("the file %q is not an export file, and %w", name, storeErr)
+	case errors.Is(storeErr, ErrNotFound) && c.waitForRegistration(ctx, name):
+		return c.findInStores(ctx, name)
 	default:
 		return nil, storeErr
 	}
+}
+
+// waitForRegistration reports whether a run gets its first stream in time. A short script of another host can end
+// before a store has its registration.
+func (c *Catalog) waitForRegistration(ctx context.Context, name string) bool {
+	const pollCount = 5
+	for range pollCount {
+		if c.client == nil || retry.SleepFor(ctx, c.timeouts.settle/pollCount) != nil {
+			return false
+		}
+		if run, err := c.client.GetRun(ctx, name); err != nil || len(run.Streams) > 0 {
+			return err == nil
+		}
+	}
+	return false
 }
 
 func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error) {
@@ -150,7 +168,9 @@ func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error
 
 // getFlushedRun takes a snapshot that includes all that this host's scripts have done so far.
 func (c *Catalog) getFlushedRun(ctx context.Context, name string) (*quorum.Run, error) {
-	c.flushAgent(ctx, globEscaper.Replace(name))
+	if c.flushAgent(ctx, globEscaper.Replace(name)); isJoinable(name, 1) {
+		c.startLeaseListing()
+	}
 	return c.client.GetRun(ctx, name)
 }
 

@@ -86,7 +86,7 @@ func TestIdleConnectionsLeaveAStoreItsDescriptors(t *testing.T) {
 	requireNoError(t, store.Start())
 	stopStore := sync.OnceFunc(func() { _, _ = store.Process.Kill(), store.Wait() })
 	defer stopStore()
-	canRecord := func() bool { return home.RunCommand("record", "--required", "--", "true").ExitStatus == 0 }
+	canRecord := func() bool { return canSaveScript(home) }
 	testcluster.WaitUntil(t, "a script is recorded", canRecord)
 	for range 2 * descriptorLimit {
 		connection, err := net.Dial("tcp", home.LoadConfig().Groups[0].Stores[0].Address)

@@ -117,8 +117,13 @@ func (j *judge) checkScripts(ctx context.Context) error {
 		}
 	}
 	var names []string
+	hasLostHost := false
 	for _, process := range processes {
 		if strings.Contains(process.Name, "/") { // checked with its script
+			continue
+		}
+		if process.Name == lostHostProcess && process.GapCount > 0 && len(j.expectation.LostHosts) > 0 {
+			hasLostHost = true
 			continue
 		}
 		host, _, _ := strings.Cut(process.Name, ".")
@@ -130,7 +135,9 @@ func (j *judge) checkScripts(ctx context.Context) error {
 		}
 	}
 	for name := range hasAccessLog {
-		j.verdict.addViolation(Accounting, "%s ran, and the recording has neither its accesses nor a gap", name)
+		if err := j.checkUnknownScript(name, hasLostHost); err != nil {
+			return err
+		}
 	}
 	for index := len(names) - 1; index >= 0 && j.greetingAccess == 0; index-- {
 		if len(j.memberNames[names[index]]) > 0 {
@@ -151,6 +158,24 @@ func (j *judge) checkScripts(ctx context.Context) error {
 		group.Go(func() error { return j.checkScript(ctx, name) })
 	}
 	return group.Wait()
+}
+
+// lostHostProcess stands for the scripts of a lost host that no store knows.
+const lostHostProcess = "lost_host"
+
+// checkUnknownScript takes a script that the recording lacks. It must be within the tail of a lost host.
+func (j *judge) checkUnknownScript(name string, hasLostHost bool) error {
+	accessLog, err := ReadAccessLog(j.Directory, name)
+	if err != nil {
+		return err
+	}
+	maxTail, isHostLost := j.expectation.LostHosts[accessLog.GetHost()]
+	if !isHostLost || !hasLostHost {
+		j.verdict.addViolation(Accounting, "%s ran, and the recording has neither its accesses nor a gap", name)
+	} else if tail := accessLog.measureTail(0); j.expectation.AdmissionTimeout > 0 && tail > maxTail {
+		j.verdict.addViolation(Tail, "%s is unknown after it ran for %v, expected at most %v", name, tail, maxTail)
+	}
+	return nil
 }
 
 func (j *judge) checkScript(ctx context.Context, name string) error {

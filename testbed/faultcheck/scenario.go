@@ -39,7 +39,7 @@ var expiringRuns = &SmallRuns{IsExpiring: true, hasNeighbors: true}
 var Scenarios = []Scenario{
 	{Name: "store", listFaults: listStoreFaults},
 	{Name: "full-store", NeedsRoot: true, listFaults: listFullStoreFaults},
-	{Name: "outage", Expectation: permitGaps(gapRefused), listFaults: listOutageFaults},
+	{Name: "outage", listFaults: listOutageFaults},
 	{Name: "agent", Expectation: permitGaps(gapRefused), listFaults: listAgentFaults},
 	{Name: "overlapping", Expectation: permitGaps(gapRefused), listFaults: listOverlappingFaults},
 	{Name: "full-disks", Expectation: permitGaps(gapRefused), NeedsRoot: true, listFaults: listFullDiskFaults},

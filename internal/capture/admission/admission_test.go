@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,6 +46,45 @@ func TestRefusalFileHasAbridgedScriptAndRealOwner(t *testing.T) {
 	refusal := refusals[0]
 	if saved := refusal.Script; saved.Run != "run" || int(saved.UID) != os.Getuid() || len(saved.Argv) != 2 || len(script.Argv) != 3 {
 		t.Errorf("the refusal has run %q, user %d and %d arguments, expected run, %d and 2", saved.Run, saved.UID, len(saved.Argv), os.Getuid())
+	}
+}
+
+func TestClientWaitsForAnAgentThatRestarts(t *testing.T) {
+	client := newTestClient(t, time.Minute)
+	client.RingDirectory = t.TempDir()
+	listener, err := net.Listen("unix", client.SocketPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		// The first agent is killed, the second is stopping, and the third admits the script.
+		for _, result := range []error{io.EOF, ErrStopping, nil} {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			if _, err := ReadRequest(connection); err == nil && !errors.Is(result, io.EOF) {
+				_ = WriteResponse(connection, "ring", result) // the client reports a failure
+			}
+			connection.Close()
+		}
+	}()
+	if ringPath, err := client.Admit(&event.Script{Run: "run"}); ringPath != "ring" || len(readRefusals(t, client)) > 0 {
+		t.Errorf("Admit returned %q and the error %v, expected the ring and no refusal", ringPath, err)
+	}
+}
+
+func TestOnlyAnAgentThatRanRecentlyIsRestarting(t *testing.T) {
+	client := Client{RingDirectory: t.TempDir()}
+	err := fmt.Errorf("%w: %w", ErrNoAgent, syscall.ECONNREFUSED)
+	for age, expected := range map[time.Duration]bool{-maxDowntime / 2: true, 2 * maxDowntime: false} {
+		if err := os.Chtimes(client.RingDirectory, time.Time{}, time.Now().Add(-age)); err != nil {
+			t.Fatal(err)
+		}
+		if client.isRestarting(err) != expected || client.isRestarting(AgentError("the spool is full")) {
+			t.Errorf("after %v without an agent, isRestarting is not %v, or holds for a refusal", age, expected)
+		}
 	}
 }
 

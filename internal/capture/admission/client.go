@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/model/event"
 )
@@ -27,6 +29,8 @@ const (
 	// refusalMargin is how much longer than the admission timeout it waits for a refusal to be durable.
 	refusalMargin = 300 * time.Millisecond
 	maxArgvSize   = 16 << 10
+	// A client waits up to maxRestartWait for an agent, if one has run within maxDowntime.
+	maxRestartWait, maxDowntime = 2 * time.Second, 5 * time.Second
 )
 
 // RunVariable is the environment variable that names the default run.
@@ -38,11 +42,16 @@ const VolatileWarning = "; the run may not show this refusal"
 // ErrNoAgent says that nothing listens on the socket.
 var ErrNoAgent = errors.New("the agent is not running")
 
+// ErrStopping is the response of an agent that admits no further script.
+const ErrStopping AgentError = "the agent is stopping"
+
 // Client asks for admission. Its fields are those of the agent's configuration.
 type Client struct {
 	SocketPath       string
 	SpoolDirectory   string
 	AdmissionTimeout time.Duration
+	// RingDirectory is modified every second while an agent runs. If it is empty, the client waits for no restart.
+	RingDirectory string
 }
 
 // Admit registers the calling process as script and returns the path of its ring. It
@@ -54,11 +63,25 @@ func (c Client) Admit(script *event.Script) (ringPath string, err error) {
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
 	defer cancel()
 	abridged := abridgeScript(*script)
-	ringPath, err = sendRequest(ctx, c.SocketPath, Request{Version: Version, Script: &abridged})
-	if err == nil {
-		return ringPath, nil
+	for {
+		if ringPath, err = sendRequest(ctx, c.SocketPath, Request{Version: Version, Script: &abridged}); err == nil {
+			return ringPath, nil
+		}
+		if time.Since(startTime) >= min(c.AdmissionTimeout, maxRestartWait) || !c.isRestarting(err) {
+			return "", c.Refuse(script, min(time.Since(startTime), timeout), err)
+		}
+		time.Sleep(retry.MinDelay)
 	}
-	return "", c.Refuse(script, min(time.Since(startTime), timeout), err)
+}
+
+// isRestarting reports whether err may come from an agent that has just ended.
+func (c Client) isRestarting(err error) bool {
+	endErrors := []error{unix.ENOENT, unix.ECONNREFUSED, unix.ECONNRESET, unix.EPIPE, io.EOF, ErrStopping}
+	if !slices.ContainsFunc(endErrors, func(target error) bool { return errors.Is(err, target) }) {
+		return false
+	}
+	info, err := os.Stat(c.RingDirectory)
+	return err == nil && time.Since(info.ModTime()).Abs() < maxDowntime
 }
 
 // Refuse makes a refusal of script durable, for the agent to add to the run, and returns reason. It gives up, and
@@ -158,10 +181,18 @@ type AgentError string
 // Error returns the agent's message.
 func (e AgentError) Error() string { return string(e) }
 
-// CheckAgent returns an AgentError if the agent answers that it would refuse a script.
+// probeRun does not exist, so flushing it has no effect.
+const probeRun = "reprise-doctor-probe"
+
+// CheckAgent returns an AgentError if the agent answers that it would refuse a script, or could not save it.
 func CheckAgent(ctx context.Context, socketPath string) error {
-	// Flushing a run that does not exist has no effect.
-	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: "reprise-doctor-probe", NeedsHealth: true})
+	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: probeRun, NeedsHealth: true})
+	return err
+}
+
+// CheckCapacity returns an AgentError if the agent answers that it would refuse a script.
+func CheckCapacity(ctx context.Context, socketPath string) error {
+	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: probeRun, NeedsCapacity: true})
 	return err
 }
 

@@ -28,8 +28,10 @@ type Request struct {
 	Script *event.Script `json:"script,omitempty"`
 	// FlushRun is a glob, or the name, of the runs to flush.
 	FlushRun string `json:"flush_run,omitempty"`
-	// NeedsHealth makes a flush fail if the agent would refuse a script. Earlier releases ignore it.
-	NeedsHealth bool `json:"needs_health,omitempty"`
+	// NeedsCapacity makes a flush fail if the agent would refuse a script, and NeedsHealth also if it could not save
+	// one. Earlier releases ignore them.
+	NeedsCapacity bool `json:"needs_capacity,omitempty"`
+	NeedsHealth   bool `json:"needs_health,omitempty"`
 }
 
 // Response reports success unless Error is set.

@@ -6,7 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,10 +34,8 @@ func validateScript(script *event.Script) error {
 	return cmp.Or(err, admission.ValidateScript(script), validateRun(script.Run))
 }
 
-// admitScript calls respond once the script has a ring and its registration is saved.
+// admitScript calls respond once the script has a ring. No store needs to know it yet.
 func (a *Agent) admitScript(ctx context.Context, description *event.Script, client peer, respond func(ringPath string) error) error {
-	ctx, cancel := context.WithTimeout(ctx, a.options.AdmissionTimeout)
-	defer cancel()
 	description.PID, description.InitPID = cmp.Or(description.PID, client.pid), 0
 	if client.pid == 0 || description.PID != client.pid {
 		initPID, err := findInitPID(client, description.PID)
@@ -56,28 +58,22 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		return err
 	}
 	s, err := createScript(a.options.RingDirectory, description, client, a.sites, a.options.ScanTimeout)
-	if err != nil {
+	if errors.Is(err, fs.ErrExist) && a.isResumed(description.ID, client) {
+		return respond(filepath.Join(a.options.RingDirectory, description.ID.String()+ringSuffix))
+	} else if err != nil {
 		return err
 	}
 	var saved <-chan struct{}
-	if !a.runTask(func() { saved, err = a.registerScript(s) }) {
+	var origin string
+	if !a.runTask(func() { saved, origin, err = a.registerScript(s) }) {
 		err = errStopping
 	}
 	if err != nil {
-		a.logIfFailed("cannot remove a ring", s.remove())
+		a.logIfFailed("cannot remove a ring", errors.Join(os.Remove(s.pathPrefix+unsavedSuffix), s.remove()))
 		return err
 	}
-	if err = a.waitForRegistration(ctx, saved); err == nil && s.run.wasReset.Load() {
-		// The registration has shown that the run was removed. The rest of its earlier scripts can go only if s has other streams.
-		if err = errStopping; a.runTask(func() { saved = a.moveScript(s) }) {
-			err = a.waitForRegistration(ctx, saved)
-		}
-	}
-	if err == nil {
-		origin := s.run.admissions.origin.Load()
-		a.submitTask(func() { s.finishAdmission(origin) })
-		err = s.saveOrigin(*origin)
-	}
+	a.waitForLease(ctx, saved)
+	err = s.saveOrigin(origin)
 	isAdmitted := err == nil
 	if isAdmitted {
 		err = respond(s.pathPrefix + ringSuffix)
@@ -93,12 +89,12 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	return nil
 }
 
-// finishAdmission makes origin, the stream that has the registration of s, the origin of the events of its run.
-func (s *script) finishAdmission(origin *string) {
-	s.isPending, s.run.hasUnlistedScripts = false, true
-	if s.processes != nil { // otherwise it has ended, and moveScript has left it in the run of earlier scripts
-		s.run.events.origin.Store(origin)
+// isResumed reports whether the previous agent has admitted the client's script, and ended before its response.
+func (a *Agent) isResumed(id event.ScriptID, client peer) (isFound bool) {
+	isSame := func(s *script) bool {
+		return s.Script.ID == id && s.HostPID == client.pid && s.Script.UID == client.UID && s.origin != ""
 	}
+	return a.runTask(func() { isFound = slices.ContainsFunc(a.scripts, isSame) }) && isFound
 }
 
 // refuseAbandonedScript ends the registration of a client that no longer waits. One that has been killed writes no refusal, and its script would seem lost.
@@ -110,50 +106,6 @@ func (a *Agent) refuseAbandonedScript(description event.Script) {
 			a.saveRefusal(description.Run, refusalStreamPrefix+description.ID.String(), &upload{segments: [][]byte{encoded}})
 		})
 	}
-}
-
-// waitForRegistration waits until ctx ends while the stores answer, since a busy host should still
-// be recorded. While they do not, it gives up after a fraction of the timeout.
-func (a *Agent) waitForRegistration(ctx context.Context, saved <-chan struct{}) error {
-	const checkCount = 10
-	for checks := time.Tick(max(a.options.AdmissionTimeout/checkCount, time.Millisecond)); ; {
-		select {
-		case <-saved:
-			return nil
-		case <-checks:
-			if err := a.clocks.checkQuorum(a.options.Stores.ListStoresForNewData()); err != nil && !isClosed(saved) {
-				return err
-			}
-		case <-ctx.Done():
-			return cmp.Or(a.CheckHealth(), fmt.Errorf("no quorum of stores confirmed the registration within %v", a.options.AdmissionTimeout))
-		}
-	}
-}
-
-// registerScript returns a channel that is closed once the registration is saved.
-func (a *Agent) registerScript(s *script) (saved <-chan struct{}, err error) {
-	if err := a.checkCapacity(); err != nil {
-		return nil, err
-	}
-	s.isPending = true
-	a.addScript(s)
-	a.drainScript(s) // opens a pidfd, which has the exit status however soon the script ends
-	return s.saveRegistration(), nil
-}
-
-// moveScript registers a pending script again, in the streams that its run's new scripts get.
-func (a *Agent) moveScript(s *script) (saved <-chan struct{}) {
-	if s.processes != nil { // otherwise it has ended meanwhile
-		s.run.removeScript(s)
-		s.run = a.getRun(s.Script.Run)
-		s.run.scripts[s] = true
-	}
-	return s.saveRegistration()
-}
-
-func (s *script) saveRegistration() (saved <-chan struct{}) {
-	s.run.admissions.addUpload(&upload{isRegistrationOnly: true, scripts: []*event.Script{&s.Script}})
-	return s.run.admissions.notifyWhenSaved()
 }
 
 func listHostAddresses() (texts []string) {

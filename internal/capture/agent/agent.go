@@ -47,7 +47,7 @@ const (
 	shutdownTimeout = 3 * time.Second
 )
 
-var errStopping = errors.New("the agent is stopping")
+var errStopping error = admission.ErrStopping
 
 // Options configures an Agent. Sizes are in bytes.
 type Options struct {
@@ -93,6 +93,7 @@ type Agent struct {
 	uploader         *uploader
 	stopUploads      context.CancelFunc
 	clocks           clockProber
+	lease            leaseHolder
 	files            fileCache
 	sources          sourceTable
 	sites            *sites.Server
@@ -115,6 +116,7 @@ type Agent struct {
 	// The drain loop owns the remaining fields.
 	scripts        []*script
 	runs           map[string]*run
+	backlog        backlog
 	exits          *exitWatcher
 	contents       *contentCache
 	modules        moduleCache
@@ -188,11 +190,17 @@ func (a *Agent) takeOver() error {
 		a.locks = append(a.locks, lock)
 	}
 	a.addDefaultRefusalDirectories()
+	a.markAlive()
+	a.takeOverLease()
+	a.resendEndedRegistrations()
 	files, err := a.uploader.spool.recoverFiles()
 	if err != nil {
 		return err
 	}
 	for _, file := range files {
+		if !isRefusalStream(file.origin) {
+			a.backlog.deferRun(a.getRun(file.run))
+		}
 		a.resendSpoolFile(file)
 	}
 	if err := a.resumeScripts(); err != nil {
@@ -205,7 +213,12 @@ func (a *Agent) takeOver() error {
 	return err
 }
 
-// CheckHealth returns the reason why a new script would be refused now, as far as it is known.
+// markAlive makes a client that finds no agent in the next seconds wait for one. See admission.Client.RingDirectory.
+func (a *Agent) markAlive() {
+	_ = os.Chtimes(a.options.RingDirectory, time.Time{}, time.Now()) // checkRingDirectory reports a failure
+}
+
+// CheckHealth returns the reason why a new script would be refused or not be saved now, as far as it is known.
 func (a *Agent) CheckHealth() error {
 	names := a.options.Stores.ListStoresForNewData()
 	return cmp.Or(a.clocks.checkQuorum(names), a.clocks.checkViews(names), a.uploader.spool.checkHighWaterMark(), a.checkRingDirectory())
@@ -234,6 +247,8 @@ func (a *Agent) CheckReadiness() error {
 func (a *Agent) Run(ctx context.Context) {
 	defer a.close()
 	a.goroutines.Go(func() { a.clocks.probeStores(ctx, a.options.Stores) })
+	var renewals sync.WaitGroup
+	renewals.Go(func() { a.renewLease(ctx) })
 	a.goroutines.Go(func() { a.resendReleasedFiles(ctx) })
 	a.goroutines.Go(func() { a.acceptConnections(ctx) })
 	go a.watchExclusions(ctx)                 // the shutdown does not wait for a read of the configuration, which may hang
@@ -254,6 +269,9 @@ func (a *Agent) Run(ctx context.Context) {
 	shutdown, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	a.runDrainLoop(shutdown, a.newShutdownCheck())
+	renewals.Wait()
+	a.releaseLease(shutdown.Err() == nil)
+	a.markAlive()
 }
 
 func (a *Agent) close() {

@@ -22,7 +22,11 @@ import (
 func TestScriptsAreRegisteredSavedAndRemoved(t *testing.T) {
 	h := startHarness(t, `host = "host1"`)
 	scripts := []*testScript{h.admitScript("first"), h.admitScript("first"), h.admitScript("second")}
-	registration := h.readRun("second").scripts[scripts[2].ID]
+	var registration event.Script
+	testcluster.WaitUntil(t, "the registration is saved without a flush", func() (isSaved bool) {
+		registration, isSaved = h.readRun("second").scripts[scripts[2].ID]
+		return isSaved
+	})
 	if registration.Host != "host1" || int(registration.PID) != os.Getpid() || int(registration.UID) != os.Getuid() || registration.BootID == "" {
 		t.Errorf("the registration saved at admission is %+v, expected this process on host1", registration)
 	}
@@ -44,7 +48,8 @@ func TestScriptsAreRegisteredSavedAndRemoved(t *testing.T) {
 	}
 	testcluster.WaitUntil(t, "the rings are removed", func() bool {
 		entries, err := os.ReadDir(h.settings.RingDirectory)
-		return err == nil && len(entries) == 1 && strings.HasPrefix(entries[0].Name(), "sites-")
+		return err == nil && len(entries) == 2 && entries[0].Name() == ".lease" &&
+			strings.HasPrefix(entries[1].Name(), "sites-")
 	})
 }
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	// probeCount is the number of round trips of which the shortest gives a sample.
 	probeCount = 3
 )
+
+var errNotProbed = errors.New("has not answered yet")
 
 // clockProber measures the host's clock against each store's, and so also knows which stores answer.
 type clockProber struct {
@@ -223,7 +226,7 @@ func (c *clockProber) checkQuorum(storeNames []string) error {
 		var failures []error
 		for _, name := range group {
 			if result, exists := c.results[name]; !exists && slices.Index(storeNames, name) < c.configuredCount {
-				failures = append(failures, fmt.Errorf("store %s has not answered yet", name))
+				failures = append(failures, fmt.Errorf("store %s %w", name, errNotProbed))
 			} else if result.err != nil {
 				failures = append(failures, result.err)
 			}

@@ -37,7 +37,8 @@ func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
 			continue
 		}
 		hasEvents := a.drainScript(s)
-		s.isBusy = hasEvents || s.transfer.isActive() || s.reader.GetUsedChunkCount()-len(s.processes) >= min(busyChunkCount, s.chunkLimit/4)
+		s.isBusy = hasEvents || s.pending != nil || s.transfer.isActive() ||
+			s.reader.GetUsedChunkCount()-len(s.processes) >= min(busyChunkCount, s.chunkLimit/4)
 		hasBacklog, a.hasBusyScript = hasBacklog || hasEvents, a.hasBusyScript || s.isBusy
 		if a.pendingSize >= maxBatchSize { // a long pass does not delay what it has read
 			a.flushDueRuns()
@@ -53,6 +54,9 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 	sources := s.reader.ListProcesses()
 	s.visitedPass = a.pass
 	s.reader.ResetSentFileCount()
+	if s.pending != nil {
+		a.resolvePending(s)
+	}
 	a.reportCounters(s)
 	for _, source := range sources {
 		p := s.processes[source]
@@ -80,7 +84,7 @@ func (a *Agent) reportCounters(s *script) {
 		a.metrics.stallSeconds.Add((counters.StallTime - s.counters.StallTime).Seconds())
 		s.counters.StallTime = counters.StallTime
 	}
-	if counters.LostProcessCount > s.counters.LostProcessCount && !s.hasUnsavedCounters {
+	if counters.LostProcessCount > s.counters.LostProcessCount && !s.hasUnsavedCounters && s.pending == nil {
 		s.counters.LostProcessCount = counters.LostProcessCount
 		s.run.addLostChildren(s)
 		a.markPending(s.run)
@@ -94,7 +98,7 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 		return false
 	}
 	isDrained := p.hasEnded()
-	if freeSize := a.getFreeMemory(s.run); !isDrained && !a.isPaused && freeSize > 0 {
+	if freeSize := a.getFreeMemory(s.run); !isDrained && !a.isPaused && freeSize > 0 && s.pending == nil {
 		isDrained = a.readEvents(p, min(freeSize, maxVisitSize))
 		hasBacklog = !isDrained && p.heldEvent == nil
 	}

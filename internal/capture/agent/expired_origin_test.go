@@ -26,6 +26,7 @@ func TestSpoolIsSentAfterTheExpiryOfALaterStart(t *testing.T) {
 	// Like a failover, this replaces the stream of registrations and not that of the events.
 	h.removeStreams("run", func(saved *savedRun) bool { return len(saved.events) == 0 })
 	h.admitScript("run")
+	h.flushRun("run")
 	h.removeStreams("run", func(saved *savedRun) bool {
 		_, hasFirst := saved.scripts[first.ID]
 		return !hasFirst

@@ -203,6 +203,13 @@ func (h *harness) requireRefusal(run, expectedReason string) *testScript {
 	return s
 }
 
+// refuseScript leaves the refusal of a script that cannot be recorded for a reason of its own.
+func (h *harness) refuseScript(run string) *testScript {
+	s := &testScript{Script: event.Script{Run: run, Name: "script"}}
+	_ = h.newClient().Refuse(&s.Script, 0, errors.New("the kernel lacks a feature")) // it returns that reason
+	return s
+}
+
 func TestFullSpoolRefusesNewScripts(t *testing.T) {
 	h := startHarness(t, `spool_quota = "1MiB"`)
 	s := h.admitScript("run")
@@ -223,7 +230,7 @@ func TestEveryRefusalReachesTheRun(t *testing.T) {
 	refused := []*testScript{h.requireRefusal("run", "did not respond")}
 	resume()
 	h.killStores()
-	refused = append(refused, h.requireRefusal("run", ""))
+	refused = append(refused, h.refuseScript("run"))
 	h.KillNode("agent")
 	refused = append(refused, h.requireRefusal("run", "not running"))
 	h.StartNodes()

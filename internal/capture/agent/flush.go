@@ -40,6 +40,9 @@ func (a *Agent) flushRuns(ctx context.Context, pattern string, onProgress func()
 	for _, flushed := range streams {
 		flushed.waitUntilSaved(ctx, onProgress)
 	}
+	if a.clocks.hasQuorum.Load() {
+		a.lease.waitForRenewal(ctx)
+	}
 	return ctx.Err()
 }
 
@@ -83,6 +86,9 @@ func (a *Agent) tryFlush(request *flushRequest) (isDone bool) {
 	var runs []*run
 	for _, r := range a.runs {
 		if glob.MatchText(request.pattern, r.name) || r.name == request.pattern {
+			if r.name == request.pattern && a.clocks.hasQuorum.Load() { // a user waits for this one
+				r.startSending()
+			}
 			if !r.isDrainedAfter(request.pass) {
 				return false
 			}

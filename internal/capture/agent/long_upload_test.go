@@ -31,7 +31,7 @@ func startTestStream(t *testing.T, cluster *storetest.Cluster) *stream {
 		cancel()
 		u.goroutines.Wait()
 	})
-	return u.startStream("run", new(atomic.Pointer[string]), func() {})
+	return u.serveStream(&stream{run: "run", origin: new(atomic.Pointer[string]), onReset: func() {}})
 }
 
 func newTestBlob(size int) *blob {

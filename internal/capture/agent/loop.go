@@ -56,6 +56,7 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 		a.runSubmittedTasks()
 		if isFullPass {
 			fullPassTime = passTime
+			a.sendBacklog(passTime)
 			a.flushDueRuns()
 			a.writeHeartbeats(passTime)
 			a.serveFlushRequests()
@@ -78,7 +79,7 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 		case hasBacklog || a.needsPass:
 		case a.hasBusyScript || a.isAwaited():
 			a.runTasksUntil(ctx, timer, passTime.Add(busyInterval))
-		case len(a.scripts) == 0 && !a.sources.hasActiveSource():
+		case len(a.scripts) == 0 && len(a.backlog.deferred) == 0 && !a.sources.hasActiveSource():
 			a.runTasksUntil(ctx, timer, passTime.Add(cleanupInterval))
 		default:
 			a.runTasksUntil(ctx, timer, fullPassTime.Add(flushInterval))
@@ -135,6 +136,7 @@ func (a *Agent) runTask(task func()) bool {
 }
 
 func (a *Agent) cleanUp(now time.Time) {
+	a.markAlive()
 	a.removeIdleRuns(now)
 	a.removeOldMappedFiles(now)
 	a.sources.mounts.updateIfDue(now)

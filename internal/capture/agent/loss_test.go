@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -96,7 +97,7 @@ func TestOldSpoolDoesNotAddRefusalToRemovedRun(t *testing.T) {
 	h, backup := startHarness(t, `admission_timeout = "200ms"`), filepath.Join(t.TempDir(), "spool")
 	spoolRefusal := func() *testScript {
 		h.killStores()
-		refused := h.requireRefusal("run", "")
+		refused := h.refuseScript("run")
 		testcluster.WaitUntil(t, "the refusal is spooled", func() bool {
 			return slices.ContainsFunc(h.listSpool("*.segments"), func(path string) bool {
 				content, _ := os.ReadFile(path)
@@ -128,26 +129,45 @@ func TestOldSpoolDoesNotAddRefusalToRemovedRun(t *testing.T) {
 }
 
 func TestScriptThatAwaitedAdmissionIsNotResumed(t *testing.T) {
-	h := startHarness(t, `admission_timeout = "1h"`) // the script must still wait when the agent is killed
+	h := startHarness(t)
 	h.killStores()
-	refused := make(chan error, 1)
-	go func() {
-		_, err := h.tryAdmit("run")
-		refused <- err
-	}()
-	testcluster.WaitUntil(t, "the ring exists", func() bool {
-		registrations, _ := filepath.Glob(filepath.Join(h.settings.RingDirectory, "*.json"))
-		return len(registrations) != 0
-	})
+	s := h.admitScript("run")
 	h.KillNode("agent")
-	if <-refused == nil {
-		t.Fatal("a script was admitted without stores")
+	// This is the state in which an agent is killed before its response.
+	path := strings.TrimSuffix(s.ringPath, ".ring") + ".json"
+	content, err := os.ReadFile(path)
+	registration, _, _ := bytes.Cut(content, []byte("\n"))
+	h.requireNoError(errors.Join(err, os.WriteFile(path, registration, 0o600)))
+	for _, spooled := range h.listSpool("*") {
+		h.requireNoError(os.RemoveAll(spooled))
 	}
+	_ = h.newClient().Refuse(&s.Script, 0, admission.ErrNoAgent) // it returns that reason
 	h.StartNodes()
 	h.flushRun("run")
 	if saved := h.readRun("run"); len(saved.scripts) != 0 || len(saved.metadata) != 1 {
 		t.Errorf("the run has %+v, expected only the refusal", saved.metadata)
 	}
+}
+
+func TestScriptThatStartsWithoutStoresIsSavedWhole(t *testing.T) {
+	h := startHarness(t)
+	h.killStores()
+	s := h.admitScript("run")
+	h.spoolRequests(s, 1)
+	h.KillNode("agent")
+	h.StartNodes()
+	h.finishScript(s)
+}
+
+func TestRequestIsRepeatedAfterTheAgentWasKilledBeforeItsResponse(t *testing.T) {
+	h := startHarness(t)
+	s := h.admitScript("run")
+	h.KillNode("agent")
+	h.StartNodes()
+	if ringPath, err := h.newClient().Admit(&s.Script); ringPath != s.ringPath {
+		t.Errorf("the second request gives the ring %q and the error %v, expected %s", ringPath, err, s.ringPath)
+	}
+	h.finishScript(s)
 }
 
 func TestChildWhosePIDWasReusedHasEnded(t *testing.T) {

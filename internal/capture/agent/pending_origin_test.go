@@ -3,6 +3,7 @@ package agent
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/storage/store/storetest"
@@ -13,17 +14,21 @@ func TestScriptThatMovesKeepsNoOriginOfEarlierScripts(t *testing.T) {
 	earlier := a.getRun("run")
 	earlier.events.origin.Store(new("earlier"))
 	earlier.wasReset.Store(true)
-	s := &script{pathPrefix: filepath.Join(t.TempDir(), "script"), run: earlier, isPending: true, processes: map[*ring.Process]*process{}, stateLog: stateLog{spareCount: 1}}
+	a.options.Stores = a.uploader.stores
+	a.lease.unsavedTimes, a.isStopping = map[*time.Time]bool{}, true
+	s := &script{
+		pathPrefix: filepath.Join(t.TempDir(), "script"), run: earlier, pending: &pendingRegistration{},
+		processes: map[*ring.Process]*process{}, stateLog: stateLog{spareCount: 1},
+	}
 	s.Script.Run = "run"
 	s.saveLatestOrigin()
-	<-a.moveScript(s)
+	a.resolvePending(s)
+	<-s.run.admissions.notifyWhenSaved()
 	origin := s.run.admissions.origin.Load()
-	s.origin = *origin
-	s.finishAdmission(origin)
 	if actual := s.getLatestOrigin(); actual != *origin {
 		t.Errorf("the next agent would resume with the origin %q, expected %q", actual, *origin)
 	}
-	if actual := s.run.events.origin.Load(); actual != origin {
-		t.Errorf("the origin of the events is %v, expected %v", actual, origin)
+	if actual := s.run.events.origin.Load(); *actual != *origin {
+		t.Errorf("the origin of the events is %q, expected %q", *actual, *origin)
 	}
 }

@@ -116,8 +116,10 @@ func TestScriptsAreAdmittedWhileOneOfTwoGroupsIsDown(t *testing.T) {
 	for _, prefix := range []string{"open", "new"} {
 		for index := range runCount {
 			r := a.getRun(fmt.Sprint(prefix, index))
-			if err := a.waitForRegistration(ctx, addSegment(r.admissions)); err != nil {
-				t.Fatalf("the script of run %s is refused: %v", r.name, err)
+			select {
+			case <-addSegment(r.admissions):
+			case <-ctx.Done():
+				t.Fatalf("the registration of run %s is not saved", r.name)
 			}
 			if prefix == "new" {
 				saved := addSegment(r.events)

@@ -80,7 +80,6 @@ func (a *Agent) updatePressure() {
 			r.events.wake()
 		}
 		r.events.setPressure(isPressed)
-		r.admissions.setPressure(isHostPressed)
 		hasAnyTransfer = hasAnyTransfer || hasTransfer
 	}
 	a.uploader.hasAnyTransfer.Store(hasAnyTransfer)
@@ -97,6 +96,9 @@ func (a *Agent) checkCapacity() error {
 	}
 	if used := a.uploader.memorySize.Load(); used > 2*maxAgentMemory {
 		return fmt.Errorf("%d bytes of segments are neither saved nor spooled", used)
+	}
+	if a.uploader.spool.isFailing.Load() && a.uploader.volatileCount.Load() > 0 && !a.clocks.hasQuorum.Load() {
+		return errors.New("the stores are down, and the spool cannot be written")
 	}
 	return a.uploader.spool.checkHighWaterMark()
 }

@@ -46,6 +46,7 @@ type run struct {
 	scripts            map[*script]bool
 	hasUnlistedScripts bool        // some script was in no upload of the current event stream
 	wasReset           atomic.Bool // its scripts may have been removed, so a later one must not share their streams
+	isDeferred         atomic.Bool // see backlog.go
 	batch              batch
 	isPending          bool               // it is in Agent.pendingRuns
 	blobs              map[event.Hash]int // indexes in batch.blobs
@@ -95,11 +96,17 @@ func (a *Agent) getRun(name string) *run {
 			r.wasReset.Store(true) // before the stream confirms another registration
 			a.submitTask(func() { r.hasUnlistedScripts = true })
 		}
-		r.events, a.runs[name] = a.uploader.startStream(name, new(atomic.Pointer[string]), onReset), r
+		r.events, a.runs[name] = a.startStream(r, &stream{onReset: onReset}), r
 		// Its origin is separate: after a reset it names a stream of scripts that move to other streams, and expire on their own.
-		r.admissions = a.uploader.serveStream(&stream{run: name, origin: new(atomic.Pointer[string]), onReset: onReset, isAdmissions: true})
+		r.admissions = a.startStream(r, &stream{onReset: onReset, isAdmissions: true})
 	}
 	return r
+}
+
+// startStream completes s, a stream of r, and starts its goroutine.
+func (a *Agent) startStream(r *run, s *stream) *stream {
+	s.run, s.origin, s.isRunDeferred = r.name, new(atomic.Pointer[string]), &r.isDeferred
+	return a.uploader.serveStream(s)
 }
 
 func (r *run) listStreams() []*stream {
@@ -118,24 +125,22 @@ func (a *Agent) resendSpoolFile(file *spoolFile) {
 	}
 	r := a.getRun(file.run)
 	if r.recovered == nil {
-		r.recovered = a.uploader.startStream(r.name, new(atomic.Pointer[string]), func() {})
+		r.recovered = a.startStream(r, &stream{onReset: func() {}})
+		a.holdBack(r.recovered, r.admissions)
 	}
-	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
+	onFinished := []func(bool){a.lease.addUnsaved(file.writeTime)} // no store may know its scripts
+	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file), onFinished: onFinished})
 }
 
-// holdBackEvents makes the events of r follow the spool files of recovered, which may be nil.
-func (a *Agent) holdBackEvents(r *run, recovered *stream) {
-	if recovered == nil || r.events.isHeldBack.Swap(true) {
+// holdBack makes later append nothing until the present uploads of earlier, which may be nil, are saved.
+func (a *Agent) holdBack(later, earlier *stream) {
+	if earlier == nil {
 		return
 	}
-	saved := recovered.notifyWhenSaved()
-	a.uploader.goroutines.Go(func() {
-		select {
-		case <-saved:
-			r.events.isHeldBack.Store(false)
-			r.events.wake()
-		case <-a.uploader.ctx.Done():
-		}
+	later.holdCount.Add(1)
+	earlier.callWhenSaved(func() {
+		later.holdCount.Add(-1)
+		later.wake()
 	})
 }
 
@@ -227,8 +232,7 @@ func (a *Agent) removeIdleRuns(now time.Time) {
 
 func (r *run) closeIfIdle(now time.Time) (isClosed bool) {
 	r.closeSavedRefusals()
-	isBusy := func(s *stream) bool { return !s.isIdle() }
-	if len(r.scripts) != 0 || r.isPending || now.Sub(r.creationTime) <= runLinger || slices.ContainsFunc(r.listStreams(), isBusy) {
+	if len(r.scripts) != 0 || r.isPending || now.Sub(r.creationTime) <= runLinger || !r.isSaved() {
 		return false
 	}
 	for _, s := range r.listStreams() {
@@ -259,7 +263,7 @@ func (a *Agent) flushRun(r *run) {
 	}
 	if r.hasUnlistedScripts { // a heartbeat covers only the scripts that its stream has registered
 		for s := range r.scripts {
-			if !s.isPending {
+			if s.pending == nil {
 				next.scripts = append(next.scripts, &s.Script)
 			}
 		}

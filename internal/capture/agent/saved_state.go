@@ -86,7 +86,8 @@ func (s *script) getLatestOrigin() string {
 // saveLatestOrigin keeps the next agent from discarding what was saved, and possibly pinned, after a removal.
 // A pending script may still move to other streams.
 func (s *script) saveLatestOrigin() {
-	if origin := s.run.events.origin.Load(); origin != nil && !s.isPending && s.run.wasReset.Load() && *origin != s.getLatestOrigin() {
+	origin := s.run.events.origin.Load()
+	if origin != nil && s.pending == nil && s.run.wasReset.Load() && *origin != s.getLatestOrigin() {
 		s.saveStateRecord(&stateRecord{Origin: *origin})
 	}
 }

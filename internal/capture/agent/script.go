@@ -25,8 +25,9 @@ import (
 const (
 	ringSuffix         = ".ring"
 	registrationSuffix = ".json"
-	sizeSuffix         = ".size"  // only with a ScriptQuota
-	stateSuffix        = ".state" // see saved_state.go
+	unsavedSuffix      = ".unsaved" // a link to the registration; see registrations.go
+	sizeSuffix         = ".size"    // only with a ScriptQuota
+	stateSuffix        = ".state"   // see saved_state.go
 )
 
 const registrationVersion = 1
@@ -54,8 +55,8 @@ type script struct {
 	mapping    ring.Mapping
 	reader     *ring.Reader
 
-	// isPending says that its registration is not saved yet, so it may still move to other streams.
-	isPending bool
+	// pending is nil once the script's streams are final.
+	pending *pendingRegistration
 	// hasModuleTimeout says that the lookup of a module's source has timed out, so that no other is tried.
 	hasModuleTimeout bool
 
@@ -147,28 +148,40 @@ func createScript(directory string, description *event.Script, owner peer, siteS
 	if err = os.WriteFile(s.pathPrefix+registrationSuffix, content, 0o600); err == nil {
 		err = s.openReader()
 	}
+	if err == nil {
+		err = os.Link(s.pathPrefix+registrationSuffix, s.pathPrefix+unsavedSuffix)
+	}
 	if err != nil {
 		return nil, errors.Join(err, s.remove())
 	}
 	return s, nil
 }
 
-// openScript resumes a script that an earlier agent admitted.
-func openScript(pathPrefix string) (*script, error) {
-	s := &script{pathPrefix: pathPrefix}
-	content, err := os.ReadFile(pathPrefix + registrationSuffix)
+// loadRegistration reads the file at path. The error matches os.ErrNotExist if the script was never admitted.
+func (s *script) loadRegistration(path string) error {
+	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	content, origin, _ := bytes.Cut(content, []byte("\n"))
 	if s.origin = string(origin); s.origin == "" {
-		return nil, fmt.Errorf("the registration was not saved: %w", os.ErrNotExist)
+		return fmt.Errorf("the script was not admitted: %w", os.ErrNotExist)
 	}
 	if err := json.Unmarshal(content, &s.registration); err != nil {
-		return nil, fmt.Errorf("registration: %w", err)
+		return fmt.Errorf("registration: %w", err)
 	}
 	if s.Version != registrationVersion {
-		return nil, fmt.Errorf("registration has version %d, expected %d", s.Version, registrationVersion)
+		return fmt.Errorf("registration has version %d, expected %d", s.Version, registrationVersion)
+	}
+	return nil
+}
+
+// openScript resumes a script that an earlier agent admitted.
+func openScript(pathPrefix string) (*script, error) {
+	s := &script{pathPrefix: pathPrefix}
+	err := s.loadRegistration(pathPrefix + registrationSuffix)
+	if err != nil {
+		return nil, err
 	}
 	if s.mapping, err = ring.Map(pathPrefix + ringSuffix); err != nil {
 		return nil, err
@@ -224,7 +237,7 @@ func (a *Agent) resumeScripts() error {
 		}
 	}
 	// Scripts with different origins had different streams, and some may have been removed since.
-	getStart := func(s *script) [2]string { return [2]string{s.Script.Run, s.origin} }
+	getStart := func(s *script) [2]string { return [2]string{s.Script.Run, s.getLatestOrigin()} }
 	starts, recovered := map[[2]string][]*script{}, map[string]*stream{}
 	slices.SortFunc(resumed, func(a, b *script) int { return cmp.Compare(a.AdmissionTime, b.AdmissionTime) })
 	for _, s := range resumed {
@@ -244,7 +257,9 @@ func (a *Agent) resumeScripts() error {
 // resumeStart gives scripts streams of their own, whose events follow those of recovered.
 func (a *Agent) resumeStart(scripts []*script, recovered *stream) {
 	for _, s := range scripts {
-		a.addScript(s)
+		if a.addScript(s); !isMissing(s.pathPrefix + unsavedSuffix) {
+			a.saveRegistration(s)
+		}
 		a.chargeScriptQuota(s, s.readRecordedSize())
 		a.logger.Info("resumed a script", "run", s.Script.Run, "script", s.Script.Name)
 	}
@@ -253,7 +268,7 @@ func (a *Agent) resumeStart(scripts []*script, recovered *stream) {
 	if last.ClockOffset != nil {
 		last.run.clockShift = int64(*last.ClockOffset - getClockOffset())
 	}
-	a.holdBackEvents(last.run, recovered)
+	a.holdBack(last.run.events, recovered)
 	last.run.wasReset.Store(true) // its stream of admissions is empty, so no rejection of that would show a removal
 }
 

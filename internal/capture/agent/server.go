@@ -88,18 +88,24 @@ func (a *Agent) serveRequest(ctx context.Context, connection *net.UnixConn, clie
 	context.AfterFunc(ctx, interruptRead)
 	timer := time.AfterFunc(requestTimeout, interruptRead)
 	request, err := admission.ReadRequest(connection)
-	if timer.Stop(); err != nil {
+	if timer.Stop(); err != nil && ctx.Err() != nil {
+		return errStopping
+	} else if err != nil {
 		return err
 	}
 	if request.Script != nil {
 		return a.admitScript(ctx, request.Script, client, func(ringPath string) error { return admission.WriteResponse(connection, ringPath, nil) })
 	}
-	if request.NeedsHealth {
+	if request.NeedsHealth || request.NeedsCapacity {
 		var capacityErr error
 		if !a.runTask(func() { capacityErr = a.checkCapacity() }) {
 			return errStopping
 		}
-		if err := cmp.Or(a.CheckHealth(), capacityErr); err != nil {
+		checkHealth := a.checkRingDirectory
+		if request.NeedsHealth {
+			checkHealth = a.CheckHealth
+		}
+		if err := cmp.Or(checkHealth(), capacityErr); err != nil {
 			return err
 		}
 	}

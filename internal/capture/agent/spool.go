@@ -108,7 +108,7 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 			} else if err != nil {
 				s.setAside(file, err)
 			} else if file.segmentCount == 0 || file.origin == "" {
-				// It has only registrations, or no script of its run had been admitted. A registration
+				// Release 0.4.0 wrote it, before any script of its run was admitted. A registration
 				// was either saved or ended in a refusal, which repeats it.
 				s.removeFile(file)
 			} else {

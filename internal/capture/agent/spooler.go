@@ -57,7 +57,7 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 	for first > 0 && s.queue[first-1].file == nil {
 		first--
 	}
-	if s.spooling != nil || first == len(s.queue) {
+	if s.isAdmissions || s.spooling != nil || first == len(s.queue) {
 		return time.Time{}, false
 	}
 	if s.isAwaitingRoom && s.isNearOverflow.Load() {

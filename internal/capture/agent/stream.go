@@ -34,11 +34,17 @@ type stream struct {
 	run string
 	// onReset is called when registrations that the stream was given may be missing from the run.
 	onReset func()
-	// origin is the spoolContent.Origin of the next file. finishAdmission also sets that of the events.
-	origin       *atomic.Pointer[string]
+	// origin is the spoolContent.Origin of the next file. registerScript also sets that of the events.
+	origin *atomic.Pointer[string]
+	// isAdmissions says that it has only registrations. They are never spooled, since the ring directory has them.
 	isAdmissions bool
-	// isHeldBack is set while an earlier agent's spool is being resent. Events that overtook it would make a seal take the spooled ones for lost.
-	isHeldBack atomic.Bool
+	// isRunDeferred is the isDeferred of its run, or nil for a refusal.
+	isRunDeferred *atomic.Bool
+	// firstName is the name of its first writer's stream.
+	firstName string
+	// holdCount is the number of calls of holdBack that still apply. Events that overtook an earlier agent's spool
+	// would make a seal take the spooled ones for lost.
+	holdCount  atomic.Int32
 	stop       context.CancelFunc
 	memorySize atomic.Int64 // of the uploads that are not spooled
 	wakeup     chan struct{}
@@ -61,12 +67,8 @@ type stream struct {
 }
 
 type savedWaiter struct {
-	count int
-	saved chan struct{}
-}
-
-func (u *uploader) startStream(run string, origin *atomic.Pointer[string], onReset func()) *stream {
-	return u.serveStream(&stream{run: run, origin: origin, onReset: onReset})
+	count   int
+	onSaved func()
 }
 
 // serveStream completes s and starts its goroutine.
@@ -76,6 +78,7 @@ func (u *uploader) serveStream(s *stream) *stream {
 	s.spoolResults = make(chan *spoolFile, 1)
 	s.sources = map[event.Hash]weak.Pointer[blob]{}
 	s.openWriter()
+	s.firstName = s.name
 	u.goroutines.Go(func() { s.serve(ctx) })
 	return s
 }
@@ -84,7 +87,7 @@ func (u *uploader) serveStream(s *stream) *stream {
 func (s *stream) addUpload(added *upload) {
 	added.creationTime, added.batchCount = time.Now(), 1
 	added.metadata.Time = added.creationTime.UnixNano()
-	if added.file == nil {
+	if added.file == nil && !s.isAdmissions {
 		s.volatileCount.Add(1)
 		s.addMemory(added.memorySize)
 	}
@@ -109,6 +112,8 @@ func (s *stream) addMemory(size int) {
 	s.uploader.memorySize.Add(int64(size))
 }
 
+func (s *stream) isDeferred() bool { return s.isRunDeferred != nil && s.isRunDeferred.Load() }
+
 func (s *stream) isIdle() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -127,15 +132,20 @@ func (s *stream) getUnsavedAge(now time.Time) time.Duration {
 
 // notifyWhenSaved returns a channel that is closed once all uploads so far are saved.
 func (s *stream) notifyWhenSaved() <-chan struct{} {
+	saved := make(chan struct{})
+	s.callWhenSaved(func() { close(saved) })
+	return saved
+}
+
+// callWhenSaved calls onSaved, which must not block, once all uploads so far are saved.
+func (s *stream) callWhenSaved(onSaved func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	saved := make(chan struct{})
 	if s.savedCount == s.addedCount {
-		close(saved)
+		onSaved()
 	} else {
-		s.waiters = append(s.waiters, savedWaiter{s.addedCount, saved})
+		s.waiters = append(s.waiters, savedWaiter{s.addedCount, onSaved})
 	}
-	return saved
 }
 
 func (s *stream) serve(ctx context.Context) {
@@ -145,7 +155,7 @@ func (s *stream) serve(ctx context.Context) {
 	failoverTicks := time.Tick(quorum.FailoverCheckInterval)
 	for {
 		var failoverChecks <-chan time.Time
-		if len(s.queue) != 0 {
+		if len(s.queue) != 0 && !s.isDeferred() {
 			failoverChecks = failoverTicks
 		}
 		select {
@@ -182,7 +192,7 @@ func (s *stream) serve(ctx context.Context) {
 // encodeIncoming takes one upload, so that confirmations are handled between two.
 func (s *stream) encodeIncoming(ctx context.Context) {
 	s.mutex.Lock()
-	if len(s.incoming) == 0 {
+	if len(s.incoming) == 0 || s.incoming[0].file != nil && s.isDeferred() { // isSkipped would poll the stores
 		s.mutex.Unlock()
 		return
 	}
@@ -190,13 +200,15 @@ func (s *stream) encodeIncoming(ctx context.Context) {
 	s.incoming[0], s.incoming = nil, s.incoming[1:]
 	hasMore := len(s.incoming) != 0
 	s.mutex.Unlock()
-	if s.encodeUpload(s.run, next); next.file == nil {
+	switch s.encodeUpload(s.run, next); {
+	case s.isAdmissions:
+	case next.file == nil:
 		encodedSize := uploadOverhead + next.blobSize + next.getSegmentSize()
 		s.addMemory(encodedSize - next.memorySize)
 		next.memorySize = encodedSize
 		s.noteBlobs(next)
 		next.isAppended = next.isFromEarlierAgent && s.isRefusalRemoved(ctx)
-	} else {
+	default:
 		next.isAppended = s.isSkipped(ctx, next.file)
 	}
 	s.queue = append(s.queue, next)
@@ -233,6 +245,9 @@ func (s *stream) openWriter() {
 
 // appendUploads sends the queue up to the first upload whose blobs are not saved.
 func (s *stream) appendUploads(ctx context.Context) {
+	if s.isDeferred() {
+		return
+	}
 	for index, next := range s.queue {
 		if next.isAppended && next.file != nil {
 			return // the writer's copy is not in memorySize, so only one spool file is in flight
@@ -240,7 +255,7 @@ func (s *stream) appendUploads(ctx context.Context) {
 		if next.isAppended {
 			continue
 		}
-		if s.isHeldBack.Load() {
+		if s.holdCount.Load() > 0 {
 			if s.heartbeats == nil {
 				s.heartbeats = time.Tick(segment.HeartbeatInterval / 2)
 			}
@@ -356,6 +371,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 
 func (s *stream) finishUpload(saved *upload) {
 	switch {
+	case s.isAdmissions:
 	case saved.file == nil:
 		s.markDurable(saved)
 	case saved.file.action == spoolHold:
@@ -379,7 +395,7 @@ func (s *stream) finishUpload(saved *upload) {
 		s.waitStartTime = s.incoming[0].creationTime
 	}
 	for len(s.waiters) != 0 && s.waiters[0].count <= s.savedCount {
-		close(s.waiters[0].saved)
+		s.waiters[0].onSaved()
 		s.waiters = s.waiters[1:]
 	}
 }

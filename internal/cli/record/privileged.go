@@ -96,5 +96,5 @@ func checkAgent(ringDirectory string) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), configuration.Agent.AdmissionTimeout.Duration)
 	defer cancel()
-	return admission.CheckAgent(ctx, configuration.Agent.SocketPath)
+	return admission.CheckCapacity(ctx, configuration.Agent.SocketPath)
 }

@@ -206,11 +206,14 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 		return err
 	}
 	agent := configuration.Agent
-	client := admission.Client{SocketPath: agent.SocketPath, SpoolDirectory: agent.SpoolDirectory, AdmissionTimeout: agent.AdmissionTimeout.Duration}
+	client := admission.Client{
+		SocketPath: agent.SocketPath, SpoolDirectory: agent.SpoolDirectory, RingDirectory: agent.RingDirectory,
+		AdmissionTimeout: agent.AdmissionTimeout.Duration,
+	}
 	if err := shim.CheckKernel(); err != nil {
 		return client.Refuse(script, 0, err)
 	}
-	// The rest is prepared while the stores save the registration.
+	// The rest is prepared while the agent creates the ring.
 	var preparation sync.WaitGroup
 	var image *os.File
 	var restrictions shim.Restrictions

@@ -111,7 +111,8 @@ func CheckAgent(ctx context.Context, configuration *config.Config) Finding {
 		isRefusing, err = probeAgent()
 	}
 	if isRefusing {
-		return NewFinding(check, StatusFailed, "refuses new scripts: %v; restart it if its certificate or the stores' addresses have changed", err)
+		return NewFinding(check, StatusFailed,
+			"cannot save new scripts: %v; restart it if its certificate or the stores' addresses have changed", err)
 	}
 	if err == nil {
 		return NewFinding(check, StatusOK, "answers on %s", configuration.Agent.SocketPath)

@@ -70,6 +70,8 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		// An agent that has the spool of another certificate asks whether a stream that the spool names is removed.
 		isRemovalCheck := caller.Role == pki.RoleAgent && request.Key.Kind == object.KindStream && !hasEntries && request.Position == object.Position{}
 		return isRemovalCheck || mayAppend(caller, request.Key, hasEntries)
+	case storerpc.MethodRenewLease:
+		return caller.Role == pki.RoleAgent
 	case storerpc.MethodListChanges:
 		return mayFollowChanges(caller.Role)
 	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations, storerpc.MethodListUnseenTombstones, storerpc.MethodSaveContacts:

@@ -201,6 +201,8 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		return e.searchRuns(request, response)
 	case storerpc.MethodSearchStarts:
 		return e.searchStarts(request, response)
+	case storerpc.MethodRenewLease, storerpc.MethodListLeases:
+		return e.serveLeases(caller, request, response)
 	case storerpc.MethodListChangedRuns:
 		e.listChangedRuns(request, response)
 		return e.recoveryErr
@@ -240,6 +242,14 @@ func (e *engine) searchRuns(request *storerpc.Request, response *storerpc.Respon
 	if response.Payload, err = e.options.SearchRuns(ctx, joinParts(request.Payload)); err == nil {
 		e.metrics.searches.Inc()
 	}
+	return err
+}
+
+func (e *engine) serveLeases(caller pki.Principal, request *storerpc.Request, response *storerpc.Response) (err error) {
+	if e.options.ServeLeases == nil {
+		return storerpc.CodeInvalid.Errorf("this store has no table of leases")
+	}
+	response.Payload, err = e.options.ServeLeases(caller.Name, request.Method, joinParts(request.Payload))
 	return err
 }
 

@@ -129,6 +129,8 @@ type Options struct {
 	SearchStarts func(ctx context.Context, query []byte) ([]byte, error)
 	// SearchRuns, if not nil, serves storerpc.MethodSearchRuns.
 	SearchRuns func(ctx context.Context, query []byte) ([]byte, error)
+	// ServeLeases, if not nil, serves storerpc.MethodRenewLease and storerpc.MethodListLeases.
+	ServeLeases func(callerName string, method storerpc.Method, payload []byte) ([]byte, error)
 	// ListLostRuns, if not nil, returns the LostRunNames and the LostRunCount of the status.
 	ListLostRuns func() (names []string, count int)
 	// ClassifyObject, if not nil, names the categories of the metric of the stored bytes.

@@ -1,0 +1,204 @@
+package recording
+
+// An agent admits a script before any store has its registration, so a host can be lost with scripts that no store
+// knows. Its lease then has a window (package lease). Each run that such a script could have joined gets the process
+// lostHostName, with an unverified gap. That ends if the host returns with everything.
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"reprise/internal/model/event"
+	"reprise/internal/storage/lease"
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	// lostHostName and lostHostDetailPrefix are part of the manifest format.
+	lostHostName         = "lost_host"
+	lostHostDetailPrefix = "the run may have further scripts, which no store knows, on a host that stopped saving: "
+	maxNamedHostCount    = 5
+	// maxJoinDelay is how long after its last event a run counts as one that a script could join.
+	maxJoinDelay = time.Minute
+	// maxLeaseAge is how long one listing of the leases is used.
+	maxLeaseAge = time.Second
+)
+
+// getGeneratedNamePattern returns an expression for the unique names that `reprise record` gives by default.
+var getGeneratedNamePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`-\d{8}-\d{6}-[a-z2-7]{6}$`)
+})
+
+// isJoinable reports whether other hosts may know the name of a run that has scripts on hostCount hosts.
+func isJoinable(runName string, hostCount int) bool {
+	return hostCount > 1 || !getGeneratedNamePattern().MatchString(runName)
+}
+
+// leaseCache holds the latest listing of the leases, which may be in progress.
+type leaseCache struct {
+	mutex   sync.Mutex
+	listing *leaseListing
+}
+
+type leaseListing struct {
+	done    chan struct{}
+	set     lease.Set
+	endTime time.Time
+}
+
+func (l *leaseListing) isStale() bool {
+	select {
+	case <-l.done:
+		return time.Since(l.endTime) > maxLeaseAge
+	default:
+		return false
+	}
+}
+
+// startLeaseListing lets the round trip for the leases overlap with those of the caller.
+func (c *Catalog) startLeaseListing() *leaseListing {
+	c.leases.mutex.Lock()
+	defer c.leases.mutex.Unlock()
+	if c.leases.listing == nil || c.leases.listing.isStale() {
+		listing := &leaseListing{done: make(chan struct{})}
+		c.leases.listing = listing
+		go func() {
+			defer close(listing.done)
+			listing.set = c.client.ListLeases(context.Background())
+			listing.endTime = time.Now()
+		}()
+	}
+	return c.leases.listing
+}
+
+// listLostHosts returns the hosts whose unknown scripts could have joined a run that was active in period.
+// isKnown is false if there are none, but the stores cannot tell or no longer have the leases of that time.
+func (c *Catalog) listLostHosts(ctx context.Context, period Interval) (hosts []string, isKnown bool) {
+	listing := c.startLeaseListing()
+	select {
+	case <-ctx.Done():
+		return nil, false
+	case <-listing.done:
+	}
+	hosts = listing.set.ListHosts(period.Start, period.End.Add(maxJoinDelay))
+	knownSince := listing.set.KnownSince
+	return hosts, len(hosts) > 0 || !knownSince.IsZero() && !period.End.Before(knownSince)
+}
+
+func describeLostHosts(hosts []string) string {
+	if len(hosts) == 0 {
+		return ""
+	}
+	detail := lostHostDetailPrefix + strings.Join(hosts[:min(len(hosts), maxNamedHostCount)], ", ")
+	if len(hosts) > maxNamedHostCount {
+		detail += fmt.Sprintf(" and %d others", len(hosts)-maxNamedHostCount)
+	}
+	return detail
+}
+
+func isLostHostGap(gap event.Gap) bool {
+	return gap.Kind == event.GapUnverified && strings.HasPrefix(gap.Detail, lostHostDetailPrefix)
+}
+
+// getLostHostDetail returns the Detail of the gap of the process lostHostName, or "".
+func (m *Manifest) getLostHostDetail() string {
+	if len(m.Processes) > 0 {
+		if gaps := m.Processes[len(m.Processes)-1].Gaps; len(gaps) == 1 && isLostHostGap(gaps[0].Gap) {
+			return gaps[0].Detail
+		}
+	}
+	return ""
+}
+
+// getJoinablePeriod returns the time in which the runs that other hosts can join were active, or the zero Interval.
+func (m *Manifest) getJoinablePeriod() Interval {
+	firstHosts, hostCounts := map[string]string{}, map[string]int{}
+	for _, script := range m.Scripts {
+		if first, isSeen := firstHosts[script.Run]; script.Host != "" && !isSeen {
+			firstHosts[script.Run], hostCounts[script.Run] = script.Host, 1
+		} else if script.Host != "" && script.Host != first {
+			hostCounts[script.Run]++
+		}
+	}
+	var moments []Interval
+	for _, stream := range m.Streams {
+		if lastTime := time.Unix(0, stream.LastTime); isJoinable(stream.Run, hostCounts[stream.Run]) {
+			moments = append(moments, Interval{lastTime, lastTime})
+		}
+	}
+	period := computeSpan(moments)
+	for _, script := range m.Scripts {
+		isEarlier := !script.StartTime.IsZero() && script.StartTime.Before(period.Start)
+		if isEarlier && isJoinable(script.Run, hostCounts[script.Run]) {
+			period.Start = script.StartTime
+		}
+	}
+	return period
+}
+
+// findLostHostDetail returns the Detail that a recording of the streams of manifest needs now, or "".
+func (c *Catalog) findLostHostDetail(ctx context.Context, manifest *Manifest) (detail string, isKnown bool) {
+	period := manifest.getJoinablePeriod()
+	if period.End.IsZero() {
+		return "", true
+	}
+	hosts, isKnown := c.listLostHosts(ctx, period)
+	return describeLostHosts(hosts), isKnown
+}
+
+// hasOtherLostHosts reports whether a host was lost, or has returned, after manifest was sealed.
+func (c *Catalog) hasOtherLostHosts(ctx context.Context, manifest *Manifest) bool {
+	detail, isKnown := c.findLostHostDetail(ctx, manifest)
+	return isKnown && detail != manifest.getLostHostDetail()
+}
+
+// updateLostHosts makes the status of a sealed run unsealed if hasOtherLostHosts holds for its recording.
+func (c *Catalog) updateLostHosts(ctx context.Context, status *RunStatus) {
+	if !status.IsSealed || !isJoinable(status.Name, len(status.Hosts)) {
+		return
+	}
+	hosts, isKnown := c.listLostHosts(ctx, Interval{status.StartTime, status.EndTime})
+	if isKnown && describeLostHosts(hosts) != status.LostHostDetail {
+		status.Summary, status.IsSealed = Summary{}, false
+	}
+}
+
+// markUnknownScripts appends the process lostHostName to a result of buildManifest, if that needs it.
+// While the leases are unknown, a gap that a saved recording has stays.
+func (s *sealer) markUnknownScripts(ctx context.Context, manifest *Manifest) {
+	if manifest.getLostHostDetail() != "" {
+		return
+	}
+	detail, isKnown := s.catalog.findLostHostDetail(ctx, manifest)
+	for _, scanner := range s.scanners {
+		if !isKnown && detail == "" {
+			detail = findSavedLostHostDetail(scanner.run)
+		}
+	}
+	if detail == "" {
+		return
+	}
+	name := lostHostName
+	for slices.ContainsFunc(manifest.Processes, func(process ProcessEntry) bool { return process.Name == name }) {
+		name += "_"
+	}
+	tree := newMissingScripts(manifest.Runs[0], event.GapUnverified, detail)
+	tree.name, tree.script.Name, tree.scriptIndex = name, lostHostName, len(manifest.Scripts)
+	manifest.Scripts = append(manifest.Scripts, tree.script)
+	manifest.Processes = append(manifest.Processes, tree.listProcesses()...)
+	if len(manifest.Processes) >= minTableProcessCount {
+		manifest.Version = tableManifestVersion
+	}
+}
+
+// findSavedLostHostDetail returns the LostHostDetail of the longest recording of run that is not outdated.
+func findSavedLostHostDetail(run *quorum.Run) string {
+	summaries := listSummaries(run, summaryPrefix)
+	isOutdated := func(summary Summary) bool { return summary.isOutdated }
+	return findLongestSummary(slices.DeleteFunc(summaries, isOutdated)).LostHostDetail
+}

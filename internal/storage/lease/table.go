@@ -1,0 +1,252 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"reprise/internal/base/retry"
+	"reprise/internal/storage/disk"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	tickInterval = time.Second
+	// exchangeInterval is the time between two requests for the other stores' leases.
+	exchangeInterval = 3 * time.Second
+	// saveInterval bounds the age of the renewals on the disk. An older one only widens a window.
+	saveInterval  = time.Minute
+	maxLeaseCount = 1 << 18
+	checksumSize  = 4
+	fileDirectory = "table"
+)
+
+// fileNames are written in turn, so a torn write leaves the previous one. Each has a CRC-32C and the JSON of a Set.
+var fileNames = [2]string{fileDirectory + "/0", fileDirectory + "/1"}
+
+// Table is the leases that one store knows. It is safe for concurrent use.
+type Table struct {
+	disk disk.Disk // nil if the store's disk was full at its start
+
+	mutex sync.Mutex
+	set   Set
+	// changeCount counts the changes that must be on the disk before a renewal is confirmed.
+	changeCount, savedCount uint64
+	isDirty                 bool
+
+	saveMutex     sync.Mutex // lets concurrent renewals share a write
+	nextFileIndex int
+}
+
+// OpenTable loads the table in directory, which may be nil. The other stores replace what is damaged.
+func OpenTable(directory disk.Disk) *Table {
+	t := &Table{disk: directory, changeCount: 1}
+	t.set.Merge(Set{KnownSince: time.Now().Round(0)})
+	var latestCount uint64
+	for index, name := range fileNames {
+		if saved, err := readFile(directory, name); err == nil {
+			if t.set.Merge(saved.Set); saved.ChangeCount >= latestCount {
+				latestCount, t.nextFileIndex = saved.ChangeCount, 1-index
+			}
+		}
+	}
+	t.changeCount += latestCount
+	return t
+}
+
+type tableFile struct {
+	Set
+	ChangeCount uint64 `json:"change_count"`
+}
+
+func readFile(directory disk.Disk, name string) (saved tableFile, _ error) {
+	if directory == nil {
+		return saved, errNoDisk
+	}
+	size, err := directory.GetSize(name)
+	if err != nil {
+		return saved, err
+	}
+	content := make([]byte, size)
+	if _, err := directory.ReadAt(name, content, 0); err != nil {
+		return saved, err
+	}
+	if size < checksumSize || binary.LittleEndian.Uint32(content) != object.Checksum(content[checksumSize:]) {
+		return saved, fmt.Errorf("the file %s does not match its checksum", name)
+	}
+	return saved, json.Unmarshal(content[checksumSize:], &saved)
+}
+
+var errNoDisk = errors.New("the store's disk was full at its start, so it saves no lease")
+
+// saveChanges returns once the first changeCount changes are on the disk.
+func (t *Table) saveChanges(changeCount uint64) error {
+	t.saveMutex.Lock()
+	defer t.saveMutex.Unlock()
+	t.mutex.Lock()
+	if t.savedCount >= changeCount {
+		t.mutex.Unlock()
+		return nil
+	}
+	saved := tableFile{Set{t.set.KnownSince, maps.Clone(t.set.Leases)}, t.changeCount}
+	t.isDirty = false
+	t.mutex.Unlock()
+	if err := t.writeFile(&saved); err != nil {
+		return fmt.Errorf("save the leases: %w", err)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.savedCount, t.nextFileIndex = saved.ChangeCount, 1-t.nextFileIndex
+	return nil
+}
+
+func (t *Table) writeFile(saved *tableFile) error {
+	encoded, err := json.Marshal(saved)
+	if err != nil || t.disk == nil {
+		return cmp.Or(err, errNoDisk)
+	}
+	name := fileNames[t.nextFileIndex]
+	content := append(binary.LittleEndian.AppendUint32(nil, object.Checksum(encoded)), encoded...)
+	_, err = t.disk.ListDirectory(fileDirectory) // creates it
+	if err := cmp.Or(err, t.disk.WriteAt(name, content, 0)); err != nil {
+		return err
+	}
+	return cmp.Or(t.disk.Truncate(name, int64(len(content))), t.disk.Sync(name), t.disk.Sync(fileDirectory))
+}
+
+// ServeRequest answers a storerpc.MethodRenewLease or storerpc.MethodListLeases of the certificate callerName.
+func (t *Table) ServeRequest(callerName string, method storerpc.Method, payload []byte) ([]byte, error) {
+	if method == storerpc.MethodListLeases {
+		var keys []string
+		if err := json.Unmarshal(payload, &keys); err != nil {
+			return nil, storerpc.CodeInvalid.Errorf("keys of leases: %v", err)
+		}
+		return json.Marshal(t.selectLeases(SilenceTimeout, keys))
+	}
+	var renewal Renewal
+	if err := cmp.Or(json.Unmarshal(payload, &renewal), renewal.validate()); err != nil {
+		return nil, storerpc.CodeInvalid.Errorf("%v", err)
+	}
+	changeCount, err := t.applyRenewal(callerName, renewal)
+	if err != nil || changeCount == 0 {
+		return nil, err
+	}
+	return nil, t.saveChanges(changeCount)
+}
+
+// applyRenewal returns the number of changes that must be saved before the confirmation, or 0 if they are.
+func (t *Table) applyRenewal(owner string, renewal Renewal) (changeCount uint64, _ error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	key, now := owner+" "+renewal.ID, time.Now().Round(0)
+	known, isKnown := t.set.Leases[key]
+	switch {
+	case !isKnown && len(t.set.Leases) >= maxLeaseCount:
+		return 0, storerpc.CodeFull.Errorf("the store has %d leases, which is the limit", maxLeaseCount)
+	case !isKnown:
+		t.endLeasesOf(owner, renewal.Host, now)
+	case renewal.Generation < known.Generation || renewal.Generation == known.Generation && renewal.Nonce != known.Nonce:
+		return 0, storerpc.CodeConflict.Errorf("another agent holds the lease %q in generation %d", key, known.Generation)
+	}
+	if !isKnown || renewal.compareVersion(&known.Renewal) > 0 {
+		if !isKnown || renewal.Generation != known.Generation || renewal.IsClosed != known.IsClosed || known.HasWindow() {
+			t.changeCount++
+		}
+		t.set.Leases[key], t.isDirty = Lease{Renewal: renewal, Owner: owner, RenewalTime: now}, true
+	}
+	if t.savedCount >= t.changeCount {
+		return 0, nil
+	}
+	return t.changeCount, nil
+}
+
+// endLeasesOf takes a host that opens a new lease, and so has lost what it had not saved under the earlier ones.
+func (t *Table) endLeasesOf(owner, host string, now time.Time) {
+	for key, earlier := range t.set.Leases {
+		if earlier.Host == host && earlier.Owner == owner && !earlier.IsClosed && earlier.EndTime.IsZero() {
+			earlier.EndTime = now
+			t.set.Leases[key] = earlier
+		}
+	}
+}
+
+// selectLeases returns those with one of keys, and the open ones that have ended or have at least minSilence.
+func (t *Table) selectLeases(minSilence time.Duration, keys []string) Set {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	selected := Set{KnownSince: t.set.KnownSince, Leases: map[string]Lease{}}
+	for key, known := range t.set.Leases {
+		if known.isSilentFor(minSilence) {
+			selected.Leases[key] = known
+		}
+	}
+	for _, key := range keys {
+		if known, isKnown := t.set.Leases[key]; isKnown {
+			selected.Leases[key] = known
+		}
+	}
+	return selected
+}
+
+// advanceTime adds one tick to the silence of each open lease, and forgets the leases that are older than Lifetime.
+func (t *Table) advanceTime() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now().Round(0)
+	oldestTime := now.Add(-Lifetime)
+	if t.set.KnownSince.Before(oldestTime) {
+		t.set.KnownSince = oldestTime
+	}
+	for key, known := range t.set.Leases {
+		if !known.IsClosed && known.EndTime.IsZero() {
+			if known.Silence += tickInterval; known.Silence >= Term {
+				known.EndTime = now
+			}
+			t.set.Leases[key], t.isDirty = known, true
+		} else if cmp.Or(known.EndTime, known.RenewalTime).Before(oldestTime) {
+			delete(t.set.Leases, key)
+		}
+	}
+}
+
+// Run counts the silence of the leases until ctx ends. It also merges the result of fetchLeases, which asks all
+// stores, so that a store learns of what it has missed or lost.
+func (t *Table) Run(ctx context.Context, fetchLeases func(ctx context.Context, keys []string) Set) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() {
+		for retry.SleepFor(ctx, tickInterval) == nil {
+			t.advanceTime()
+		}
+	})
+	loops.Go(func() {
+		for retry.SleepFor(ctx, saveInterval) == nil {
+			t.saveIfDirty()
+		}
+	})
+	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; delay = exchangeInterval {
+		silent := t.selectLeases(SilenceTimeout/2, nil) // another store may have a later renewal
+		fetched := fetchLeases(ctx, silent.ListKeys())
+		t.mutex.Lock()
+		t.set.Merge(fetched)
+		t.isDirty = t.isDirty || len(fetched.Leases) > 0
+		t.mutex.Unlock()
+	}
+}
+
+func (t *Table) saveIfDirty() {
+	t.mutex.Lock()
+	if t.isDirty {
+		t.changeCount++
+	}
+	changeCount := t.changeCount
+	t.mutex.Unlock()
+	_ = t.saveChanges(changeCount) // each renewal tries again, and reports the failure
+}

@@ -1,0 +1,9 @@
+package storerpc
+
+// The methods for the leases of hosts. Package lease defines their JSON payloads. Release 0.4.0 refuses both.
+const (
+	// MethodRenewLease applies an agent's renewal. It fails with CodeConflict if another agent holds the lease.
+	MethodRenewLease Method = iota + 40
+	// MethodListLeases returns the leases that are not renewed, and those with the IDs in Payload.
+	MethodListLeases
+)
