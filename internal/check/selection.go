@@ -78,11 +78,11 @@ func selectScripts(ctx context.Context, own *inspect.Analyzer, selected []int, i
 
 // addCause adds the scripts of the explanation of `why`, and keeps the other runs that it opened.
 func (s *selection) addCause(ctx context.Context, runsExperiments bool) error {
-	own, openRuns := s.analyzer, s.analyzer.OpenOverlappingRuns
+	own, openRuns := s.analyzer, s.analyzer.OpenCausalSet
 	if openRuns != nil {
-		defer func() { own.OpenOverlappingRuns = openRuns }()
-		own.OpenOverlappingRuns = func(ctx context.Context, overlap inspect.Overlap) (*inspect.CombinedRuns, error) {
-			runs, err := openRuns(ctx, overlap)
+		defer func() { own.OpenCausalSet = openRuns }()
+		own.OpenCausalSet = func(ctx context.Context, subject inspect.CausalSubject) (*inspect.CombinedRuns, error) {
+			runs, err := openRuns(ctx, subject)
 			if err == nil && runs.Analyzer != nil {
 				s.combined, s.closers = runs.Analyzer, append(s.closers, runs.Close)
 				runs.Close = func() error { return nil }

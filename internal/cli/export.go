@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"reprise/internal/debug/crossrun"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
@@ -25,8 +26,11 @@ func newExportCommand() *cobra.Command {
 		Use:   "export RUN -o FILE",
 		Short: "Write a recording and its code to one self-contained file",
 		Long: `Export writes a file that 'reprise import' accepts, and that any command accepts as RUN
-without a cluster, except 'replay --workers'. Its bytes depend only on the recording,
-whichever store supplies them.
+without a cluster, except 'replay --workers'.
+
+The file of a failed run also has the scripts of other runs that may have caused the failure,
+so that 'why' and the replay that it prints work wherever the file is. With --causes=false,
+--store or a recording ID, its bytes depend only on the recording, whichever store supplies them.
 
 Nothing in the file is masked: it holds every password and key that its scripts handled.
 Export lists those that it recognizes. With -p the file has only the selected scripts, and
@@ -40,6 +44,8 @@ nothing that the others sent, received or were started with.`,
 	path := command.Flags().StringP("output", "o", "", "write to `FILE`, or to standard output if it is -")
 	command.Flags().StringVar(&options.StoreName, "store", "", "read segments and code only from the store `NAME`")
 	command.Flags().StringArrayVarP(&options.Patterns, "process", "p", nil, "export only the script `NAME` and its descendants (a glob; repeatable)")
+	includesCauses := command.Flags().Bool("causes", false,
+		"include scripts of other runs that may have caused a failure (default: true for a run name without --store)")
 	isJSON := addJSONFlag(command)
 	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) (err error) {
 		var record exportRecord
@@ -66,6 +72,15 @@ nothing that the others sent, received or were started with.`,
 			record.Unsearched = unsearched
 			printUnsearched(unsearched, err)
 		}
+		finder := &crossrun.Finder{Catalog: catalog}
+		defer finder.Close()
+		options.OpenRelated = func(own *recording.Recording) []recording.Part {
+			isDefault := !command.Flags().Changed("causes") && options.StoreName == "" && slices.Contains(own.Runs, arguments[0])
+			if !*includesCauses && !isDefault {
+				return nil
+			}
+			return openExportedCauses(ctx, finder, own)
+		}
 		var result export.Result
 		switch {
 		case *path == "":
@@ -80,6 +95,7 @@ nothing that the others sent, received or were started with.`,
 		if result, err = export.WriteFile(ctx, catalog, arguments[0], options, *path); err != nil {
 			return err
 		}
+		record.OtherRuns = result.AttachedRuns
 		if record.recordingRecord, record.FileBytes = newRecordingRecord(&result.Summary), result.FileSize; *isJSON {
 			return display.WriteJSONLines(command.OutOrStdout(), record)
 		}
@@ -99,6 +115,8 @@ func isSamePipe(path string, file *os.File) bool {
 type exportRecord struct {
 	recordingRecord
 	FileBytes int64 `json:"file_bytes"`
+	// OtherRuns are those of which the file has scripts besides the recording.
+	OtherRuns []string `json:"other_runs,omitempty"`
 	// Secrets is null if they could not be listed.
 	Secrets []secretSource `json:"secrets"`
 	export.Unsearched

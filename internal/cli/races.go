@@ -14,17 +14,27 @@ func init() { registerCommand(newRacesCommand) }
 func newRacesCommand() *cobra.Command {
 	const defaultLimit = 10
 	command := &cobra.Command{
-		Use:     "races RUN",
-		Short:   "List conflicting requests that nothing recorded orders",
-		Long:    "List the keys on which scripts, children or threads conflict while no recorded edge and no lock orders them,\nranked by their relevance to the failure, each with its most relevant pair of requests and its anomaly, if any.",
-		Example: "  reprise races nightly\n  reprise races nightly --limit 0 --json",
+		Use:   "races {RUN | --since TIME}",
+		Short: "List conflicting requests that nothing recorded orders",
+		Long: `List the keys on which scripts, children or threads conflict while no recorded edge and no lock orders them,
+ranked by their relevance to the failure, each with its most relevant pair of requests and its anomaly, if any.
+
+With --since in place of RUN it searches all runs for starts that used a key at the same time,
+and examines one pair for each key.`,
+		Example: "  reprise races nightly\n  reprise races nightly --limit 0 --json\n  reprise races --since 1h",
 		GroupID: groupInspect,
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MaximumNArgs(1),
 	}
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
 	newExplainer := addExperimentsFlag(command)
 	limit := command.Flags().Uint16P("limit", "n", defaultLimit, "list at most `N` keys (0: all)")
+	period := addPeriodFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if interval, err := period.parseInterval(arguments, flags.processPatterns); err != nil {
+			return err
+		} else if len(arguments) == 0 {
+			return flags.listFleetRaces(command, interval, int(*limit))
+		}
 		flags.allowSharedSeal("", len(flags.processPatterns) == 0)
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			warnOfMissingAccesses(arguments[0], run.Processes, run.selected)

@@ -27,6 +27,9 @@ func validateWorkerAddresses(addresses []string) error {
 }
 
 func (f *replayFlags) newCoordinator(opened *recording.Recording, index *causal.Index, options *replay.Options) (*worker.Coordinator, error) {
+	if opened.HasParts() {
+		return nil, newUsageError("--workers needs scripts of one recording; 'reprise seal --runs' combines runs into one")
+	}
 	configuration, err := loadConfig()
 	if err != nil {
 		return nil, err

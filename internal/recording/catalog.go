@@ -133,6 +133,8 @@ type resolved struct {
 	source   archive.Source
 	runs     []*quorum.Run // nil for an export file
 	file     *archive.File // nil unless it is an export file
+	// attached are the recordings that follow it in the export file.
+	attached []*resolved
 	// saveErr says why the stores lack a manifest that has just been sealed.
 	saveErr error
 }
@@ -151,7 +153,7 @@ func (c *Catalog) resolveTarget(ctx context.Context, found *target) (*resolved, 
 			return nil, err
 		}
 		if !found.isImported {
-			if err := archive.Verify(ctx, opened.file.Contents, opened.file); err != nil {
+			if err := opened.file.Verify(ctx); err != nil {
 				opened.close()
 				return nil, err
 			}

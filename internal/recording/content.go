@@ -156,17 +156,25 @@ func (m *sealedManifest) listContents() *archive.Contents {
 	return contents
 }
 
-// openArchive opens an export file, and verifies only its manifest.
-func openArchive(path string) (_ *resolved, err error) {
-	opened := &resolved{}
-	opened.file, err = archive.Open(path, func(encoded []byte) (_ *archive.Contents, err error) {
-		if opened.manifest, err = parseManifest(encoded); err != nil {
+// openArchive opens an export file, and verifies only its manifests.
+func openArchive(path string) (*resolved, error) {
+	var manifests []*sealedManifest
+	file, err := archive.Open(path, func(encoded []byte) (*archive.Contents, error) {
+		manifest, err := parseManifest(encoded)
+		if err != nil {
 			return nil, err
 		}
-		return opened.manifest.listContents(), nil
+		manifests = append(manifests, manifest)
+		return manifest.listContents(), nil
 	})
-	opened.source = opened.file
-	return opened, err
+	if err != nil {
+		return nil, err
+	}
+	opened := &resolved{manifest: manifests[0], source: file, file: file}
+	for index, attached := range file.Attached {
+		opened.attached = append(opened.attached, &resolved{manifest: manifests[1+index], source: attached})
+	}
+	return opened, nil
 }
 
 // CopyReport is the result of verifying one copy of a recording.
@@ -199,7 +207,7 @@ func (c *Catalog) tryVerifyRecording(ctx context.Context, name string) (Summary,
 	defer found.close()
 	summary := found.manifest.computeSummary()
 	if file := found.file; file != nil {
-		return summary, []CopyReport{{file.Name, archive.Verify(ctx, file.Contents, file)}}, nil
+		return summary, []CopyReport{{file.Name, file.Verify(ctx)}}, nil
 	}
 	// Full stores refuse a new manifest, of which the caller has been warned. One that a summary names must exist.
 	isUnsaved := found.saveErr != nil && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return hasRecord(run, summaryPrefix+summary.Recording.String()) })

@@ -68,6 +68,11 @@ func (d importDirectory) listSummaries() ([]Summary, error) {
 	return summaries, nil
 }
 
+func compareImports(a, b Summary) int {
+	return cmp.Or(cmp.Compare(len(a.Runs), len(b.Runs)), b.EndTime.Compare(a.EndTime),
+		cmp.Compare(b.SegmentCount, a.SegmentCount))
+}
+
 // findArchive returns the imported recording that has the ID prefix or, of those that
 // include the named run, the latest of those with the fewest runs. It may return "".
 func (d importDirectory) findArchive(name string, notify func(string, ...any)) (string, error) {
@@ -75,9 +80,7 @@ func (d importDirectory) findArchive(name string, notify func(string, ...any)) (
 	if err != nil {
 		return "", err
 	}
-	slices.SortStableFunc(summaries, func(a, b Summary) int {
-		return cmp.Or(cmp.Compare(len(a.Runs), len(b.Runs)), b.EndTime.Compare(a.EndTime), cmp.Compare(b.SegmentCount, a.SegmentCount))
-	})
+	slices.SortStableFunc(summaries, compareImports)
 	var ids []Hash
 	hasRun := func(summary Summary) bool { return slices.Contains(summary.Runs, name) }
 	for index, summary := range summaries {

@@ -188,6 +188,7 @@ var _ event.PrefetchingLog = (*Recording)(nil)
 
 // PrefetchAccesses implements event.PrefetchingLog.
 func (r *Recording) PrefetchAccesses(processIndex int, accesses []uint64) {
+	r, processIndex = r.findOrigin(processIndex)
 	source := r.pack.Load()
 	if source.File != nil || len(accesses) == 0 {
 		return

@@ -31,6 +31,7 @@ var idleBlockMemory = sync.Pool{New: func() any { return new(blockMemory) }}
 // OpenEventsAt is OpenEvents from the start of the block that has the entry of access, or
 // of the last block before it. The first events may be exits of earlier accesses.
 func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error) {
+	r, processIndex = r.findOrigin(processIndex)
 	cursor, err := r.newCursor(processIndex)
 	if err != nil {
 		return nil, err
@@ -54,6 +55,7 @@ func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access u
 }
 
 func (r *Recording) newCursor(processIndex int) (*eventCursor, error) {
+	r, processIndex = r.findOrigin(processIndex)
 	if processIndex < 0 || processIndex >= len(r.processes) {
 		return nil, fmt.Errorf("process index %d is outside [0, %d)", processIndex, len(r.processes))
 	}

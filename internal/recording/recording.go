@@ -46,6 +46,8 @@ type Recording struct {
 	*resolved
 	catalog   *Catalog
 	processes []event.Process
+	// parts is nil unless the recording is a result of CombineParts.
+	parts *combinedParts
 	// directory is the recording's locked directory in the cache.
 	directory *os.File
 	pack      atomic.Pointer[pack.Pack]

@@ -3,7 +3,6 @@ package recording
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"slices"
 	"strings"
 
@@ -111,46 +110,6 @@ func (c *Catalog) ListRunsWithContext(ctx context.Context, filter Filter) (liste
 		listed, err = c.FilterRuns(ctx, slices.Clone(all), filter)
 	}
 	return listed, all, result, err
-}
-
-// ListActiveRuns returns, for each of filters, the runs of one listing that match it and were active during period. It omits combinations.
-// isComplete says that the stores have verified the listing, and that each run could be read. Without a client it lists the imports.
-func (c *Catalog) ListActiveRuns(ctx context.Context, period Interval, filters []Filter) (matches [][]RunStatus, isComplete bool, _ error) {
-	filters = slices.Clone(filters)
-	for index := range filters {
-		filters[index].Since, filters[index].Until = period.Start, period.End
-	}
-	all, err := c.listWithImports(ctx, func() (stored []RunStatus, err error) {
-		c.flushAgent(ctx, "*")
-		stored, isComplete, err = c.describeResult(ctx, c.searchUnion(ctx, filters), &Filter{Since: period.Start, Until: period.End})
-		return stored, err
-	})
-	if err != nil && (c.client != nil || !errors.Is(err, c.options.ClientError)) {
-		return nil, false, err
-	}
-	all = slices.DeleteFunc(all, func(run RunStatus) bool { return run.IsAlias || len(run.Runs) > 1 })
-	for _, filter := range filters {
-		runs, err := c.FilterRuns(ctx, slices.Clone(all), filter)
-		if err != nil {
-			return nil, false, err
-		}
-		matches = append(matches, runs)
-	}
-	return matches, isComplete, nil
-}
-
-// searchUnion returns the Names of the runs that may match any of filters.
-func (c *Catalog) searchUnion(ctx context.Context, filters []Filter) SearchResult {
-	var names []string
-	for _, filter := range filters {
-		result := c.searchRuns(ctx, Search{Filter: filter})
-		if !result.IsIndexed {
-			return SearchResult{}
-		}
-		names = append(names, result.Names...)
-	}
-	slices.Sort(names)
-	return SearchResult{IsIndexed: true, Names: slices.Compact(names)}
 }
 
 // listOtherMembers returns the sorted runs, besides names, that are combined with one of statuses or own one of its holds.

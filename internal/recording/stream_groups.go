@@ -79,6 +79,7 @@ func (r *groupReader) loadStream(
 func (r *groupReader) scanStreams(ctx context.Context, run *quorum.Run) (scans []*streamScan, err error) {
 	if r.size > maxLoadedSize || len(run.Streams) > maxLoadedStreamCount {
 		scanner := runScanner{client: r.catalog.client}
+		_ = scanner.loadCheckpoint(ctx, run) // without one, all headers are read
 		err := scanner.scanRun(ctx, run)
 		return scanner.listScans(), err
 	}

@@ -118,7 +118,7 @@ func (r *Recording) OpenTransientEventsAt(ctx context.Context, processIndex int,
 // awaitRecord returns the rest of the name of the first run's record that starts with prefix. If the run has a
 // follower, it asks for the recording to be published, and waits for as long as the follower shows progress, up to getPublicationTimeout.
 func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix string, err error) {
-	if r.runs == nil {
+	if r.runs == nil || r.HasParts() {
 		return "", errNotPublished
 	}
 	r.listing.Lock()

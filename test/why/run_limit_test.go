@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 )
 
 // checkWriterIsFound records a run that overwrites a script's file, and then readerCount runs that read it, before the script fails.
@@ -38,8 +37,7 @@ func checkWriterIsFound(t *testing.T, readerCount int) error {
 }
 
 func TestWhyFindsAWriterAmong33OtherRuns(t *testing.T) {
-	if err := checkWriterIsFound(t, 1); err != nil {
+	if err := checkWriterIsFound(t, 32); err != nil {
 		t.Fatal(err)
 	}
-	knownissue.ExpectFailure(t, "why-searches-only-32-runs", "too many or too large to search: writer", checkWriterIsFound(t, 32))
 }

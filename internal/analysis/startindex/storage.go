@@ -27,7 +27,7 @@ const (
 
 	treeDirectory = "starts"
 	// formatVersion changes with the keys, the encodings, or the rules of package summarize.
-	formatVersion  = 7
+	formatVersion  = 8
 	commitInterval = 30 * time.Second
 	// An index with less than minSavedSize of changes stays in memory, since building it again takes no time.
 	minSavedSize, maxChangeSize = 1 << 20, 16 << 20

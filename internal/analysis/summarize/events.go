@@ -229,9 +229,13 @@ func (r *scriptReader) finishSummary() *activity.Summary {
 	}
 	r.addLoopbackAliases()
 	summary := &activity.Summary{Start: r.start, Uses: r.listUses()}
-	for _, stream := range []descriptor.Stream{descriptor.Stderr, descriptor.Stdout} {
-		tokens := appendTokens(nil, r.outputs[stream], maxMessageSize)
-		summary.MessageTokens = append(summary.MessageTokens, tokens[max(len(tokens)-maxMessageTokenCount, 0):]...)
+	for _, text := range [][]byte{r.outputs[descriptor.Stderr], r.outputs[descriptor.Stdout], []byte(r.options.Message)} {
+		tokens := appendTokens(nil, text, maxMessageSize)
+		for _, token := range tokens[max(len(tokens)-maxMessageTokenCount, 0):] {
+			if !slices.Contains(summary.MessageTokens, token) {
+				summary.MessageTokens = append(summary.MessageTokens, token)
+			}
+		}
 	}
 	return summary
 }

@@ -69,26 +69,36 @@ func (h *readHistory) addRead(use *activity.Use, operation *protocol.Operation) 
 	}
 }
 
-// completeWrite extends use to the read that preceded it, and adds the words of the value that this read did not
-// return. Among the many writers of a list, they identify the one that added an element.
+// completeWrite extends use to the read that preceded it, and adds the words in which the value differs from that read.
+// Among the many writers of a list, they identify the one that added or removed an element.
 func (h *readHistory) completeWrite(use *activity.Use, operation *protocol.Operation) {
-	var isOld map[uint32]bool
+	var previous []byte
 	if read := h.byKey[getResourceKey(use)]; read != nil {
 		if read.time != 0 && read.time < use.Start {
 			use.Start, use.ReadTime, read.time = read.time, read.time, 0
 		}
-		isOld = map[uint32]bool{}
-		activity.VisitTokens(read.values[string(operation.Field)], func(token uint32) bool {
-			isOld[token] = true
-			return true
-		})
+		previous = read.values[string(operation.Field)]
 	}
-	activity.VisitTokens(operation.Value.Bytes[:min(len(operation.Value.Bytes), maxValueSize)], func(token uint32) bool {
-		if !isOld[token] {
-			use.Tokens = append(use.Tokens, token)
-		}
-		return len(use.Tokens) < maxTokenCount
+	value := operation.Value.Bytes[:min(len(operation.Value.Bytes), maxValueSize)]
+	if use.Tokens = appendNewTokens(use.Tokens, value, previous); len(value) > 0 {
+		use.Tokens = appendNewTokens(use.Tokens, previous, value)
+	}
+}
+
+// appendNewTokens adds the words of text that other lacks, up to a length of maxTokenCount.
+func appendNewTokens(tokens []uint32, text, other []byte) []uint32 {
+	isKnown := map[uint32]bool{}
+	activity.VisitTokens(other, func(token uint32) bool {
+		isKnown[token] = true
+		return true
 	})
+	activity.VisitTokens(text, func(token uint32) bool {
+		if !isKnown[token] && len(tokens) < maxTokenCount {
+			tokens = append(tokens, token)
+		}
+		return len(tokens) < maxTokenCount
+	})
+	return tokens
 }
 
 func (r *scriptReader) addRequest(request *traffic.Request) {

@@ -124,6 +124,8 @@ type Options struct {
 	Until activity.Time
 	// NeedsMessage asks for MessageTokens even if the script has passed.
 	NeedsMessage bool
+	// Message is a text whose words are added to MessageTokens.
+	Message string
 	// Resources are those of the segment headers, which alone name the processes and System V objects that the script has
 	// used.
 	Resources []resource.Use

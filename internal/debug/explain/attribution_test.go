@@ -239,13 +239,14 @@ func TestNoWriteIsDeniedAtAnUndecodedPeer(t *testing.T) {
 }
 
 func TestBystanderInAnotherRunIsNoPartOfTheCause(t *testing.T) {
-	own, other := eventtest.NewLog(), eventtest.NewLog()
-	addScript(other, "b").setSecond(1).connectPeer(socket, deviceAddress).
-		runCommand(1.1, 4, "show tech", "done").ExitProcess(0)
+	own, both := eventtest.NewLog(), eventtest.NewLog()
 	script{own.AddScript("a", "10.0.0.2")}.timeOutOnDevice("show clock")
+	script{both.AddScript("a", "10.0.0.2")}.timeOutOnDevice("show clock")
+	addScript(both, "b@other").setSecond(1).connectPeer(socket, deviceAddress).
+		runCommand(1.1, 4, "show tech", "done").ExitProcess(0)
 	explainer := newTestExplainer(t, own)
-	explainer.OpenOverlappingRuns = func(context.Context, inspect.Overlap) (*inspect.CombinedRuns, error) {
-		return &inspect.CombinedRuns{Analyzer: inspecttest.NewAnalyzer(t, inspect.CombineLogs(own, other)), Runs: []string{"other"},
+	explainer.OpenCausalSet = func(context.Context, inspect.CausalSubject) (*inspect.CombinedRuns, error) {
+		return &inspect.CombinedRuns{Analyzer: inspecttest.NewAnalyzer(t, both), Runs: []string{"other"},
 			Close: func() error { return nil }}, nil
 	}
 	requireStatements(t, explainer, "sent show tech before it.* A listed call is from another run", "cause involves")

@@ -58,7 +58,7 @@ func (e *Explainer) readStepStacks(ctx context.Context, steps []*graph.Step) err
 		accesses = append(accesses, step.ID)
 	}
 	e.ReportProgress("reading the stacks by replay")
-	stacks, err := e.Tools.ReadStacks(ctx, accesses)
+	stacks, err := e.Tools.ReadStacks(ctx, e.Analyzer, accesses)
 	for index, frames := range stacks {
 		steps[index].Stack, steps[index].Code = frames, chooseFrame(inspect.SelectScriptFrames(frames), steps[index].Request)
 		if step := steps[index]; step.Request != nil && step.Request.IsCheck {

@@ -28,7 +28,7 @@ func TestCheckDoesNotGetTheStackOfTheNextAccess(t *testing.T) {
 		log := eventtest.NewLog()
 		addScript(log, "a").ExitProcess(1)
 		explainer := newTestExplainer(t, log)
-		explainer.Tools.ReadStacks = func(context.Context, []causal.AccessID) ([][]inspect.Frame, error) {
+		explainer.Tools.ReadStacks = func(context.Context, *inspect.Analyzer, []causal.AccessID) ([][]inspect.Frame, error) {
 			return [][]inspect.Frame{{{Path: "/work/job.py", Line: 3, Text: test.nextLine}}}, nil
 		}
 		step := &graph.Step{Request: &graph.Request{IsFile: true, IsCheck: test.isCheck, Call: test.call}}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
@@ -14,68 +13,70 @@ import (
 	"reprise/internal/model/display"
 )
 
-// explainWithOtherRuns repeats an investigation together with the runs that used the same peers while the
-// script ran. It returns that explanation if its cause involves one of them, and otherwise adds a caveat to own.
+// explainWithOtherRuns repeats an investigation together with the starts of other runs that may have influenced the
+// script. It returns that explanation if its cause involves one of them, and otherwise own, with what was searched.
 func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*Explanation, error) {
-	overlap := inspect.Overlap{End: s.Failure.Time, MaxEventCount: graph.MaxScanEventCount}
-	overlap.Start, _ = s.GetTimeSpan(s.GetScriptIndex(s.Failure.ID.Process))
-	for _, observed := range s.Observations {
-		if observed.IsFile {
-			overlap.Host = s.Processes[s.Failure.ID.Process].Script.Host
-		} else if !slices.Contains(overlap.Peers, observed.Address) {
-			overlap.Peers = append(overlap.Peers, observed.Address)
-		}
-	}
-	if own.Cause != nil && own.Cause.Channel != "" && own.finding.Subject == nil && !slices.Contains(overlap.Peers, own.Cause.Channel) {
-		overlap.Peers = append(overlap.Peers, own.Cause.Channel) // of a connect
-	}
-	// Only the runs that used the peer during a wait can have had a request in flight, and the number of searched runs is bounded.
-	if own.Cause != nil && own.Cause.Kind == finding.Timeout && own.finding.UnblockedWait != nil {
-		if waited := own.finding.UnblockedWait; waited.Request != nil && !waited.Request.IsFile && waited.AttemptCount == 1 &&
-			!waited.Request.WaitsForMessage() {
-			overlap.Start, overlap.End = waited.Start.Add(-time.Second), waited.End
-			overlap.Peers, overlap.Host = []string{waited.Request.Address}, ""
-		}
-	}
-	overlap.ChecksClocks = own.Cause != nil && (own.Cause.Kind == finding.ExternalWrite ||
-		own.finding.Fault != nil && own.finding.Fault.Request != nil && own.finding.Fault.Request.IsConflict())
-	if len(overlap.Peers) == 0 && overlap.Host == "" {
+	if len(s.Observations) == 0 && (own.Cause == nil || own.Cause.Channel == "") {
 		return own, nil
 	}
-	s.ReportProgress("looking in overlapping runs")
-	combined, err := s.OpenOverlappingRuns(ctx, overlap)
+	subject := inspect.CausalSubject{ProcessIndex: s.Failure.ID.Process, Message: s.Failure.Summary,
+		MaxEventCount: graph.MaxScanEventCount}
+	if s.Failure.IsChosen {
+		subject.Until = s.Failure.Time
+	}
+	s.ReportProgress("looking in other runs")
+	combined, err := s.OpenCausalSet(ctx, subject)
 	if err != nil {
 		own.Caveats = append(own.Caveats, "Other runs could not be searched: "+s.Formatter.FormatText(err.Error())+".")
 		return own, ctx.Err()
 	}
-	if len(combined.SkippedRuns) > 0 {
-		own.Caveats = append(own.Caveats,
-			"These runs used the same peers or host at the time, and were too many or too large to search: "+display.Escape(strings.Join(combined.SkippedRuns, ", "))+
-				". seal --runs combines them with this one.")
+	best := own
+	if combined.Analyzer != nil {
+		best, err = s.selectExplanation(ctx, combined, own)
+		if err = errors.Join(err, combined.Close()); err != nil {
+			return nil, err
+		}
 	}
-	if !combined.IsComplete() {
-		own.Caveats = append(own.Caveats,
+	if len(combined.SkippedRuns) > 0 {
+		best.Caveats = append(best.Caveats,
+			"These runs used the same keys, files or peers, and were too large to search with this one: "+
+				formatRuns(combined.SkippedRuns)+".")
+	}
+	if len(combined.Omissions) > 0 {
+		best.Caveats = append(best.Caveats,
 			"The search of other runs is incomplete: "+s.Formatter.FormatText(strings.Join(combined.Omissions, "; "))+".")
 	}
-	if combined.Analyzer == nil {
-		return own, nil
+	return best, nil
+}
+
+func formatRuns(runs []string) string {
+	const maxNameCount = 5
+	runs = slices.Compact(slices.Sorted(slices.Values(runs)))
+	text := display.Escape(strings.Join(runs[:min(len(runs), maxNameCount)], ", "))
+	if len(runs) > maxNameCount {
+		text += fmt.Sprintf(" and %d more", len(runs)-maxNameCount)
 	}
-	wider, err := s.explainInCombination(ctx, combined.Analyzer, own)
-	if err = errors.Join(err, combined.Close()); err != nil {
+	return text
+}
+
+// selectExplanation returns the better of own and the explanation in combined.
+func (s *search) selectExplanation(
+	ctx context.Context, combined *inspect.CombinedRuns, own *Explanation,
+) (*Explanation, error) {
+	explainer := *s.explainer
+	explainer.Reader = &graph.Reader{Analyzer: combined.Analyzer.AlignClocks(), OnProgress: s.OnProgress}
+	wider, err := s.explainInCombination(ctx, &explainer, own)
+	if err != nil {
 		return nil, err
 	}
-	runs := display.Escape(strings.Join(combined.Runs, ", "))
 	if wider == nil || wider.Cause == nil || !slices.ContainsFunc(wider.Steps, s.isInOtherRun) || !isBetterExplanation(wider, own) {
 		if own.Cause == nil || own.Cause.Confidence != finding.Confirmed {
-			own.Caveats = append(own.Caveats, "These overlapping runs were also searched: "+runs+".")
+			own.Caveats = append(own.Caveats, "These other runs were also searched: "+formatRuns(combined.Runs)+".")
 		}
 		return own, nil
 	}
 	wider.OtherRunSteps = slices.DeleteFunc(slices.Clone(wider.Steps), func(step *graph.Step) bool { return !s.isInOtherRun(step) })
 	wider.Steps = slices.DeleteFunc(wider.Steps, s.isInOtherRun)
-	wider.Scripts = slices.DeleteFunc(wider.Scripts, func(name string) bool {
-		return !slices.ContainsFunc(s.ListProcessIndexes(), func(index int) bool { return s.Processes[index].Name == name })
-	})
 	wider.Caveats = slices.DeleteFunc(wider.Caveats, func(caveat string) bool {
 		return strings.Contains(caveat, " may hide requests") && !slices.Contains(own.Caveats, caveat)
 	})
@@ -83,10 +84,13 @@ func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*E
 	if s.involvesOtherRun(wider.finding) {
 		role = "The cause involves"
 	}
-	wider.Caveats = append(wider.Caveats, fmt.Sprintf(
-		"%s another run, found among %s. NAME@RUN is a script of that run, and seal --runs combines the runs for a replay of both.",
-		role, runs))
-	return wider, nil
+	wider.Caveats = append(wider.Caveats, role+" another run. NAME@RUN is a script of that run, and -p accepts that name.")
+	// The caller locates the steps of the script's own run, after the combination has been closed.
+	mode := StacksIfQuick
+	if explainer.Tools.NewTrialRunner == nil {
+		mode = StacksNever
+	}
+	return wider, explainer.LocateCode(ctx, &Explanation{Steps: wider.OtherRunSteps}, mode)
 }
 
 // involvesOtherRun reports whether a finding in combined runs gives a role to a call of another run. Its ContextSteps have none.
@@ -114,9 +118,7 @@ func isBetterExplanation(wider, own *Explanation) bool {
 }
 
 // explainInCombination returns nil unless a finding has a request of another run.
-func (s *search) explainInCombination(ctx context.Context, combined *inspect.Analyzer, own *Explanation) (*Explanation, error) {
-	wider := *s.explainer
-	wider.Reader = &graph.Reader{Analyzer: combined.AlignClocks(), OnProgress: s.OnProgress}
+func (s *search) explainInCombination(ctx context.Context, wider *Explainer, own *Explanation) (*Explanation, error) {
 	reaches := wider.listReaches()
 	search, err := wider.startSearch(ctx, s.Failure.ID, reaches[len(reaches)-1])
 	if err != nil {

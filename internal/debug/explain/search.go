@@ -43,7 +43,8 @@ func (e *Explainer) getExperimentTimeout(processIndex int) time.Duration {
 }
 
 // ExplainAccess explains how a process came to an access. The search widens until its result is final: from the last requests to
-// the whole run and then, unless the cause lies between recorded actors, to the other runs that used the same peers at the time.
+// the whole run and then, unless the cause lies between recorded actors, to the starts of other runs that may have
+// influenced the script.
 func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Explanation, error) {
 	reaches, timeout := e.listReaches(), e.getExperimentTimeout(id.Process)
 	if e.Tools.NewTrialRunner != nil && e.IsFailedExit(id) {
@@ -60,7 +61,7 @@ func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Exp
 		return nil, err
 	}
 	explanation, err := search.explainFindings(ctx, findings, timeout)
-	if err != nil || e.OpenOverlappingRuns == nil || explanation.involvesOtherActor() {
+	if err != nil || e.OpenCausalSet == nil || explanation.involvesOtherActor() {
 		return explanation, err
 	}
 	return search.explainWithOtherRuns(ctx, explanation)

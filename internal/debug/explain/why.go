@@ -26,8 +26,8 @@ import (
 type Tools struct {
 	// NewTrialRunner returns a runner for the recording of analyzer.
 	NewTrialRunner func(analyzer *inspect.Analyzer) experiment.TrialRunner
-	// ReadStacks returns the Python stack before each access, innermost frame first.
-	ReadStacks func(ctx context.Context, accesses []causal.AccessID) ([][]inspect.Frame, error)
+	// ReadStacks returns the Python stack before each access in the recording of analyzer, innermost frame first.
+	ReadStacks func(ctx context.Context, analyzer *inspect.Analyzer, accesses []causal.AccessID) ([][]inspect.Frame, error)
 }
 
 // Explainer analyzes the requests of one recording. It is safe for concurrent use.
@@ -56,7 +56,7 @@ type Explanation struct {
 	Cause *Cause `json:"cause"`
 	// Steps are in causal order.
 	Steps []*graph.Step `json:"steps"`
-	// OtherRunSteps are the steps of the cause that scripts of overlapping runs made.
+	// OtherRunSteps are the steps of the cause that scripts of other runs made.
 	OtherRunSteps []*graph.Step `json:"other_run_steps,omitempty"`
 	// Suspects are further races and errors before the failure, which are less well supported or were refuted.
 	Suspects []*Cause `json:"suspects"`

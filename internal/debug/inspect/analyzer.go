@@ -14,8 +14,9 @@ type Analyzer struct {
 	Index *causal.Index
 	// IsHidden holds the channels of the hidden components. Other peers are recorded scripts.
 	IsHidden map[uint64]bool
-	// OpenOverlappingRuns, if not nil, opens the recording together with other runs. The caller closes the result.
-	OpenOverlappingRuns func(context.Context, Overlap) (*CombinedRuns, error)
+	// OpenCausalSet, if not nil, opens the recording together with scripts of other runs. The caller closes the result
+	// if that has an Analyzer.
+	OpenCausalSet func(context.Context, CausalSubject) (*CombinedRuns, error)
 
 	getSharedCodePaths func() (map[string]bool, error)
 	// isKernelKeyShown is nil except in the result of IncludeKernelRequests.

@@ -17,9 +17,7 @@ import (
 func NewExplainer(analyzer *inspect.Analyzer) *explain.Explainer {
 	explainer := explain.New(analyzer)
 	explainer.Tools.NewTrialRunner = func(analyzer *inspect.Analyzer) experiment.TrialRunner { return replay.NewTrialRunner(analyzer.Log) }
-	explainer.Tools.ReadStacks = func(ctx context.Context, accesses []causal.AccessID) ([][]inspect.Frame, error) {
-		return readStacks(ctx, analyzer, accesses)
-	}
+	explainer.Tools.ReadStacks = readStacks
 	return explainer
 }
 

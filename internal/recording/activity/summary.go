@@ -71,6 +71,9 @@ func NewStartID(startTime Time, script event.ScriptID) StartID {
 // GetStartTime returns the argument of NewStartID.
 func (id StartID) GetStartTime() Time { return decodeTime(string(id)) }
 
+// GetScriptPart returns the part of the ID that does not depend on the start time.
+func (id StartID) GetScriptPart() string { return string(id[min(timeSize, len(id)):]) }
+
 func encodeTime(moment Time) string {
 	return string(binary.BigEndian.AppendUint64(nil, uint64(min(max(moment, 0), MaxTime)))[8-timeSize:])
 }
@@ -172,7 +175,7 @@ type Use struct {
 	Interval
 	// ReadTime is that of the first read, and WriteTime that of the last write. Either may be 0.
 	ReadTime, WriteTime Time
-	// Tokens are hashes of the words that the writes added to the value, or that an undecoded peer got.
+	// Tokens are hashes of the words that the writes added to the value or removed, or that an undecoded peer got.
 	Tokens []uint32
 	// RequestCount and Wait, which is the longest request or connect, describe a KindPeer.
 	RequestCount uint64

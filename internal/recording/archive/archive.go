@@ -29,7 +29,9 @@ import (
 //	each stream of the manifest, in the stores' encoding (see package object)
 //	each blob of the manifest: size (8 bytes), content
 //
-// with little-endian integers. The ID in the header determines every other byte.
+// with little-endian integers. The ID in the header determines every other byte. In a file with several
+// recordings each has this form, and all but the last have continuedVersion, so that no truncation goes unnoticed.
+// A blob is only in the first recording that lists it.
 type fileHeader struct {
 	Magic        [8]byte
 	Version      uint32
@@ -38,10 +40,13 @@ type fileHeader struct {
 }
 
 const (
-	fileMagic      = "RPRSEXPT"
-	fileVersion    = 1
-	bufferSize     = 1 << 20
-	blobHeaderSize = 8
+	fileMagic        = "RPRSEXPT"
+	fileVersion      = 1
+	continuedVersion = 2
+	// MaxAttachedCount bounds the recordings that follow the first.
+	MaxAttachedCount = 256
+	bufferSize       = 1 << 20
+	blobHeaderSize   = 8
 	// streamConcurrency bounds the streams that are read at once.
 	streamConcurrency = 32
 	// blobConcurrency bounds the blobs that are read at once, each of which is held in memory.
@@ -61,6 +66,8 @@ type Contents struct {
 	Manifest []byte
 	Streams  []Stream
 	Blobs    []event.Hash
+	// IsContinued says that another recording follows in the file.
+	IsContinued bool
 }
 
 // Stream is the name of a stream and the position after its last segment.
@@ -90,6 +97,9 @@ func Write(ctx context.Context, output io.Writer, contents *Contents, from Sourc
 	// A bufio.Writer reports its first error again from every later call.
 	writer := bufio.NewWriterSize(output, bufferSize)
 	header := fileHeader{Magic: [8]byte([]byte(fileMagic)), Version: fileVersion, ManifestSize: uint32(len(contents.Manifest)), ID: sha256.Sum256(contents.Manifest)}
+	if contents.IsContinued {
+		header.Version = continuedVersion
+	}
 	_ = binary.Write(writer, binary.LittleEndian, header)
 	_, _ = writer.Write(contents.Manifest)
 	size = int64(binary.Size(header) + len(contents.Manifest))
@@ -152,8 +162,12 @@ func writeStream(ctx context.Context, writer *bufio.Writer, from Source, streamI
 type File struct {
 	Name     string
 	Contents *Contents
+	// Attached are the recordings that follow the first. They need no Close.
+	Attached []*File
 
 	content       io.ReaderAt
+	endOffset     int64
+	newBlobs      []event.Hash // those that no earlier recording of the file lists
 	streamOffsets []int64
 	blobs         map[event.Hash]archivedBlob
 }
@@ -205,18 +219,50 @@ func (a *File) Close() {
 	}
 }
 
-// Parse reads the manifest and locates the streams and blobs.
+// Parse reads the manifests, in the order of the file, and locates the streams and blobs.
 func Parse(name string, content io.ReaderAt, size int64, parseManifest ManifestParser) (*File, error) {
-	parsed := &File{Name: name, content: content, blobs: map[event.Hash]archivedBlob{}}
+	first, err := (&File{Name: name, content: content, blobs: map[event.Hash]archivedBlob{}}).parseNext(size,
+		parseManifest)
+	last := first
+	for err == nil && last.Contents.IsContinued {
+		if len(first.Attached) == MaxAttachedCount {
+			return nil, first.wrapError(fmt.Errorf("more than %d recordings follow the first", MaxAttachedCount))
+		}
+		last, err = last.parseNext(size, parseManifest)
+		first.Attached = append(first.Attached, last)
+	}
+	if err == nil && last.endOffset != size {
+		err = first.wrapError(fmt.Errorf("%d bytes follow its end", size-last.endOffset))
+	}
+	return first, err
+}
+
+// parseNext parses the recording that follows a.
+func (a *File) parseNext(fileSize int64, parseManifest ManifestParser) (*File, error) {
+	name, content, offset := a.Name, a.content, a.endOffset
+	parsed := &File{Name: name, content: content, blobs: a.blobs}
 	var header fileHeader
-	err := binary.Read(io.NewSectionReader(content, 0, size), binary.LittleEndian, &header)
-	if err != nil || string(header.Magic[:]) != fileMagic {
+	err := binary.Read(io.NewSectionReader(content, offset, fileSize-offset), binary.LittleEndian, &header)
+	switch hasMagic := err == nil && string(header.Magic[:]) == fileMagic; {
+	case !hasMagic && offset > 0:
+		return nil, parsed.wrapError(fmt.Errorf("expected another recording at byte %d", offset))
+	case !hasMagic:
 		return nil, fmt.Errorf("%s is not an export file: it does not start with a header %q", name, fileMagic)
+	case header.Version != fileVersion && header.Version != continuedVersion:
+		return nil, fmt.Errorf("export file %s has version %d; this program reads up to version %d", name, header.Version,
+			continuedVersion)
 	}
-	if header.Version != fileVersion {
-		return nil, fmt.Errorf("export file %s has version %d; this program reads version %d", name, header.Version, fileVersion)
+	return parsed, parsed.wrapError(parsed.locateSections(&header, offset+int64(binary.Size(header)), fileSize,
+		parseManifest))
+}
+
+// Verify applies the function of that name to each recording of the file.
+func (a *File) Verify(ctx context.Context) error {
+	err := Verify(ctx, &Contents{Streams: a.Contents.Streams, Blobs: a.newBlobs}, a)
+	for index := 0; index < len(a.Attached) && err == nil; index++ {
+		err = a.Attached[index].Verify(ctx)
 	}
-	return parsed, parsed.wrapError(parsed.locateSections(&header, size, parseManifest))
+	return err
 }
 
 func (a *File) wrapError(err error) error {
@@ -226,8 +272,7 @@ func (a *File) wrapError(err error) error {
 	return fmt.Errorf("export file %s is damaged: %w", a.Name, err)
 }
 
-func (a *File) locateSections(header *fileHeader, fileSize int64, parseManifest ManifestParser) error {
-	offset := int64(binary.Size(header))
+func (a *File) locateSections(header *fileHeader, offset, fileSize int64, parseManifest ManifestParser) error {
 	// skipSection returns the offset of the next section.
 	skipSection := func(kind string, size, sizeLimit uint64) (int64, error) {
 		if size > uint64(fileSize-offset) {
@@ -261,6 +306,10 @@ func (a *File) locateSections(header *fileHeader, fileSize int64, parseManifest 
 		a.streamOffsets = append(a.streamOffsets, start)
 	}
 	for _, hash := range a.Contents.Blobs {
+		if _, isLocated := a.blobs[hash]; isLocated {
+			continue
+		}
+		a.newBlobs = append(a.newBlobs, hash)
 		var size uint64
 		if start, err = skipSection("blob header", blobHeaderSize, blobHeaderSize); err == nil {
 			err = binary.Read(io.NewSectionReader(a.content, start, blobHeaderSize), binary.LittleEndian, &size)
@@ -273,9 +322,7 @@ func (a *File) locateSections(header *fileHeader, fileSize int64, parseManifest 
 		}
 		a.blobs[hash] = archivedBlob{start, int(size)}
 	}
-	if offset != fileSize {
-		return fmt.Errorf("%d bytes follow its end", fileSize-offset)
-	}
+	a.endOffset, a.Contents.IsContinued = offset, header.Version == continuedVersion
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise/internal/model/event"
 	"reprise/internal/recording/activity"
 )
 
@@ -60,6 +61,8 @@ type Options struct {
 	// DecodedRuns are those whose coarse uses are ignored, because the source has exact ones or the caller has the whole
 	// run.
 	DecodedRuns []string
+	// KnownScripts are those that the caller has. They are followed, but are no members.
+	KnownScripts []event.ScriptID
 	// SuspectPeer is the address of a peer whose last users are selected whatever keys they used, AllPeers, or empty.
 	SuspectPeer string
 }
@@ -212,6 +215,11 @@ func (s *selector) addCandidate(rated rating, score float64, isOfFailure bool) {
 }
 
 func (s *selector) finishSelection(ctx context.Context) (*Selection, error) {
+	isKnown := map[string]bool{}
+	for _, script := range s.KnownScripts {
+		isKnown[activity.NewStartID(0, script).GetScriptPart()] = true
+	}
+	maps.DeleteFunc(s.candidates, func(id activity.StartID, _ *candidate) bool { return isKnown[id.GetScriptPart()] })
 	best := s.listBest(MaxMemberCount, func(c *candidate) bool { return c.Score >= minScore })
 	if err := s.fetchSummaries(ctx, best, 0); err != nil {
 		return nil, err

@@ -25,13 +25,17 @@ const privateFileMode = 0o600
 type Options struct {
 	// StoreName, if it is not empty, is the store that supplies all segments and blobs.
 	StoreName string
-	// Patterns, if there are any, select the scripts. The result is then another recording.
+	// Patterns, if there are any, select the scripts. The result is then another recording. NAME@RUN attaches a script of
+	// another run.
 	Patterns []string
 	// Inspect, if it is not nil, receives the exported recording, or the error of opening it, before anything is written.
 	// InspectWhole first receives the recording from which Patterns select.
 	Inspect, InspectWhole func(*recording.Recording, error)
 	// ReportUnsearched, if it is not nil, is called after Inspect.
 	ReportUnsearched func(Unsearched, error)
+	// OpenRelated, if it is not nil, returns the scripts of other runs that are attached to a whole recording from the
+	// stores. Inspect receives them too. They must stay open until Write returns.
+	OpenRelated func(*recording.Recording) []recording.Part
 }
 
 func inspectContent(ctx context.Context, content *recording.Content, inspect func(*recording.Recording, error)) {
@@ -48,6 +52,8 @@ type Result struct {
 	recording.Summary
 	// FileSize includes the code, which Summary.StoredBytes does not.
 	FileSize int64
+	// AttachedRuns are the other runs of which the file has scripts.
+	AttachedRuns []string
 }
 
 // Write writes the recording that name stands for to output as one self-contained file.
@@ -55,8 +61,9 @@ type Result struct {
 func Write(ctx context.Context, catalog *recording.Catalog, name string, options Options, output io.Writer) (result Result, err error) {
 	var outputErr error // after the first byte of output, no error causes a second attempt
 	err = recording.RetryAfterExpiry(func() error {
-		result, err = writeOnce(ctx, catalog, name, options, func(exported *recording.Content) (size int64, err error) {
-			if summary := exported.GetSummary(); len(options.Patterns) == 0 && (summary.HasRepeatedScript || summary.SimilarScriptSpan > 0) {
+		result, err = writeOnce(ctx, catalog, name, options, func(exported contentList) (size int64, err error) {
+			if summary := exported[0].GetSummary(); len(options.Patterns) == 0 &&
+				(summary.HasRepeatedScript || summary.SimilarScriptSpan > 0) {
 				file, err := writeScratchFile(ctx, catalog, exported)
 				if errors.Is(err, quorum.ErrNotFound) {
 					return 0, err
@@ -66,7 +73,7 @@ func Write(ctx context.Context, catalog *recording.Catalog, name string, options
 					return size, nil
 				} // the cache may be full
 			}
-			size, outputErr = archive.Write(ctx, output, exported.ListContents(), exported)
+			size, outputErr = exported.writeArchive(ctx, output)
 			return size, nil
 		})
 		return err
@@ -74,44 +81,55 @@ func Write(ctx context.Context, catalog *recording.Catalog, name string, options
 	return result, cmp.Or(err, outputErr)
 }
 
-func writeScratchFile(ctx context.Context, catalog *recording.Catalog, exported *recording.Content) (*os.File, error) {
+func writeScratchFile(ctx context.Context, catalog *recording.Catalog, exported contentList) (*os.File, error) {
 	file, err := catalog.CreateScratchFile()
 	if err != nil {
 		return nil, err
 	}
-	if _, err := archive.Write(ctx, archive.EmptyFile{File: file}, exported.ListContents(), exported); err != nil {
+	if _, err := exported.writeArchive(ctx, archive.EmptyFile{File: file}); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
 }
 
 // writeOnce passes the selected and inspected content to writeContent, which returns the size of the file.
-func writeOnce(ctx context.Context, catalog *recording.Catalog, name string, options Options, writeContent func(*recording.Content) (int64, error)) (result Result, err error) {
+func writeOnce(
+	ctx context.Context, catalog *recording.Catalog, name string, options Options,
+	writeContent func(contentList) (int64, error),
+) (result Result, err error) {
 	exported, err := catalog.OpenContent(ctx, name, options.StoreName)
 	if err != nil {
 		return result, err
 	}
 	defer exported.Close()
 	original := exported
-	if len(options.Patterns) > 0 {
+	ownPatterns, otherPatterns := recording.SplitPatterns(exported.ListProcesses(), options.Patterns)
+	if len(ownPatterns) == 0 && len(otherPatterns) > 0 {
+		return result, fmt.Errorf("the patterns %q select no script of %q itself", otherPatterns, name)
+	} else if len(ownPatterns) > 0 {
 		inspectContent(ctx, exported, options.InspectWhole)
 		streams, err := catalog.CreateScratchFile()
 		if err != nil {
 			return result, err
 		}
 		defer streams.Close()
-		if exported, err = selectScripts(ctx, exported, options.Patterns, streams); err != nil {
+		if exported, err = selectScripts(ctx, exported, ownPatterns, streams); err != nil {
 			return result, err
 		}
 		defer exported.Close()
 	}
 	defer original.PrefetchBlobs(exported.Manifest.Blobs)()
-	inspectContent(ctx, exported, options.Inspect)
-	if options.ReportUnsearched != nil {
-		options.ReportUnsearched(findUnsearched(ctx, exported))
+	attached := attachments{catalog: catalog}
+	defer attached.closeAll()
+	if err := attached.collectContents(ctx, original, exported, otherPatterns, &options); err != nil {
+		return result, err
 	}
-	result.Summary = exported.GetSummary()
-	result.FileSize, err = writeContent(exported)
+	contents := append(contentList{exported}, attached.contents...)
+	if options.ReportUnsearched != nil {
+		options.ReportUnsearched(contents.findUnsearched(ctx))
+	}
+	result.Summary, result.AttachedRuns = exported.GetSummary(), attached.contents.listRuns()
+	result.FileSize, err = writeContent(contents)
 	return result, err
 }
 
@@ -137,8 +155,8 @@ func WriteFile(ctx context.Context, catalog *recording.Catalog, name string, opt
 	}
 	err = recording.RetryAfterExpiry(func() error {
 		return atomicfile.WriteWith(path, privateFileMode, func(file *os.File) error {
-			result, err = writeOnce(ctx, catalog, name, options, func(exported *recording.Content) (int64, error) {
-				return archive.Write(ctx, archive.EmptyFile{File: file}, exported.ListContents(), exported)
+			result, err = writeOnce(ctx, catalog, name, options, func(exported contentList) (int64, error) {
+				return exported.writeArchive(ctx, archive.EmptyFile{File: file})
 			})
 			return err
 		})
@@ -163,7 +181,7 @@ func Import(ctx context.Context, catalog *recording.Catalog, path string) (recor
 	summary := opened.GetSummary()
 	return summary, catalog.AddImport(&summary, func(file *os.File) error {
 		// Copying verifies again, so a file that changes meanwhile is not imported.
-		_, err := archive.Write(ctx, archive.EmptyFile{File: file}, content.ListContents(), content)
+		_, err := append(contentList{content}, content.ListAttached()...).writeArchive(ctx, archive.EmptyFile{File: file})
 		return err
 	})
 }

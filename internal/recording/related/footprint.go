@@ -1,8 +1,8 @@
 // Package related defines the one relation between runs: two are related if they were active at the same time and used the same
-// peer, file or bound address. Retention keeps the runs that are related to a failure, and why searches them.
+// peer, file or bound address. Retention keeps the runs that are related to a failure.
 //
 // An Entry says what a run or a start used and when. An Index finds entries by time, a Query selects those that share a key
-// with its Footprint, and a Ranking orders them. FindRuns applies all that to a catalog, and reports what it may have missed.
+// with its Footprint, and a Ranking orders them.
 // A new kind of key, such as the hash of a database key, needs a change only in Footprint and in the encoding of an Entry.
 package related
 
@@ -68,22 +68,6 @@ func getPeerKey(peer string) string {
 	default:
 		return address.Addr().Unmap().String()
 	}
-}
-
-// listPeerPatterns returns the elements of recording.Filter.Peers that select peers and all others with the same key.
-func listPeerPatterns(peers []string) []string {
-	patterns := slices.Clone(peers)
-	for _, peer := range peers {
-		key := getPeerKey(peer)
-		if port, isLocal := strings.CutPrefix(key, localKeyPrefix); isLocal {
-			patterns = append(patterns, "[::1]:"+port, "[::]:"+port, "0.0.0.0:"+port, "127.0.1.1:"+port)
-		}
-		if key != "" {
-			patterns = append(patterns, key)
-		}
-	}
-	slices.Sort(patterns)
-	return slices.Compact(patterns)
 }
 
 // getSocketNameKey returns a key that all paths of one Unix socket have in common, or "" for another peer.

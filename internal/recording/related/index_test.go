@@ -7,9 +7,19 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/lsm"
 )
+
+const database, device = "10.0.0.9:5432", "10.1.0.1:22"
+
+func newRun(name string, endOffset time.Duration, peers ...string) recording.RunStatus {
+	summary := recording.Summary{StartTime: eventtest.StartTime, EndTime: recordingtest.EndTime.Add(endOffset),
+		Peers: peers}
+	return recording.RunStatus{Name: name, Summary: summary}
+}
 
 func TestEachIndexVisitsExactlyTheMatchesOfAQuery(t *testing.T) {
 	random, tree := rand.New(rand.NewPCG(1, 2)), lsm.New(lsm.Options{})

@@ -4,13 +4,16 @@ import (
 	"slices"
 	"testing"
 
+	"reprise/internal/model/event/eventtest"
 	"reprise/internal/model/resource"
 	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
 )
 
 func TestGuessRanksAfterEveryKnownMatch(t *testing.T) {
 	failure := recording.Summary{Peers: []string{database, "/run/a/socket"}}
-	query := Query{Footprint: NewFootprint(&failure), Intervals: []recording.Interval{newSearch().Period}}
+	query := Query{Footprint: NewFootprint(&failure),
+		Intervals: []recording.Interval{{Start: eventtest.StartTime, End: recordingtest.EndTime}}}
 	runs := []recording.RunStatus{newRun("a gap", 0), newRun("b socket name", 0, "/run/b/socket"), newRun("c database", 0, database), newRun("d database", 0, database), newRun("e many files", 0)}
 	runs[0].Resources, runs[4].Resources = []resource.Use{resource.Unknown}, []resource.Use{resource.Any}
 	ranking := NewRanking(&query, len(runs))

@@ -41,7 +41,7 @@ func (d *Detector) listFindings(ctx context.Context, observed *graph.Operation) 
 		d.findUndecodedLock(observed)}
 	if !observed.IsOnLock() && (observed.IsRead() || observed.Kind == protocol.KindCounter) &&
 		observed.Outcome == protocol.OutcomeAcknowledged {
-		findings = append(findings, d.listVisibleAnomalies(ctx, observed)...)
+		findings = append(findings, d.listOccurrences(ctx, observed)...)
 		if cycle := d.FindCycleOnOneFootprint(ctx, observed); cycle != nil && observed.IsRead() {
 			findings = append(findings, cycle)
 		} else if observed.IsRead() {
@@ -95,9 +95,7 @@ func (d *Detector) listVisibleAnomalies(ctx context.Context, read *graph.Operati
 				anomalies = append(anomalies, d.AddSerialAlternatives(found, read, write))
 			}
 		}
-		earlier, _ := d.ListNeighbors(write)
-		if own, _ := d.FindOwnPrevious(write, earlier); write.IsBlindWrite() && read.Target == write.Target &&
-			(own == nil || !own.IsRead() && !write.IsContinuationOf(own)) {
+		if d.erasesHistory(write, read) {
 			break
 		}
 	}

@@ -28,6 +28,8 @@ type Detector struct {
 	// laterWrites holds the results of listLaterWrites, and crossCycleCount is the part of maxCrossCycleCount that is used.
 	laterWrites     map[*graph.Request][][2]*graph.Operation
 	crossCycleCount int
+	// messageTokens are those of the message of a failure.
+	messageTokens []string
 }
 
 // NewDetector returns a detector for requests.
@@ -48,7 +50,9 @@ type anomalies struct{ *Detector }
 
 // NewFailureDetector returns a detector for the failure of subject.
 func NewFailureDetector(subject *graph.Investigation) *FailureDetector {
-	return &FailureDetector{Investigation: subject, anomalies: anomalies{NewDetector(subject.Graph)}}
+	detector := NewDetector(subject.Graph)
+	detector.messageTokens = listMessageTokens(subject.Failure.Summary)
+	return &FailureDetector{Investigation: subject, anomalies: anomalies{detector}}
 }
 
 // ListCandidates returns the findings of a failure, ranked without experiments.
@@ -131,7 +135,8 @@ func (d *FailureDetector) listValueFindings(ctx context.Context, faults []*findi
 					continue
 				}
 				found.SetEvidence(finding.QuotedInMessage,
-					words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.Key])
+					words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.Key] ||
+						found.HasEvidence(finding.AccountsForMessage))
 				own = append(own, found)
 			}
 		}

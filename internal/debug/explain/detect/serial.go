@@ -19,11 +19,15 @@ func (d *Detector) AddSerialAlternatives(found *finding.Finding, read, write *gr
 		writes := slices.DeleteFunc(slices.Clone(before), func(other *graph.Operation) bool {
 			return !other.IsWrite() || other.Target != write.Target
 		})
-		if sum := d.sumIncrements(writes); sum != nil {
-			found.AddAlternative(read, finding.Alternative{Value: sum, Restored: write})
+		if restored := d.computeRestoredValue(found, read); restored != nil {
+			found.AddAlternative(read, finding.Alternative{Value: restored, Restored: write})
 		}
-		if merged := mergeValues(writes); merged != nil {
-			found.AddAlternative(read, finding.Alternative{Value: merged, Restored: write})
+		// These restore all lost updates of the key, of which the failure may need several.
+		for _, joint := range [][]byte{d.sumIncrements(writes), mergeValues(writes)} {
+			if base, lost := d.findLostChange(found); joint != nil {
+				found.AddAlternative(read, finding.Alternative{Value: joint, Restored: write,
+					Control: applyChange(joint, lost, base)})
+			}
 		}
 		// The lost write may have appended to a text, which later writes have extended too.
 		base := d.FindPreviousValue(found.Lost).Bytes
@@ -32,11 +36,24 @@ func (d *Detector) AddSerialAlternatives(found *finding.Finding, read, write *gr
 				finding.Alternative{Value: slices.Concat(writes[len(writes)-1].Value.Bytes, suffix), Restored: write})
 		}
 	}
-	found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: found.Kind == finding.WriteCycle})
+	found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: found.Kind == finding.WriteCycle,
+		Control: d.FindReplacedValue(write, read)})
 	if found.Lost != nil && !graph.MayOverlap(found.Lost, write) && graph.MayOverlap(found.Lost, read) {
 		found.AddAlternative(read, finding.Alternative{Undone: found.Lost})
 	}
 	return found
+}
+
+// FindReplacedValue returns the value that write has stored, if later writes have replaced that by the one of read.
+// Otherwise it returns nil.
+func (d *Detector) FindReplacedValue(write, read *graph.Operation) []byte {
+	final := d.FindFinalWrite(write)
+	if final.Target != read.Target || read.IsWide() || final.Value.State != protocol.StateKnown ||
+		read.Value.State != protocol.StateKnown ||
+		final.IsCumulative() || final.Position > read.Position || read.HasObserved(final) {
+		return nil
+	}
+	return final.Value.Bytes
 }
 
 // sumIncrements returns the result of applying each write's difference from its own read, or nil unless the values are integers.

@@ -70,12 +70,15 @@ type findingTest struct {
 	found *finding.Finding
 	// isInformative means that an unchanged failure says something.
 	isInformative bool
+	// isRaceTolerated means that the script has passed with a finding.Alternative.Control.
+	isRaceTolerated bool
 }
 
 // testFinding tries the alternatives of a finding until one ends the failure.
 func (t *Tester) testFinding(ctx context.Context, found *finding.Finding) {
 	// That nothing changes says little if the reply is a list, in which the change may be in the wrong place.
-	test := &findingTest{t, found, found.Fault != nil || !found.IsCycle || graph.IsFaithful(found.Subject) || found.Subject.IsAggregate()}
+	test := &findingTest{Tester: t, found: found, isInformative: found.Fault != nil || !found.IsCycle ||
+		graph.IsFaithful(found.Subject) || found.Subject.IsAggregate()}
 	switch {
 	case found.Subject == nil:
 		test.tryChanges(ctx, finding.Alternative{IsSuccess: true},
@@ -87,12 +90,18 @@ func (t *Tester) testFinding(ctx context.Context, found *finding.Finding) {
 	default:
 		test.tryAlternatives(ctx, found.Alternatives)
 	}
+	if test.isRaceTolerated && found.GetEffect() < finding.EffectAvoided {
+		found.AddEvidence(finding.RefutedByTrial, finding.ExitIndependent)
+	}
 }
 
 // trySerialOrder tests a cycle with what its last write would have been after a fresh read.
 func (t *findingTest) trySerialOrder(ctx context.Context) {
 	serial, isUnused := t.findSerialResult(ctx, t.found)
 	if !isUnused {
+		for index := range serial { // they lack the later writes
+			serial[index].Control = t.FindReplacedValue(t.found.Final, t.found.Subject)
+		}
 		t.tryAlternatives(ctx, slices.Concat(serial, t.found.Alternatives))
 		return
 	}
@@ -123,6 +132,9 @@ func (t *findingTest) tryAlternatives(ctx context.Context, alternatives []findin
 func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative, changes counterfactual.Changes,
 	isExact bool) (isDecided bool) {
 	found, outcome := t.found, t.runChange(ctx, t.found.GetTrialStart(), changes)
+	if t.passesWithRace(ctx, other, outcome.effect) {
+		return false
+	}
 	if outcome.isErrorIgnored && isExact && t.isFinalError() {
 		found.SetTrial(finding.AlternativeTrial, finding.EffectNone)
 		found.AddEvidence(finding.RefutedByTrial, finding.ExitIndependent)

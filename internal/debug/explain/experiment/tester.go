@@ -52,7 +52,7 @@ func NewTester(origin *detect.FailureDetector, newRunner func(*inspect.Analyzer)
 // TestCandidates runs the experiments, and returns the findings with the best supported first. timeout applies unless there is a deadline.
 func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding, timeout time.Duration) ([]*finding.Finding, error) {
 	if t.newRunner == nil || !t.IsFailedExit(t.Failure.ID) {
-		return findings, nil
+		return t.selectOccurrence(ctx, findings, false), nil
 	}
 	if t.Deadline.IsZero() {
 		t.Deadline = time.Now().Add(timeout)
@@ -70,6 +70,7 @@ func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding
 		findings = slices.DeleteFunc(findings, func(found *finding.Finding) bool { return found.Kind == finding.ScriptError })
 	}
 	t.RankFindings(findings)
+	findings = t.selectOccurrence(trialContext, findings, true)
 	if !t.IsCombined && (len(findings) == 0 || findings[0].GetTier() > finding.TierQuotedError) {
 		updates := t.findUpdatesBehindRereads(trialContext)
 		t.runExperiments(trialContext, updates)

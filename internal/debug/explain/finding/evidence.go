@@ -52,6 +52,7 @@ const (
 	FollowsMessage                    // its process printed nothing, and started after the script's own message
 	NamesOtherScript                  // it gives a role to a call of another script
 	KilledByOtherScript               // a recorded call of another script sent the signal by which the process ended
+	AccountsForMessage                // of all changes of its key, it made the one that the message names
 	ChildError                        // it is the error with which a child ended
 )
 

@@ -179,6 +179,9 @@ type Alternative struct {
 	Additions []*graph.Operation
 	// Value, if not nil, is the value itself.
 	Value []byte
+	// Control, if not nil, is a value that differs from the recorded one as this one does, except that it keeps the effect
+	// of the race. If the failure goes away with that too, then something else than the race has ended it.
+	Control []byte
 	// IsSuccess stands for a reply that accepts the request.
 	IsSuccess bool
 	// IsSwap means that the values of restored and undone change places.
