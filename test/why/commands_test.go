@@ -50,10 +50,11 @@ func TestDiffSelectsScriptsInBothRuns(t *testing.T) {
 	}
 }
 
-func TestWhyNamesSkippedRunsOfTheSameHost(t *testing.T) {
-	const otherRunCount = 33 // one more than why reads
-	cluster := testcluster.Start(t)
-	failing := cluster.NewCommand("record", "--required", "--run", "failing", "--", "/bin/sh", "-c", `echo started; read -r line; cat "$0"`, filepath.Join(t.TempDir(), "missing"))
+func TestWhySaysThatItOmitsSomeOfManyWriters(t *testing.T) {
+	const otherRunCount = 33 // more than why reads of one file
+	cluster, path := testcluster.Start(t), filepath.Join(t.TempDir(), "state")
+	failing := cluster.NewCommand("record", "--required", "--run", "failing", "--", "/bin/sh", "-c",
+		`echo started; read -r line; grep -q ready "$0"`, path)
 	input, _ := failing.StdinPipe() // it fails only after Start
 	output, _ := failing.StdoutPipe()
 	if err := failing.Start(); err != nil {
@@ -63,12 +64,14 @@ func TestWhyNamesSkippedRunsOfTheSameHost(t *testing.T) {
 		t.Fatal(err)
 	}
 	for index := range otherRunCount {
-		cluster.RequireSuccess("record", "--required", "--run", fmt.Sprint("other-", index), "--", "/bin/true")
+		cluster.RequireSuccess("record", "--required", "--run", fmt.Sprint("other-", index), "--", "/bin/sh", "-c",
+			`echo $$ >"$0"`, path)
 	}
 	if err := errors.Join(input.Close(), failing.Wait()); failing.ProcessState.ExitCode() != 1 {
 		t.Fatalf("the error is %v, expected exit status 1", err)
 	}
-	if text := cluster.RequireSuccess("why", "failing", "--experiments=false"); !strings.Contains(text, "too many or too large to search: other-") {
-		t.Errorf("why names no skipped run:\n%s", text)
+	if text := cluster.RequireSuccess("why", "failing", "--experiments=false"); !strings.Contains(text,
+		"the other starts were too many") {
+		t.Errorf("why does not say that its search is incomplete:\n%s", text)
 	}
 }

@@ -65,8 +65,45 @@ func (d *Detector) findLostLock(use *graph.Operation) *finding.Finding {
 				}
 			}
 		}
+		if found := d.findUncontendedExpiry(own.Acquisition, use); found != nil {
+			return found
+		}
 	}
 	return nil
+}
+
+// findUncontendedExpiry matches the first use of a lock after its time to live has ended, if nothing else has used it
+// since acquisition.
+func (d *Detector) findUncontendedExpiry(acquisition, use *graph.Operation) *finding.Finding {
+	state, setter := d.FindExpiry(acquisition, use.Position, use.SendTime)
+	if state != graph.ExpiryCertain || use.SendTime.Sub(setter.GetEndTime()) < setter.TimeToLive ||
+		use.Request == acquisition.Request {
+		return nil
+	}
+	// A server-side script may have extended it.
+	if _, after := d.ListNeighbors(setter); slices.ContainsFunc(after, func(other *graph.Operation) bool {
+		return other.Position > setter.Position && other.Position < use.Position && other.MayHaveWritten() &&
+			!other.IsFailed()
+	}) {
+		return nil
+	}
+	holder := d.GetScriptName(use.Request)
+	found := finding.NewFinding(finding.ExpiredLock, acquisition,
+		"%s's lock %s expired: it had a time to live of %s, and %s used it again after %s.",
+		holder, d.FormatKey(acquisition), display.FormatDuration(setter.TimeToLive), holder,
+		display.FormatDuration(use.SendTime.Sub(setter.SendTime)))
+	_, later := d.ListActorRequests(setter.Request, graph.MaxSpanLength)
+	for _, slow := range later {
+		if duration := slow.GetEndTime().Sub(slow.SendTime); slow.SendTime.Before(use.SendTime) &&
+			duration > setter.TimeToLive/2 {
+			found.AddStatement("Meanwhile it waited %s for %s.", display.FormatDuration(duration), display.Escape(slow.Channel))
+			found.Notes[slow] = "is slow"
+			break
+		}
+	}
+	found.IsOrdered = true
+	found.AddAlternative(use, finding.Alternative{Restored: acquisition})
+	return found.AddNote(acquisition, "takes the lock").AddNote(use, "no longer holds it")
 }
 
 // blameBrokenLock makes a lock that two of the actors of a finding held at once its cause.
