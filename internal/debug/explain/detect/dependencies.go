@@ -164,9 +164,13 @@ func (d *Detector) findObservedWrite(ctx context.Context, read *graph.Operation)
 		conclusion = ""
 	}
 	d.addOrder(ctx, found, conclusion)
+	if !hasRival && read.HasObserved(write) {
+		d.addOrigin(found, write)
+	}
 	d.addFailureOfWriter(found, write, read)
 	if hasRival {
 		d.addRivalWrite(found, rival, write)
+		d.addSharedRace(ctx, found, rival, write)
 	}
 	return found
 }
@@ -455,14 +459,6 @@ func (d *Detector) findLaterWrite(ctx context.Context, read *graph.Operation) *f
 		found.AddAlternative(read, finding.Alternative{Restored: final})
 	}
 	return found
-}
-
-// markAsActedOn turns an early read into a check-then-act race, since its value was used after the write.
-func (d *Detector) markAsActedOn(found *finding.Finding, read, write *graph.Operation) {
-	reader := d.GetActorName(read.Request, write.Request)
-	found.Kind, found.Notes[read.Request], found.Notes[write.Request] = finding.CheckThenAct, "stale read", "changes it"
-	found.SetStatement("%s read %s, %s then changed it, and %s went on with the old value.", reader, d.FormatKey(read),
-		d.GetActorName(write.Request, read.Request), reader)
 }
 
 // MayHaveAffected reports whether an earlier write can have changed the reply of read. A new row that the reply lacks has not.

@@ -290,3 +290,11 @@ func (d *FailureDetector) RankFindings(findings []*finding.Finding) {
 	}
 	finding.SortFindings(findings)
 }
+
+// markAsActedOn turns an early read into a check-then-act race, since its value was used after the write.
+func (d *Detector) markAsActedOn(found *finding.Finding, read, write *graph.Operation) {
+	reader := d.GetActorName(read.Request, write.Request)
+	found.Kind, found.Notes[read.Request], found.Notes[write.Request] = finding.CheckThenAct, "stale read", "changes it"
+	found.SetStatement("%s read %s, %s then changed it, and %s went on with the old value.", reader, d.FormatKey(read),
+		d.GetActorName(write.Request, read.Request), reader)
+}
