@@ -62,3 +62,5 @@ record_run vlans-tuesday lost_update CHG-4711 "audit failed"
 # On a busy host, the far device can time out too.
 record_run mtu-tuesday half_applied CHG-4712 "^127.0.0.11:[0-9]*: timed out.*half configured: MTU 9000"
 record_run drain-tuesday two_hop CHG-4713 "aborting maintenance"
+start_services
+{ lost_update/run_jobs.sh 2>&1 || true; } | grep "is missing"

@@ -11,6 +11,8 @@ import (
 
 const (
 	maxQueryWait = 5 * time.Second
+	// A query does not wait for a large run that is known to be running and took maxAwaitedDuration to read.
+	maxAwaitedDuration = 100 * time.Millisecond
 	// saveMargin is the time within which an event is usually saved.
 	saveMargin = 5 * time.Second
 	// A store that is more than maxLag behind answers only after lagDelay, by which the client has asked another.
@@ -101,7 +103,8 @@ func (x *Indexer) waitUntilCurrent(ctx context.Context, demandTime time.Time, ma
 	x.wakeLoops(x.wakeups[:])
 	for ctx.Err() == nil {
 		reachedTime := x.getIndexedTime(func(run *queuedRun) bool {
-			return run.errorTime.IsZero() && (x.queue.active[run.name] != nil || x.mayReadAgain(run, urgentFactor))
+			isAwaited := x.isMissing(run) || x.getRunState(run).Duration < maxAwaitedDuration
+			return isAwaited && hasNoError(run) && (x.queue.active[run.name] != nil || x.mayReadAgain(run, urgentFactor))
 		})
 		if !reachedTime.Before(demandTime) || x.readErrorTime.After(demandTime) {
 			return

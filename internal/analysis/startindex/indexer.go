@@ -36,7 +36,9 @@ const (
 	// A run is read again after idleFactor times the duration of its last reading, or for a waiting query at once.
 	// A large one then rests for urgentFactor times that.
 	idleFactor, urgentFactor = 100, 3
-	batchLength              = 256
+	// costlyFactor replaces urgentFactor for one whose reading takes maxAwaitedDuration.
+	costlyFactor = 20
+	batchLength  = 256
 	// maxQueueLength stops the reading of changes, which the stores remember.
 	maxQueueLength            = 100_000
 	quickTimeout, slowTimeout = 2 * time.Minute, 20 * time.Minute
@@ -275,6 +277,8 @@ func (x *Indexer) mayReadAgain(run *queuedRun, factor int) bool {
 	restTime := time.Duration(factor) * x.getRunState(run).Duration
 	if factor == urgentFactor && !run.state.IsLarge {
 		restTime = 0
+	} else if run.state.Duration >= maxAwaitedDuration {
+		restTime = max(restTime, costlyFactor*run.state.Duration)
 	}
 	return time.Now().After(run.retryTime) && time.Since(run.state.LookTime).Abs() >= restTime
 }

@@ -26,12 +26,12 @@ const (
 // loadReferences makes all that the finder summarizes use the clock that the stores have used for a script of Own.
 // Without stores that is the clock of its host. It also waits until the stores have indexed what they have saved.
 func (f *Finder) loadReferences(ctx context.Context, rootIndex int) error {
-	f.Catalog.FlushAgent(ctx)
+	f.beginSearch(ctx)
 	start := f.getOwnSummarizer().DescribeStart(rootIndex)
 	always := activity.Interval{End: activity.MaxTime}
 	lookups := []activity.Lookup{{Term: activity.NewCorrectedTerm(start.Script), Interval: always, Limit: 1}}
-	query := activity.Query{Lookups: lookups, MaxWait: maxIndexWait, Until: activity.NewTime(f.Own.GetSummary().EndTime)}
-	result, err := f.getStores().RunQuery(ctx, &query)
+	query := activity.Query{Lookups: lookups, Until: activity.NewTime(f.Own.GetSummary().EndTime)}
+	result, err := currentSource{f.getStores(), f}.RunQuery(ctx, &query)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,6 @@ func (f *Finder) loadReferences(ctx context.Context, rootIndex int) error {
 	for _, row := range result.Matches[0].Rows {
 		clockOffset = row.Start.GetWallTime().Sub(start.Lifetime.Start.GetWallTime())
 	}
-	f.addOmissions(result.Omissions...)
 	f.references = f.getOwnSummarizer().DeriveReferences(rootIndex, clockOffset)
 	return nil
 }
@@ -123,7 +122,7 @@ func (f *Finder) selectStarts(
 			return nil, err
 		}
 	}
-	f.addOmissions(selection.Omissions.Without(activity.OmissionUnindexed)...)
+	f.addOmissions(selection.Omissions...)
 	f.noteExpiry(ctx, summary.Lifetime.Start)
 	var starts []activity.Start
 	for _, member := range selection.Members {

@@ -45,7 +45,7 @@ type Finder struct {
 	local         activity.Index
 	references    summarize.References
 	ownSummarizer *summarize.Summarizer
-	// searchTime is that of the last call of newSource.
+	// searchTime precedes the first query.
 	searchTime time.Time
 
 	mutex     sync.Mutex
@@ -176,10 +176,19 @@ func (f *Finder) addSummaries(summaries []*activity.Summary) {
 	}
 }
 
+// beginSearch sets searchTime once, after the agent of this host has saved what its scripts have done.
+func (f *Finder) beginSearch(ctx context.Context) {
+	if f.searchTime.IsZero() {
+		f.Catalog.FlushAgent(ctx)
+		f.searchTime = time.Now()
+	}
+}
+
 // newSource returns the source of the starts in the stores, in the file of Own, and in the imports that are nearest to
 // moment.
 func (f *Finder) newSource(ctx context.Context, moment time.Time) (activity.Source, error) {
-	f.local, f.searchTime = activity.NewMemoryIndex(), time.Now()
+	f.beginSearch(ctx)
+	f.local = activity.NewMemoryIndex()
 	imported := f.Catalog.ListImported()
 	slices.SortStableFunc(imported, func(a, b recording.LocalRecording) int {
 		return int(a.EndTime.Sub(moment).Abs() - b.EndTime.Sub(moment).Abs())
@@ -204,45 +213,29 @@ func (f *Finder) newSource(ctx context.Context, moment time.Time) (activity.Sour
 		f.addRecording(opened)
 		return f.indexRecording(ctx, opened, summarize.Options{})
 	})
-	if f.references == nil { // otherwise loadReferences has done so
-		f.Catalog.FlushAgent(ctx)
-	}
-	return outageRecorder{activity.Sources{f.local, f.getStores()}, f}, err
+	return currentSource{activity.Sources{f.local, f.getStores()}, f}, err
 }
 
-// outageRecorder adds an omission to finder if a group fails during any query of a search, or answers from a lagging
-// store.
-type outageRecorder struct {
+// currentSource makes each query of a search wait for what was saved before that began, since any store may answer it.
+// It adds an omission to finder if a group fails, or if its store still lacks some of that.
+type currentSource struct {
 	source activity.Source
 	finder *Finder
 }
 
 // RunQuery implements activity.Source.
-func (r outageRecorder) RunQuery(ctx context.Context, query *activity.Query) (*activity.Result, error) {
-	result, err := r.source.RunQuery(ctx, query)
+func (s currentSource) RunQuery(ctx context.Context, query *activity.Query) (*activity.Result, error) {
+	waiting := *query
+	waiting.MinAge, waiting.MaxWait = time.Since(s.finder.searchTime), maxIndexWait
+	if slices.Contains(s.finder.GetOmissions(), activity.OmissionUnindexed) { // one timeout is enough
+		waiting.MaxWait = 0
+	}
+	result, err := s.source.RunQuery(ctx, &waiting)
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(result.Omissions, activity.OmissionNoAnswer) {
-		r.finder.addOmissions(activity.OmissionNoAnswer)
-	}
-	if result.IsLagging && slices.Contains(result.Omissions, activity.OmissionUnindexed) {
-		r.finder.addOmissions(activity.OmissionUnindexed)
-	}
+	s.finder.addOmissions(result.Omissions.Without(activity.OmissionLimit)...)
 	return result, nil
-}
-
-// runLaterQuery runs a query that follows the one which waited for the index. Another store may answer it, which has
-// not waited.
-func (f *Finder) runLaterQuery(
-	ctx context.Context, source activity.Source, query activity.Query,
-) (*activity.Result, error) {
-	query.MinAge = time.Since(f.searchTime)
-	result, err := source.RunQuery(ctx, &query)
-	if err == nil && slices.Contains(result.Omissions, activity.OmissionUnindexed) {
-		f.addOmissions(activity.OmissionUnindexed)
-	}
-	return result, err
 }
 
 func (f *Finder) getStores() causes.Stores {
@@ -265,6 +258,7 @@ func (f *Finder) fetchStarts(
 ) (starts []activity.Start, _ error) {
 	var query activity.Query
 	for _, id := range ids {
+		query.Until = max(query.Until, id.GetStartTime())
 		query.Fetches = append(query.Fetches, activity.Fetch{ID: id})
 	}
 	result, err := source.RunQuery(ctx, &query)

@@ -90,7 +90,7 @@ func (q *HistoryQuery) lookUpPeers(
 	const maxPeerCount = 30_000
 	latest := all
 	latest.MaxTermCount, latest.Limit = maxPeerCount, 1
-	result, err := source.RunQuery(ctx, &activity.Query{Lookups: []activity.Lookup{latest}, MaxWait: maxIndexWait})
+	result, err := source.RunQuery(ctx, &activity.Query{Lookups: []activity.Lookup{latest}})
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (f *Finder) listHistoryRows(
 		}
 		lookups = append(ofPeers, lookups[1:]...)
 	}
-	result, err := source.RunQuery(ctx, &activity.Query{Lookups: lookups, MaxWait: maxIndexWait, Until: q.End})
+	result, err := source.RunQuery(ctx, &activity.Query{Lookups: lookups, Until: q.End})
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func (f *Finder) scanRows(
 	ctx context.Context, source activity.Source, scan activity.Scan, isMatch func(*activity.Use) bool, neededCount int,
 ) (rows []activity.Row, _ error) {
 	for range maxPageCount {
-		result, err := f.runLaterQuery(ctx, source, activity.Query{Scan: &scan, Until: scan.End})
+		result, err := source.RunQuery(ctx, &activity.Query{Scan: &scan, Until: scan.End})
 		if err != nil {
 			return nil, err
 		}
@@ -258,7 +258,7 @@ func (f *Finder) listRangeWrites(
 			query.Lookups = append(query.Lookups, lookup)
 		}
 	}
-	result, err := f.runLaterQuery(ctx, source, query)
+	result, err := source.RunQuery(ctx, &query)
 	if err != nil {
 		return nil, err
 	}
@@ -359,11 +359,6 @@ func (f *Finder) OpenConflicts(ctx context.Context, interval activity.Interval, 
 	if err != nil {
 		return nil, 0, err
 	}
-	current, err := source.RunQuery(ctx, &activity.Query{MaxWait: maxIndexWait, Until: interval.End})
-	if err != nil {
-		return nil, 0, err
-	}
-	f.addOmissions(current.Omissions...)
 	f.noteExpiry(ctx, interval.Start)
 	matchesAll := func(*activity.Use) bool { return true }
 	rows, err := f.listExactRows(ctx, source, useFilter{Interval: interval, isNeeded: matchesAll},

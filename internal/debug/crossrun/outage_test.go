@@ -64,7 +64,7 @@ func (laggingSource) RunQuery(_ context.Context, query *activity.Query) (*activi
 func TestScanReportsAStoreThatLacksWhatPrecedesTheSearch(t *testing.T) {
 	for age, expected := range map[time.Duration]bool{0: true, time.Hour: false} {
 		finder := &Finder{searchTime: time.Now().Add(-age)}
-		requireValue(finder.scanRows(t.Context(), laggingSource{}, activity.Scan{}, nil, 1))(t)
+		requireValue(finder.scanRows(t.Context(), currentSource{laggingSource{}, finder}, activity.Scan{}, nil, 1))(t)
 		if actual := slices.Contains(finder.GetOmissions(), activity.OmissionUnindexed); actual != expected {
 			t.Errorf("the omission of a search of age %v is %t, expected %t", age, actual, expected)
 		}
