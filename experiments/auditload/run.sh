@@ -49,12 +49,11 @@ BEFORE_AUDIT=run_load ./run_jobs.sh || true
 
 # The reader reaches each store through a proxy, on the next loopback address.
 mkdir "$directory/reader"
-cp -r "$REPRISE_HOME"/{*.toml,pki} "$directory/reader" 2>/dev/null || true
-routes=()
-for address in $(reprise cluster status --json | jq -r 'select(.name | startswith("store")).address'); do
-    routes+=("127.0.0.77:${address#*:}=$address")
-    sed -i "s/$address/127.0.0.77:${address#*:}/" "$directory"/reader/*.toml
-done
+cp -r "$REPRISE_HOME/certificates" "$directory/reader"
+stores=$(reprise cluster status --json | jq -s 'map(select(.role == "store") | .proxy = (.address | sub(".*:"; "127.0.0.77:")))')
+jq -r '"version = 1", "[[groups]]", "name = \"local\"", (.[] | "[[groups.stores]]", "name = \"\(.name)\"", "address = \"\(.proxy)\"")' \
+    <<<"$stores" >"$directory/reader/reprise.toml"
+mapfile -t routes < <(jq -r '.[] | "\(.proxy)=\(.address)"' <<<"$stores")
 delayproxy -round-trip 2ms "${routes[@]}" &
 server_pids+=($!)
 sleep 1
