@@ -93,13 +93,17 @@ func (f *fixture) newCatalog() *recording.Catalog {
 func (f *fixture) startIndexers(storeCount int) *fixture {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	newExaminer := func() Examiner { return &countingExaminer{LocalExaminer{Catalog: f.newCatalog()}, f} }
+	newExaminer := func(storeName string) Examiner {
+		options := f.newCatalog().GetOptions()
+		options.Client = options.Client.ForGroupOfStore(storeName) // as in the child process of a store
+		return &countingExaminer{LocalExaminer{Catalog: recording.NewCatalog(options)}, f}
+	}
 	names := f.Client.GetStoreNames()
 	for index, name := range names[:storeCount] {
 		indexer := New(Options{
 			Catalog: f.newCatalog(), StoreName: name, GroupStoreNames: names[index/3*3:][:3],
 			Logger: slog.New(slog.DiscardHandler),
-			Disk:   f.disks[index], Examiner: newExaminer(), SlowExaminer: newExaminer(),
+			Disk:   f.disks[index], Examiner: newExaminer(name), SlowExaminer: newExaminer(name),
 		})
 		indexer.savedState = append([]byte{}, indexer.savedState...) // so that a small index is saved too
 		f.indexers[index].Store(indexer)
