@@ -1,0 +1,34 @@
+# The index of the starts, causes in other runs, and the right occurrence
+
+## Problem
+
+Tried as an on-call engineer would, on cron jobs that share no run name, `why` was right on 2 of 11 incidents. It read at most 32 runs that overlapped the failure, chosen by peer, so it ignored a writer that had ended.
+When a lost update recurred on a key, it blamed the latest pair as `confirmed`, because its trial restored all lost updates at once.
+
+## The index
+
+The design is that of commit 37dadcc8, whose `journal/start-index.md` and `journal/causal-sets.md` cost the options: decoding in the agent, on a worker, or on every store.
+One store's child process decodes, and the other two copy its summaries. These things differ from that commit:
+
+| Change | Reason |
+|---|---|
+| Inherited connections, loopback aliases and gaps are in the summary | `recording/related` had gained them as fixes |
+| The words that a write removes are indexed, beside those that it adds | Otherwise the job that deleted a named element is found only among the last three writers |
+| Each query of a search waits for the index, and reports a lag | Only the first did. A later one could reach another store, which had not waited: under load, `races --since` then listed nothing |
+| The headers of a large run are scanned from its checkpoint, and at most a twentieth of the time | A query could make each store scan them for a quarter of the time |
+| Of a long script, only the last 100,000 accesses are looked up, through its causal index | Decoding all of it would have made the time of `why` depend on its length |
+| The failure's own scripts take no place in its causal set | They displaced the other runs |
+
+`why`, `-p NAME@RUN` and `export` all combine through `recording.CombineParts`, and `inspect.CombineLogs` is gone. `seal --runs` still builds a manifest from all streams of its runs, since its IDs are a released format.
+
+## The right occurrence
+
+| Option | Result |
+|---|---|
+| List every cycle on the key as a suspect | Not built: on a busy key they would take all 16 trials |
+| Restore only this update, by a three-way merge into the value that was read | Chosen as the first trial. Alone it fails when an audit misses several elements |
+| Restore all, and run a control that restores all but this one | Chosen as the second. The control runs only after a trial has passed |
+| Find the last write that changed whether the value has a word of the message | Chosen to pick the cycle. It needs no replay, and reaches beyond the 200 writes that are searched for cycles |
+
+The same control closes a second error. A trial that gave the reader an older value also removed all later writes, so it passed if one of those was at fault, and confirmed a harmless race.
+Its control is the value that the race itself left.
