@@ -36,9 +36,14 @@ func (p *process) listDescendants(yield func(*process) bool) {
 	for pending := []*process{p}; len(pending) > 0; {
 		next := pending[len(pending)-1]
 		if pending = pending[:len(pending)-1]; next.state != StateNotStarted && yield(next) {
-			pending = slices.AppendSeq(pending, maps.Values(next.children))
+			pending = append(pending, next.listChildren()...)
 		}
 	}
+}
+
+// listChildren includes, for a script's first process, all its descendants that were restored from a checkpoint.
+func (p *process) listChildren() []*process {
+	return slices.AppendSeq(slices.Clone(p.session.restoredChildren[p.index]), maps.Values(p.children))
 }
 
 func (p *process) isStopped() bool { return p.state == StateHeld || p.state == StateWaiting }
@@ -208,7 +213,7 @@ func (p *process) restoreTree(snapshot *Snapshot) (copies []*processCopy) {
 	if p.state != StateNotStarted && p.state != StateEnded {
 		p.output.addProcess(p, saved.outputTime.Load())
 	}
-	for _, child := range p.children {
+	for _, child := range p.listChildren() {
 		copies = append(copies, child.restoreTree(snapshot)...)
 	}
 	return copies

@@ -52,9 +52,12 @@ func (p *Player) SeekException(ctx context.Context, processIndexes []int) (*Exce
 	if processIndexes == nil {
 		processIndexes = append([]int{p.stop.current}, p.selected...)
 	}
+	defer func(maxLength int) { p.history = p.history[:min(len(p.history), maxLength)] }(len(p.history) + 1)
 	for _, find := range []func(context.Context, int) (*Exception, error){p.FindUncaughtException, p.findException} {
 		for _, processIndex := range processIndexes {
 			if err := p.checkSelected(processIndex); err != nil {
+				return nil, err
+			} else if err := p.skipToTraceback(ctx, processIndex); err != nil {
 				return nil, err
 			}
 			exception, err := find(ctx, processIndex)
