@@ -73,6 +73,8 @@ type downloader struct {
 	client  *quorum.Client
 	cache   *cache.Cache
 	runName string
+	// getBlockFile, unless it is nil, opens the file for small blocks. That returns nil after an error.
+	getBlockFile func() *cache.BlockFile
 	// ctx outlives a canceled caller, since others may be waiting for its download.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -92,6 +94,36 @@ func (c *Catalog) newDownloader(runName string) *downloader {
 	created := &downloader{client: c.client, cache: c.cache, runName: runName, downloads: map[event.Hash]*download{}}
 	created.ctx, created.cancel = context.WithCancel(context.Background())
 	return created
+}
+
+// blobCache is a cache.Cache or a cache.BlockFile.
+type blobCache interface {
+	HasBlob(hash event.Hash) bool
+	FindBlob(hash event.Hash) (content []byte, isCached bool)
+	AddBlob(hash event.Hash, content []byte)
+}
+
+// useBlockFile makes the downloader keep small blocks in directory, instead of in a file for each. It returns the cleanup.
+func (d *downloader) useBlockFile(directory string) (closeFile func()) {
+	var once sync.Once
+	var file *cache.BlockFile
+	d.getBlockFile = func() *cache.BlockFile {
+		once.Do(func() { file, _ = d.cache.OpenBlockFile(directory) }) // the blocks then become ordinary blobs
+		return file
+	}
+	return func() {
+		if once.Do(func() {}); file != nil {
+			_ = file.Close()
+		}
+	}
+}
+
+func (d *downloader) selectCache(stored *storedContent) blobCache {
+	isSmallBlock := stored.window.Window != "" && !stored.isCompressed && stored.window.Size <= cache.MaxBlockSize
+	if isSmallBlock && d.getBlockFile != nil && !d.cache.HoldsNoBlobs && d.getBlockFile() != nil {
+		return d.getBlockFile()
+	}
+	return d.cache
 }
 
 // close ends all transfers. Nothing is written to the cache afterwards.
@@ -117,7 +149,7 @@ func (d *downloader) fetchContent(ctx context.Context, stored storedContent) ([]
 	awaited := d.downloads[stored.hash]
 	d.mutex.Unlock()
 	if awaited == nil {
-		if content, isCached := d.cache.FindBlob(stored.hash); isCached {
+		if content, isCached := d.selectCache(&stored).FindBlob(stored.hash); isCached {
 			return content, nil
 		}
 	}
@@ -147,7 +179,7 @@ func (d *downloader) fetchContent(ctx context.Context, stored storedContent) ([]
 func (d *downloader) prefetchContents(urgency priority, contents []storedContent) {
 	var missing []storedContent
 	for _, stored := range contents {
-		if !d.cache.HasBlob(stored.hash) {
+		if !d.selectCache(&stored).HasBlob(stored.hash) {
 			missing = append(missing, stored)
 		}
 	}
@@ -266,7 +298,7 @@ func (d *downloader) downloadChecked(next *download) {
 
 func (d *downloader) finishDownload(finished *download, content []byte, err error) {
 	if err == nil {
-		d.cache.AddBlob(finished.hash, content)
+		d.selectCache(&finished.storedContent).AddBlob(finished.hash, content)
 	}
 	d.mutex.Lock()
 	finished.content, finished.err = content, err

@@ -148,6 +148,7 @@ func (c *Catalog) openResolved(ctx context.Context, found *resolved) (_ *Recordi
 	opened.AddCleanup(opened.downloads.close)
 	opened.AddCleanup(found.close)
 	if opened.directory, err = c.cache.LockRecording(opened.ID); err == nil {
+		opened.AddCleanup(opened.downloads.useBlockFile(opened.directory.Name()))
 		err = opened.loadPack(ctx)
 	}
 	if err != nil {
