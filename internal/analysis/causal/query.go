@@ -29,6 +29,8 @@ func (i *Index) ReadEdges() iter.Seq2[Edge, error] {
 type EdgeFilter struct {
 	// IsRecordedOnly leaves out the inferred edges.
 	IsRecordedOnly bool
+	// FirstPeriod leaves out the edges whose ends both lie before that period.
+	FirstPeriod int
 	// isSelectedLabel, which is indexed by period first, and isSelectedProcess are nil if they select all.
 	isSelectedLabel   [][]bool
 	isSelectedProcess []bool
@@ -100,12 +102,9 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 	var edge Edge
 	blocks, sorter := i.metadata.Processes[process].EdgeBlocks, edgeSorter{visit: visit}
 	limits := listLaterAccesses(blocks)
-	for blockIndex, stored := range blocks {
-		isSelectedLabel, hasSelectedLabel := filter.selectLabels(i.metadata.Processes[process].BlockPeriods[blockIndex])
+	for _, blockIndex := range i.selectEdgeBlocks(processIndex, firstAccess, lastAccess, &filter) {
+		isSelectedLabel, _ := filter.selectLabels(i.metadata.Processes[process].BlockPeriods[blockIndex])
 		sorter.limit = limits[blockIndex]
-		if !hasSelectedLabel || uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
-			continue
-		}
 		if err := i.readEdgeBlock(process, blockIndex, block); err != nil {
 			return err
 		}
@@ -127,6 +126,23 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 	}
 	_, err = sorter.releaseEdges(math.MaxUint64)
 	return err
+}
+
+// selectEdgeBlocks returns the indexes of the blocks that VisitEdgesTo reads, and starts to fetch them and their labels.
+func (i *Index) selectEdgeBlocks(processIndex int, firstAccess, lastAccess uint64, filter *EdgeFilter) (indexes []int) {
+	process := &i.metadata.Processes[processIndex]
+	for blockIndex, stored := range process.EdgeBlocks {
+		period := process.BlockPeriods[blockIndex]
+		_, hasSelectedLabel := filter.selectLabels(period)
+		isInRange := uint64(stored.LastAccess) >= firstAccess && uint64(stored.FirstAccess) <= lastAccess
+		if hasSelectedLabel && isInRange && int(period) >= filter.FirstPeriod {
+			labels := i.metadata.Periods[period].Labels
+			i.prefetchRange(labels.Offset, labels.Size)
+			i.prefetchRange(stored.Location.Offset, stored.Location.Size)
+			indexes = append(indexes, blockIndex)
+		}
+	}
+	return indexes
 }
 
 // CountRejected returns the number of edges that were rejected for a cycle.

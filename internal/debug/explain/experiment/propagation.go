@@ -216,7 +216,9 @@ func (p *propagation) isResultUnused(processIndex int) bool {
 		}
 	}
 	return hasOwnEffect && p.Processes[processIndex].WaitStatus == 0 &&
-		len(p.listEdgesFrom(processIndex, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleSendReceive })) == 0 &&
+		len(p.listEdgesFrom(processIndex, 1, func(edge *causal.Edge) bool {
+			return edge.Rule == infer.RuleSendReceive
+		})) == 0 &&
 		len(p.listReadsBack(processIndex, nil)) == 0
 }
 
@@ -232,8 +234,11 @@ func (p *propagation) isFileChangeObserved(made *graph.Request) bool {
 }
 
 // listEdgesFrom returns the recorded edges from a process to the others of its script and to the ancestors of the failure, in order of
-// access.
-func (p *propagation) listEdgesFrom(sender int, isSelected func(*causal.Edge) bool) (edges []causal.Edge) {
+// access. It may omit those that start before firstAccess.
+func (p *propagation) listEdgesFrom(
+	sender int, firstAccess uint64, isSelected func(*causal.Edge) bool,
+) (edges []causal.Edge) {
+	firstPeriod, _ := p.Index.LocateEntry(causal.AccessID{Process: sender, Number: firstAccess})
 	const maxAccessDistance = 100_000
 	start, _ := p.GetTimeSpan(sender)
 	for index := range p.Processes {
@@ -242,8 +247,8 @@ func (p *propagation) listEdgesFrom(sender int, isSelected func(*causal.Edge) bo
 			p.Index.CountEdgesTo(index)[sender] == 0 {
 			continue
 		}
-		found, err := p.ListRecentEdges(causal.AccessID{Process: index, Number: recording.GetLastAccess(&p.Processes[index])},
-			maxAccessDistance, func(edge *causal.Edge) bool {
+		found, err := p.ListFilteredEdges(causal.AccessID{Process: index, Number: recording.GetLastAccess(&p.Processes[index])},
+			maxAccessDistance, causal.EdgeFilter{FirstPeriod: firstPeriod}, func(edge *causal.Edge) bool {
 				return edge.From.Process == sender && isSelected(edge)
 			})
 		p.KeepReadError(err)
@@ -265,7 +270,8 @@ func (p *propagation) changeTrial(id causal.AccessID, change func(*counterfactua
 
 // listExitWaits returns the accesses from which a trial can change the exit status that a process passed on.
 func (p *propagation) listExitWaits(ctx context.Context, sender int) (waits []causal.AccessID) {
-	for _, edge := range p.listEdgesFrom(sender, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleExitWait }) {
+	isExitWait := func(edge *causal.Edge) bool { return edge.Rule == infer.RuleExitWait }
+	for _, edge := range p.listEdgesFrom(sender, p.Processes[sender].AccessCount, isExitWait) {
 		// A copy cannot start at the delivery of SIGCHLD. A trial reports a recording that cannot be read.
 		if record, _ := p.ReadAccess(ctx, edge.To); record != nil && record.GetCall() == event.CallSignal {
 			edge.To.Number++
@@ -292,7 +298,11 @@ func (p *propagation) passWrite(sender int, write counterfactual.Write) {
 		p.passFile(sender, write)
 		return
 	}
-	edges := p.listEdgesFrom(sender, func(edge *causal.Edge) bool {
+	firstAccess := uint64(1)
+	if len(write.Old) > 0 && len(write.Accesses) > 0 {
+		firstAccess = slices.Min(write.Accesses)
+	}
+	edges := p.listEdgesFrom(sender, firstAccess, func(edge *causal.Edge) bool {
 		return edge.Rule == infer.RuleSendReceive && slices.Contains(write.Accesses, edge.From.Number) ||
 			edge.Rule == infer.RuleCloseEOF && len(write.Old) == 0
 	})

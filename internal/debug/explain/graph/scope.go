@@ -39,15 +39,22 @@ type Ancestor struct {
 
 // ListRecentEdges returns the last enforced edges from other processes, up to an access, latest first.
 func (r *Reader) ListRecentEdges(id causal.AccessID, accessCount uint64, isSelected func(*causal.Edge) bool) ([]causal.Edge, error) {
-	var edges []causal.Edge
-	for edge, err := range r.Index.ReadEdgesTo(id.Process, id.Number-min(id.Number, accessCount), id.Number) {
-		if err != nil {
-			return nil, err
-		}
+	return r.ListFilteredEdges(id, accessCount, causal.EdgeFilter{}, isSelected)
+}
+
+// ListFilteredEdges is ListRecentEdges for the edges that filter selects.
+func (r *Reader) ListFilteredEdges(
+	id causal.AccessID, accessCount uint64, filter causal.EdgeFilter, isSelected func(*causal.Edge) bool,
+) (edges []causal.Edge, _ error) {
+	addEdge := func(edge *causal.Edge, _ uint32) (bool, error) {
 		isGuessedOrder := edge.Rule == infer.RuleUnseenConflict || edge.Rule.OrdersTransfers() // it shows no flow of data
-		if !edge.IsRejected && !isGuessedOrder && edge.From.Process != id.Process && isSelected(&edge) {
-			edges = append(edges[max(len(edges)-maxRecentEdgeCount+1, 0):], edge)
+		if !edge.IsRejected && !isGuessedOrder && edge.From.Process != id.Process && isSelected(edge) {
+			edges = append(edges[max(len(edges)-maxRecentEdgeCount+1, 0):], *edge)
 		}
+		return true, nil
+	}
+	if err := r.Index.VisitEdgesTo(id.Process, id.Number-min(id.Number, accessCount), id.Number, filter, addEdge); err != nil {
+		return nil, err
 	}
 	slices.Reverse(edges)
 	return edges, nil
