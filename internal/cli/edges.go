@@ -54,9 +54,16 @@ need not follow it.`,
 	command.Flags().BoolVar(&options.IsInferredOnly, "inferred", false, "list only inferred edges")
 	command.Flags().BoolVar(&options.IsRejectedOnly, "rejected", false, "list only rejected edges")
 	command.Flags().StringVar(&options.Key, "key", "", "list only the edges of `KEY` (a glob)")
+	from := command.Flags().String("from", "", "in a long run, omit the periods before that of `PROCESS:NUMBER`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
-			options.Processes = run.selected
+			if options.Processes = run.selected; *from != "" {
+				processIndex, access, err := parseAccess(run.opened, *from)
+				if err != nil {
+					return err
+				}
+				options.FirstPeriod, _ = analyzer.Index.LocateEntry(causal.AccessID{Process: processIndex, Number: access})
+			}
 			visitLines := func(visit func(edgeLine) error) error {
 				return analyzer.VisitEdges(command.Context(), options, func(edge causal.Edge) error {
 					edge.Key = run.Formatter.MaskText(edge.Key)

@@ -13,6 +13,7 @@ import (
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/player"
 	"reprise/internal/model/display"
+	"reprise/internal/recording"
 )
 
 func init() { registerCommand(newWhyCommand) }
@@ -21,7 +22,7 @@ func newWhyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "why RUN [ACCESS]",
 		Short: "Explain a failure",
-		Long: `Explain the script that failed first, or how a process came to ACCESS (PROCESS:NUMBER).
+		Long: `Explain the script that failed first, or how a process came to ACCESS: PROCESS:NUMBER, or PROCESS for its end.
 
 The explanation names the cause and lists the requests behind it with their lines of code. It tests each
 suspect by replaying the script with the reply that the other order would have given, and labels the cause
@@ -101,9 +102,9 @@ func explainRun(ctx context.Context, run *inspectedRun, explainer *explain.Expla
 	if len(arguments) == 0 {
 		return explainer.ExplainFailure(ctx)
 	}
-	processIndex, access, err := parseAccess(run.opened, arguments[0])
+	processIndex, access, err := recording.ParseAccessOrEnd(run.Processes, arguments[0])
 	if err != nil {
-		return nil, err
+		return nil, newUsageError("%w", err)
 	}
 	return explainer.ExplainAccess(ctx, causal.AccessID{Process: processIndex, Number: access})
 }

@@ -82,6 +82,16 @@ func ParseAccess(processes []event.Process, text string) (processIndex int, acce
 	return processIndex, access, nil
 }
 
+// ParseAccessOrEnd is ParseAccess, except that the name of a process stands for its last access.
+func ParseAccessOrEnd(processes []event.Process, text string) (processIndex int, access uint64, err error) {
+	if index := findProcess(processes, text); index >= 0 {
+		text = fmt.Sprintf("%s:%d", text, GetLastAccess(&processes[index]))
+	} else if !strings.Contains(text, ":") {
+		return 0, 0, newUnknownProcessError(processes, text)
+	}
+	return ParseAccess(processes, text)
+}
+
 // GetLastAccess returns the highest access number that the process is known to have reached.
 func GetLastAccess(process *event.Process) uint64 {
 	lastAccess := process.AccessCount

@@ -39,6 +39,17 @@ func TestSelectProcesses(t *testing.T) {
 	requireError(t, err, "syntax error")
 }
 
+func TestNameOfAProcessStandsForItsLastAccess(t *testing.T) {
+	processes := newSelectionProcesses()
+	for text, expected := range map[string][2]int{"sync-b": {3, 4}, "sync-b:2": {3, 2}, "x:[1]": {4, 1}} {
+		index, access, err := ParseAccessOrEnd(processes, text)
+		requireNoError(t, err)
+		requireEqual(t, "process and access of "+text, [2]int{index, int(access)}, expected)
+	}
+	_, _, err := ParseAccessOrEnd(processes, "sync")
+	requireError(t, err, `no process matches "sync"`)
+}
+
 func FuzzParseAccess(f *testing.F) {
 	processes := newSelectionProcesses()
 	for text, isValid := range map[string]bool{

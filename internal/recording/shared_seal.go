@@ -31,7 +31,7 @@ type SealRequirements struct {
 	// Patterns select processes as in SelectProcesses, except that no patterns select none. The recording has those
 	// processes, and all events of the scripts among them that have ended.
 	Patterns []string
-	// Access, unless it is empty, is a PROCESS:NUMBER that the recording has.
+	// Access, unless it is empty, is a text of ParseAccessOrEnd whose access the recording has.
 	Access string
 	// EndsAtFailure says that the command needs no event from after the last failure and Access.
 	EndsAtFailure bool
@@ -184,7 +184,7 @@ func (m *Manifest) canReplace(current *Manifest) bool {
 func (m *Manifest) meetsRequirements(current *Manifest, requirements SealRequirements) bool {
 	processes, isRecent := m.listProcesses(), current.getLastTime().Sub(m.getLastTime()) <= maxSharedAge
 	if requirements.Access != "" {
-		index, access, err := ParseAccess(processes, requirements.Access)
+		index, access, err := ParseAccessOrEnd(processes, requirements.Access)
 		if err != nil || m.Processes[index].isRunning() && (!isRecent || access == GetLastAccess(&processes[index])) {
 			return false
 		}

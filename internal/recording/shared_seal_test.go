@@ -129,6 +129,8 @@ func TestStoresSealEachFailureAndCommandsShareThatRecording(t *testing.T) {
 		{SealRequirements{EndsAtFailure: true, Patterns: []string{"*"}}, second},
 		{SealRequirements{EndsAtFailure: true, Patterns: []string{"absent"}}, none},
 		{SealRequirements{EndsAtFailure: true, Access: "second:2"}, second},
+		{SealRequirements{EndsAtFailure: true, Access: "second"}, second},
+		{SealRequirements{EndsAtFailure: true, Access: "endless"}, none},
 		{SealRequirements{EndsAtFailure: true, Access: "second:1000"}, none},
 		{SealRequirements{EndsAtFailure: true, Access: "endless:1"}, none},
 		{SealRequirements{Patterns: []string{"first", "passing"}}, second},

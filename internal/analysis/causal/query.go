@@ -49,6 +49,9 @@ func (i *Index) NewEdgeFilter(isSelectedKey func(key string) bool, processIndexe
 		return filter, nil
 	}
 	filter.isSelectedLabel = make([][]bool, len(i.periods))
+	for _, period := range i.metadata.Periods {
+		i.prefetchRange(period.Labels.Offset, period.Labels.Size)
+	}
 	for period := range i.periods {
 		labels, err := i.periods[period].readLabels()
 		if err != nil {

@@ -15,6 +15,8 @@ type EdgeOptions struct {
 	// Key is a glob, as in HistoryOptions. An empty one matches all.
 	Key                            string
 	IsInferredOnly, IsRejectedOnly bool
+	// FirstPeriod is as in causal.EdgeFilter.
+	FirstPeriod int
 }
 
 // VisitEdges visits the selected edges, by process and access of To.
@@ -27,6 +29,7 @@ func (a *Analyzer) VisitEdges(ctx context.Context, options EdgeOptions, visit fu
 	if err != nil {
 		return err
 	}
+	filter.FirstPeriod = options.FirstPeriod
 	processIndexes := a.ListProcessIndexes()
 	if options.IsRejectedOnly {
 		processIndexes = a.Index.ListRejectingProcesses()
