@@ -39,3 +39,20 @@ func TestPartialTraceIsComparedWithTheOrderOfItsThreads(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialTraceGivesTheOrderOfItsOwnThreads(t *testing.T) {
+	const trace = "a:4. b:7 b:8 b:8. a:5 a:5. b:7. b:9"
+	for edges, expected := range map[string][2]int{
+		`{"from":"a:5","to":"b:7"}`:                                      {0, 0},
+		`{"from":"a:5","to":"b:8"}`:                                      {1, 0},
+		`{"from":"a:6","to":"b:8"}`:                                      {1, 0},
+		`{"from":"a:4","to":"b:8"}`:                                      {0, 1},
+		`{"from":"a:5","to":"b:9"}`:                                      {0, 1},
+		`{"from":"a:5","to":"c:2"}` + "\n" + `{"from":"c:3","to":"b:8"}`: {1, 0},
+	} {
+		verdict, err := CheckPartialTrace(nil, formatTrace(trace), strings.NewReader(edges), formatTrace(trace))
+		if err != nil || [2]int{verdict.ViolationCount, verdict.OutsideCount} != expected {
+			t.Errorf("%s: got %+v and %v, expected the counts of violations and outside edges %v", edges, verdict, err, expected)
+		}
+	}
+}

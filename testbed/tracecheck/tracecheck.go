@@ -31,8 +31,10 @@ type Verdict struct {
 	// DirectCount and IndirectCount count the edges into traced processes that were compared.
 	// An indirect one starts in a process that is not traced, and stands for every path to it.
 	DirectCount, IndirectCount int
-	ViolationCount             int
-	FirstViolation             string
+	// OutsideCount counts the edges that were not compared, since the second trace is partial and lacks an end.
+	OutsideCount   int
+	ViolationCount int
+	FirstViolation string
 }
 
 // missingLine is the line number of an event that the trace lacks.
@@ -79,15 +81,26 @@ type process struct {
 	latestLines []uint32
 	// firstLine is that of the first traced event, and firstPosition its getPosition.
 	firstLine, firstPosition uint32
-	hasTracedEntry           bool
+	// hasTracedEntry and hasOrderEntry say that the trace and the second trace have had an entry.
+	hasTracedEntry, hasOrderEntry bool
 }
 
 // skipAccesses lets a partial trace start at any access. Until its first entry it may have the exits of earlier ones.
-func (p *process) skipAccesses(access uint32, isExit bool) {
-	for !p.hasTracedEntry && len(p.lineNumbers) < getEventIndex(access, isExit) {
-		p.lineNumbers = append(p.lineNumbers, missingLine, missingLine)
+func (l *accessLines) skipAccesses(access uint32, isExit bool, hasEntry *bool) (hasSkipped bool) {
+	for !*hasEntry && len(*l) < getEventIndex(access, isExit) {
+		*l, hasSkipped = append(*l, missingLine, missingLine), true
 	}
-	p.hasTracedEntry = p.hasTracedEntry || !isExit
+	*hasEntry = *hasEntry || !isExit
+	return hasSkipped
+}
+
+// isOutsideOrder reports whether an edge starts before a partial second trace, or ends outside it.
+// The order of the threads is unknown there.
+func (c *checker) isOutsideOrder(checked gatedEdge) bool {
+	from, to := c.processes[checked.fromProcess].orderLines, c.processes[checked.toProcess].orderLines
+	isSkipped := getEventIndex(checked.fromAccess, false) < len(from) &&
+		from.findLine(checked.fromAccess, false) == missingLine
+	return c.isOrderPartial && (isSkipped || len(to) > 0 && to.findLine(checked.toAccess, true) == missingLine)
 }
 
 // isUntraced reports whether an event is of a process that is not traced, or precedes the start of a partial trace.
@@ -137,7 +150,8 @@ type checker struct {
 	listError error
 
 	orderLineCount uint32
-	isPartial      bool
+	// isOrderPartial says that the second trace is of `replay --from` too.
+	isPartial, isOrderPartial bool
 }
 
 // CheckTrace returns an error only for unreadable input. orderTraces are traces of the threaded
@@ -238,7 +252,7 @@ func (c *checker) addTraceLine(line []byte) error {
 		if owner.firstLine == 0 {
 			owner.firstLine, owner.firstPosition = uint32(c.LineCount), owner.getPosition(access, isExit)
 		}
-		owner.skipAccesses(access, isExit)
+		owner.lineNumbers.skipAccesses(access, isExit, &owner.hasTracedEntry)
 	}
 	if !owner.lineNumbers.addLine(access, isExit, uint32(c.LineCount)) {
 		c.addViolation("line %d, %s, is out of order after %d entries of its process", c.LineCount, line, len(owner.lineNumbers)/2)
@@ -249,6 +263,9 @@ func (c *checker) addTraceLine(line []byte) error {
 func (c *checker) addOrderLine(line []byte) error {
 	c.orderLineCount++
 	owner, access, isExit, err := c.parseTraceLine(line)
+	if c.isPartial && err == nil && owner.orderLines.skipAccesses(access, isExit, &owner.hasOrderEntry) {
+		c.isOrderPartial = true
+	}
 	if err == nil && !owner.orderLines.addLine(access, isExit, c.orderLineCount) {
 		return errors.New("it is out of order in its process")
 	}
@@ -302,7 +319,9 @@ func (c *checker) addEdge(line []byte) error {
 	}
 	isInferred := string(findField(line, `"origin":"`)) != "recorded"
 	added.ordersEffects = isInferred && !slices.Contains(accessRules, string(findField(line, `"rule":"`)))
-	if added.gateAccess > toAccess && isInferred {
+	if c.isOutsideOrder(added) {
+		c.OutsideCount++
+	} else if added.gateAccess > toAccess && isInferred {
 		c.lateEdges = append(c.lateEdges, added)
 	} else {
 		c.checkEdge(added)

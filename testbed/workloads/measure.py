@@ -28,14 +28,12 @@ OTHER_CAUSE = " (not the planted cause)"
 Measurement = dict[str, Any]
 
 
-def get_arguments(machine: Machine, run: str, label: str, failure_index: int) -> list[str]:
+def get_arguments(run: str, label: str, failure_index: int) -> list[str]:
     planted_names = [get_planted_name(role, failure_index) for role in PLANTED_ROLES]
     ten_scripts = [f"-p{name}" for name in planted_names + BYSTANDERS]
     label = label.removesuffix("_cold")
-    if label == "why" and failure_index:  # without an access it would explain the first failure
-        name = get_planted_name("race_loser", failure_index)
-        row, = machine.read_rows("ps", run, f"-p{name}")
-        return ["why", run, f"{name}:{row['access_count']}"]
+    if label == "why" and failure_index:  # without a script it would explain the first failure
+        return ["why", run, get_planted_name("race_loser", failure_index)]
     return {"ls": ["ls"], "ps": ["ps", run], "why": ["why", run], "races": ["races", run],
             "replay2": ["replay", run, *ten_scripts[:2]], "replay10": ["replay", run, *ten_scripts],
             "failure10": ["replay", run, *ten_scripts, "--from", "failure"],
@@ -88,11 +86,7 @@ def measure_commands(machine: Machine, run: str, failure_index: int, labels: lis
     measurements = []
     version = machine.run_reprise("version").stdout.strip()
     for label in labels:
-        try:
-            arguments = get_arguments(machine, run, label, failure_index)
-        except (subprocess.CalledProcessError, ValueError) as error:
-            print(f"{label}: the failed script was not found: {error}", flush=True)
-            arguments = ["why", run, f"{get_planted_name('race_loser', failure_index)}:0"]  # fails, and is reported
+        arguments = get_arguments(run, label, failure_index)
         with concurrent.futures.ThreadPoolExecutor(len(readers)) as executor:
             for row in executor.map(lambda name: measure_command(machine, name, label, arguments, timeout), readers):
                 row.update(failure_index=failure_index, version=version, **attributes)

@@ -6,18 +6,22 @@ scripts' outcomes and original outputs, and may take place on another machine.
 import base64
 import collections
 import fnmatch
+import json
 import re
 import subprocess
 from typing import Any, Iterable
 
 from .machine import Machine
-from .mixed import FAILING_ROLES, Outcomes, Schedule
+from .mixed import FAILING_ROLES, PLANTED_ROLES, Outcomes, Schedule, get_planted_name
 from .outputs import STREAMS, Digest, compute_digest, compute_digests, compute_hash, is_part_of
 from .report import Report
 
-AUDITED_KEYS = ("counter:1", "counter:40")
+# For each key, the number of its last requests in a sample.
+AUDITED_KEYS = {"counter:1": 20000, "counter:40": 500}
+# A sample of the traces starts this long before the last failure.
+SAMPLED_TRACE_DURATION = "1m"
 THREADED_SCRIPTS = ["relay_*", "console_*", "poller_*"]
-TRACED_SCRIPTS = ["race_*", "lock_*", "inventory_?_0", "*_1_?"]
+TRACED_SCRIPTS = ["inventory_?_0", "*_1_?"]
 CHECKS = ("processes", "logs", "counters", "replay", "traces", "verify")
 
 
@@ -29,8 +33,10 @@ def hash_values_by_script(replies: Iterable[tuple[str, int]]) -> dict[str, str]:
 
 
 class Observer:
-    def __init__(self, machine: Machine, schedule: Schedule) -> None:
-        self.machine, self.run = machine, schedule.run
+    def __init__(self, machine: Machine, schedule: Schedule, is_sampled: bool = False) -> None:
+        """With is_sampled, the counters and traces cover only the last minutes."""
+        self.machine, self.run, self.is_sampled = machine, schedule.run, is_sampled
+        self.last_failure_index = len(schedule.failure_offsets) - 1
         self.names = [script.name for script in schedule.list_scripts()]
 
     def observe_check(self, check: str) -> dict[str, Any]:
@@ -57,17 +63,23 @@ class Observer:
 
     def observe_counter(self, key: str) -> dict[str, Any]:
         """The replies to INCR give the true order of a key, independently of the recording."""
+        limit = AUDITED_KEYS[key] if self.is_sampled else 0
         values = {f"{row['process']}:{row['access']}": int(row["request"].split()[-1])
-                  for row in self.machine.read_rows("history", self.run, "--key", key, "-n", "0")}
+                  for row in self.machine.read_rows("history", self.run, "--key", key, "-n", str(limit))}
+        is_partial = 0 < limit <= len(values)
         order = list(values.values())
         inversion_count = sum(first > second for first, second in zip(order, order[1:]))
-        edges = {(values[edge["from"]], values[edge["to"]]): edge
-                 for edge in self.machine.read_rows("edges", self.run, "--key", key) if not edge["rejected"]}
+        flags = ["--from", next(iter(values))] if is_partial else []
+        # A request that the sample lacks precedes it, so an edge to it is reversed.
+        edges = {(values[edge["from"]], values.get(edge["to"], -1)): edge
+                 for edge in self.machine.read_rows("edges", self.run, "--key", key, *flags)
+                 if not edge["rejected"] and (edge["from"] in values or not is_partial)}
         wrong = [edge for (first, second), edge in edges.items() if first > second or edge["origin"] != "inferred"]
         processes = {value: access.split(":")[0] for access, value in values.items()}
         order.sort()
         missing = {pair for pair in zip(order, order[1:]) if processes[pair[0]] != processes[pair[1]]} - edges.keys()
         return {"hashes": hash_values_by_script((re.split("[/:]", name)[0], value) for name, value in values.items()),
+                "first_value": order[0] if is_partial else 0,
                 "inversion_count": inversion_count, "has_correct_edges": not wrong and not missing,
                 "edges": f"{len(edges)}, {len(wrong)} reversed or mislabeled {wrong[:1]},"
                          f" {len(missing)} missing {sorted(missing)[:3]}"}
@@ -77,7 +89,8 @@ class Observer:
         self.machine.run_shell(f"rm -rf results/{label}")
         result = self.machine.run_reprise("replay", self.run, *[f"-p{name}" for name in names], *flags,
                                           "--output-directory", str(output_directory))
-        return {"label": label, "names": names, "digests": compute_digests(output_directory),
+        return {"label": label, "names": names, "is_cut": "--from" in flags,
+                "digests": compute_digests(output_directory),
                 "error": f"; exit status {result.returncode}: {result.stderr[-1500:]}" if result.returncode else ""}
 
     def observe_replay(self) -> dict[str, Any]:
@@ -85,12 +98,23 @@ class Observer:
 
     def observe_traces(self) -> list[dict[str, Any]]:
         """The trace of the threaded scripts gives the order within those that the subset omits."""
-        replays = []
-        for label, patterns in (("threaded", THREADED_SCRIPTS), ("subset", TRACED_SCRIPTS)):
+        replays, replay_flags = [], ["--from", f"failure-{SAMPLED_TRACE_DURATION}"] if self.is_sampled else []
+        planted = [get_planted_name(role, index) for role in PLANTED_ROLES
+                   for index in range(self.last_failure_index if self.is_sampled else 0, self.last_failure_index + 1)]
+        # Two replays from a cut may stop at different accesses, so a sample has one trace.
+        selections = ({"threaded": THREADED_SCRIPTS + TRACED_SCRIPTS} if self.is_sampled
+                      else {"threaded": THREADED_SCRIPTS, "subset": TRACED_SCRIPTS})
+        for label, patterns in selections.items():
             selected = [name for name in self.names if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
-            replay = self.replay_scripts(label, selected, "--trace", f"{label}.trace")
-            command = (f"reprise edges {self.run} --json |"
-                       f" checktrace -run {self.run} -order threaded.trace {label}.trace 2>&1")
+            selected += planted if self.is_sampled or label == "subset" else []
+            replay = self.replay_scripts(label, selected, "--trace", f"{label}.trace", *replay_flags)
+            edges_flags, check_flags = "", ""
+            if self.is_sampled and not replay["error"]:
+                with open(self.machine.directory / f"{label}.trace") as trace:
+                    first = json.loads(trace.readline())
+                edges_flags, check_flags = f"--from {first['process']}:{first['access']}", "-from"
+            command = (f"reprise edges {self.run} --json {edges_flags} |"
+                       f" checktrace {check_flags} -run {self.run} -order threaded.trace {label}.trace 2>&1")
             result = subprocess.run(["bash", "-o", "pipefail", "-c", command], env=self.machine.get_environment(),
                                     cwd=self.machine.directory, capture_output=True, text=True)
             verdict = (result.stdout + result.stderr).strip()[:500]
@@ -116,10 +140,13 @@ class Checker:
         else:
             getattr(self, f"check_{observation['check']}")(observation["value"])
 
-    def list_different_streams(self, names: Iterable[str], digests: dict[str, Digest]) -> list[str]:
+    def list_different_streams(self, names: Iterable[str], digests: dict[str, Digest],
+                               is_cut: bool = False) -> list[str]:
+        """After a cut, each stream must be a contiguous part of the original."""
         streams = [f"{name}.{stream}" for name in names for stream in STREAMS]
         return [name for name in streams if name not in self.originals
-                or not is_part_of(self.originals[name], digests.get(name), len(self.originals[name]))]
+                or not is_part_of(self.originals[name], digests.get(name), 0 if is_cut else len(self.originals[name]),
+                                  is_cut)]
 
     def check_processes(self, observed: dict[str, Any]) -> None:
         expected = {script.name for script in self.scripts if script.role in FAILING_ROLES}
@@ -139,18 +166,21 @@ class Checker:
     def check_counters(self, counters: dict[str, Any]) -> None:
         for key, observed in counters.items():
             replies = [(name.removesuffix(".stdout"), int(value)) for name, text in self.originals.items()
-                       for value in re.findall(rf"audit INCR {key} -> (\d+)", text.decode())]
+                       for value in re.findall(rf"audit INCR {key} -> (\d+)", text.decode())
+                       if int(value) >= observed["first_value"]]
             expected = hash_values_by_script(replies)
             different = sorted({name for name, _ in expected.items() ^ observed["hashes"].items()})
             self.add_result(not different and not observed["inversion_count"],
-                            f"history of {key}: {len(replies)} sent, {len(different)} scripts differ {different[:5]},"
+                            f"history of {key} from value {observed['first_value']}: {len(replies)} sent,"
+                            f" {len(different)} scripts differ {different[:5]},"
                             f" {observed['inversion_count']} inversions")
             self.add_result(observed["has_correct_edges"], f"edges of {key}: {observed['edges']}")
 
     def check_replay(self, replay: dict[str, Any]) -> None:
-        different = self.list_different_streams(replay["names"], replay["digests"])
+        different = self.list_different_streams(replay["names"], replay["digests"], replay["is_cut"])
         self.add_result(not replay["error"] and not different,
-                        f"replay of {replay['label']}: {len(replay['names'])} scripts,"
+                        f"replay of {replay['label']}{' from a cut' if replay['is_cut'] else ''}:"
+                        f" {len(replay['names'])} scripts,"
                         f" different outputs {different[:5]}{replay['error']}")
 
     def check_traces(self, replays: list[dict[str, Any]]) -> None:

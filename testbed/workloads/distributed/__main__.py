@@ -66,6 +66,7 @@ def create_parser() -> argparse.ArgumentParser:
     added.add_argument("--reprise", type=Path, help="a binary to use from now on")
     added = add_step("check", steps.observe_recording, "read the ended run for the checks, which report completes")
     added.add_argument("--checks", nargs="+", default=mixed_checks.CHECKS, choices=mixed_checks.CHECKS, help="in order")
+    added.add_argument("--whole", action="store_true", help="check the counters and traces of the whole run")
     added = add_step("collect", steps.collect_results, "write this machine's results so far")
     added.add_argument("results", type=Path, help="the directory to write")
     added = add_step("stop", steps.stop_node, "kill the processes that the other steps have started")

@@ -210,7 +210,7 @@ def observe_recording(node: Node, options: Namespace) -> None:
     if node.name == "engineer1":
         if time.time() < node.read_schedule().get_end_time():
             raise ValueError(f"the scripts run until {node.read_schedule().get_end_time()}")
-        observer = mixed_checks.Observer(node, node.read_schedule())
+        observer = mixed_checks.Observer(node, node.read_schedule(), is_sampled=not options.whole)
         for check in options.checks:
             start_time = time.time()
             node.append_row("observations.jsonl", **observer.observe_check(check))
