@@ -103,7 +103,7 @@ type blobCache interface {
 	AddBlob(hash event.Hash, content []byte)
 }
 
-// useBlockFile makes the downloader keep small blocks in directory, instead of in a file for each. It returns the cleanup.
+// useBlockFile makes the downloader keep small blocks in one file in directory.
 func (d *downloader) useBlockFile(directory string) (closeFile func()) {
 	var once sync.Once
 	var file *cache.BlockFile

@@ -34,7 +34,8 @@ func requireSameStops(t *testing.T, cluster *testcluster.Cluster, run string, se
 	}
 	cluster.RequireSuccess("checkpoint", run, "--interval", "2000")
 	for index, commands := range sessions {
-		if lines, skipCount := runDebugger(cluster, run, commands...); skipCount == 0 || !slices.Equal(lines, expected[index]) {
+		lines, skipCount := runDebugger(cluster, run, commands...)
+		if skipCount == 0 || !slices.Equal(lines, expected[index]) {
 			t.Errorf("the commands %q skip %d times and print\n%s\nexpected a skip and\n%s", commands, skipCount,
 				strings.Join(lines, "\n"), strings.Join(expected[index], "\n"))
 		}

@@ -131,7 +131,7 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 	return err
 }
 
-// selectEdgeBlocks returns the indexes of the blocks that VisitEdgesTo reads, and starts to fetch them and their labels.
+// selectEdgeBlocks returns the indexes of the blocks that VisitEdgesTo reads. It prefetches them and their labels.
 func (i *Index) selectEdgeBlocks(processIndex int, firstAccess, lastAccess uint64, filter *EdgeFilter) (indexes []int) {
 	process := &i.metadata.Processes[processIndex]
 	for blockIndex, stored := range process.EdgeBlocks {

@@ -42,7 +42,8 @@ func hasStoppingGap(process *event.Process) bool {
 func (p *Player) estimateSkippedWork(limit time.Time) (work time.Duration) {
 	for _, current := range p.scripts {
 		root := current.processes[0]
-		for _, entry := range slices.Backward(p.store.ListCheckpoints(p.Processes[root].Script, replay.GetCheckpointVersion())) {
+		entries := p.store.ListCheckpoints(p.Processes[root].Script, replay.GetCheckpointVersion())
+		for _, entry := range slices.Backward(entries) {
 			if p.isCheckpointUsable(root, entry.Time, limit) {
 				work += entry.Work
 				break
@@ -131,7 +132,8 @@ func (p *Player) restartBeforeCut(ctx context.Context, cut []uint64, movedBack [
 		instant := p.limits[processIndex].convertTime(p.Index.GetSpan(processIndex).FirstTime)
 		if cut[processIndex] > 0 {
 			var err error
-			if instant, err = p.readEntryTime(ctx, causal.AccessID{Process: processIndex, Number: cut[processIndex]}); err != nil {
+			last := causal.AccessID{Process: processIndex, Number: cut[processIndex]}
+			if instant, err = p.readEntryTime(ctx, last); err != nil {
 				return errors.Join(err, p.restartAtOrigin(context.WithoutCancel(ctx), nil))
 			}
 		}

@@ -247,7 +247,8 @@ func (p *propagation) listEdgesFrom(
 			p.Index.CountEdgesTo(index)[sender] == 0 {
 			continue
 		}
-		found, err := p.ListFilteredEdges(causal.AccessID{Process: index, Number: recording.GetLastAccess(&p.Processes[index])},
+		end := causal.AccessID{Process: index, Number: recording.GetLastAccess(&p.Processes[index])}
+		found, err := p.ListFilteredEdges(end,
 			maxAccessDistance, causal.EdgeFilter{FirstPeriod: firstPeriod}, func(edge *causal.Edge) bool {
 				return edge.From.Process == sender && isSelected(edge)
 			})

@@ -53,7 +53,8 @@ func (r *Reader) ListFilteredEdges(
 		}
 		return true, nil
 	}
-	if err := r.Index.VisitEdgesTo(id.Process, id.Number-min(id.Number, accessCount), id.Number, filter, addEdge); err != nil {
+	firstAccess := id.Number - min(id.Number, accessCount)
+	if err := r.Index.VisitEdgesTo(id.Process, firstAccess, id.Number, filter, addEdge); err != nil {
 		return nil, err
 	}
 	slices.Reverse(edges)
