@@ -46,7 +46,7 @@ var getLoopPatterns = sync.OnceValue(func() *loopPatterns {
 		update: regexp.MustCompile(`(\w+)\]?(?: ?[-+*/]=|\+\+|--[\s;)])|(?:\+\+|\(--|(?:^|[;{\[])\s*incr )\$?(\w+)|` +
 			`(\w+)\.(?:append|pop|popleft|push|shift|add)\(|\bnext\((\w+)`),
 		// result precedes a comprehension, whose loop it does not leave.
-		result:     regexp.MustCompile(`^\s*(?:return|raise|sys\.exit)\b`),
+		result:     regexp.MustCompile(`^\s*(?:(?:if|elif|else)\b.*?: *)?(?:return|raise|sys\.exit)\b`),
 		assignment: regexp.MustCompile(`(\w+) ?:?= ?([^=].*)`),
 	}
 })

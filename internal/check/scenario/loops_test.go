@@ -70,6 +70,7 @@ func TestLoopsWithoutACounterAreEndless(t *testing.T) {
 		"return [read_reply() for _ in range(int(line[1:]))]\n",
 		"run('update pool set used = used + 1 where used < 10 * size')\n",
 		"def read_reply():\n    return [read_reply(), read_reply()]\n",
+		"if line[0] == '*': return [read_reply() for _ in range(int(line[1:]))]\n",
 		"redis-cli incr count\n[ $count -gt $limit ] && exit\n",
 		"for row in rows:\n    if row.get('name') == name:\n        return row\n",
 		"for host in hosts:\n    send(host)\n    sleep(1)\nsys.exit()\n",
