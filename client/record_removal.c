@@ -60,10 +60,11 @@ bool send_mapped_file(struct process *process, int descriptor, struct stat statu
 struct copier {
   struct thread base;
   uint64_t directory, path;
+  bool has_copied;
 };
 
 static void start_copier(struct thread *base) {
-  const struct copier *copier = (struct copier *)base;
+  struct copier *copier = (struct copier *)base;
   struct stat status, ring_status;
   long target = INVOKE(SYS_open, ring->path, O_WRONLY);
   long source = INVOKE(SYS_openat, copier->directory, copier->path, O_NOFOLLOW | O_NONBLOCK);
@@ -74,11 +75,12 @@ static void start_copier(struct thread *base) {
   INVOKE(SYS_lseek, target, offset + sizeof status, SEEK_SET);
   if (INVOKE(SYS_sendfile, target, source, 0, status.st_size) == status.st_size &&
       !INVOKE(SYS_fstat, source, &status))
-    INVOKE(SYS_pwrite64, target, &status, sizeof status, offset);
+    copier->has_copied = INVOKE(SYS_pwrite64, target, &status, sizeof status, offset) > 0;
   INVOKE(SYS_exit, 0);
 }
 
 // A child makes the copy, because closing the file would release the POSIX locks of this process.
+// The agent gets a handle of a file that does not fit, unless its open could break a lease.
 OUT_OF_LINE void copy_unsaved_file(UNUSED struct record_thread *thread, uint64_t directory,
                                    uint64_t path) {
   struct stat status;
@@ -89,6 +91,12 @@ OUT_OF_LINE void copy_unsaved_file(UNUSED struct record_thread *thread, uint64_t
   uint32_t *entry = find_unsaved_reference(&status);
   if (!entry || has_new_pid_namespace())
     return;
-  run_helper(0, &(struct copier){.directory = directory, .path = path}.base, start_copier);
+  struct copier copier = {.directory = directory, .path = path};
+  run_helper(0, &copier.base, start_copier);
+  if (!copier.has_copied && !ring->has_write_lease && IS_PERMITTED(AGENT)) {
+    long handle = INVOKE(SYS_openat, directory, path, O_PATH | O_NOFOLLOW | O_CLOEXEC);
+    send_to_agent(handle, REQUEST_KEEP_MAPPED, false);
+    INVOKE(SYS_close, handle);
+  }
   __sync_bool_compare_and_swap(entry, get_reference_tag(&status), 0);
 }

@@ -31,8 +31,9 @@ struct chunk_header *map_pages(struct chunk_header *chunk) {
   return chunk;
 }
 
-static struct chunk_header *claim_chunk(void) {
-  uint32_t limit = MIN(LOAD(ring->chunk_limit), mapped_chunk_count);
+// Claims one of the first max_percent of the chunks.
+static struct chunk_header *claim_chunk(int max_percent) {
+  uint32_t limit = get_ring_size() / CHUNK_SIZE * max_percent / 100;
   for (uint32_t word = 0; word * 64 < limit; word++) {
     for (uint64_t free; (free = ~LOAD(ring->claimed[word]));) {
       uint32_t index = word * 64 + __builtin_ctzl(free);
@@ -57,7 +58,7 @@ static struct chunk_header *claim_chunk(void) {
 // Returns NULL when the stall bound of the event or of the current second is reached.
 struct chunk_header *wait_for_chunk(struct process *process) {
   struct chunk_header *chunk;
-  while (!(chunk = claim_chunk())) {
+  while (!(chunk = claim_chunk(100))) {
     int64_t start = read_agent_clock();
     if (start - process->window_start > NANOSECONDS) {
       process->window_start = start;
@@ -72,6 +73,27 @@ struct chunk_header *wait_for_chunk(struct process *process) {
     process->event_stall += stall;
     process->window_stall += stall;
     ADD(ring->stall_time, stall);
+  }
+  return chunk;
+}
+
+// Takes a full chunk. One with few events earns the script time to wait for the next, and the other
+// events keep the end of the ring. Processes that wait at the same time spend that time once.
+static struct chunk_header *pace_bulk_stream(const struct chunk_header *full) {
+  struct chunk_header *chunk;
+  if (full->first_record_offset != NO_RECORD &&
+      full->event_count - full->first_event_index > MAX_BULK_EVENT_COUNT)
+    return NULL;
+  if (LOAD(ring->pacing_credit) <= ring->max_pacing_credit - PACING_TIME_PER_CHUNK)
+    ADD(ring->pacing_credit, PACING_TIME_PER_CHUNK);
+  while (!(chunk = claim_chunk(BULK_RING_PERCENT)) && get_ring_size() &&
+         LOAD(ring->pacing_credit) >= PACING_SLEEP) {
+    int64_t start = read_agent_clock();
+    INVOKE(SYS_nanosleep, &TIMESPEC(PACING_SLEEP));
+    int64_t end = read_agent_clock(), credit = LOAD(ring->pacing_credit);
+    int64_t uncharged_time = (uint32_t)end - EXCHANGE(ring->pacing_charge_time, end);
+    ADD(ring->pacing_credit, -MIN(MIN(end - start, uncharged_time), credit));
+    ADD(ring->stall_time, end - start);
   }
   return chunk;
 }
@@ -103,7 +125,7 @@ OUT_OF_LINE bool extend_output(struct thread *thread) {
   if (!process->output.cursor)
     return false;
   STORE(process->chunk->committed, CHUNK_CAPACITY);
-  struct chunk_header *next = wait_for_chunk(process);
+  struct chunk_header *next = pace_bulk_stream(process->chunk) ?: wait_for_chunk(process);
   if (next)
     continue_in_chunk(process, next);
   else
@@ -116,7 +138,7 @@ static OUT_OF_LINE void prepare_chunk(struct record_thread *thread) {
   struct process *process = thread->process;
   if (process->output.cursor == process->output.limit && !extend_output(&thread->base) &&
       process->chunk != &process->private_chunk) {
-    struct chunk_header *next = claim_chunk();
+    struct chunk_header *next = claim_chunk(100);
     if (next)
       continue_in_chunk(process, next);
   }

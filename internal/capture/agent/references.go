@@ -87,10 +87,18 @@ func isJavaCounterMapping(e *event.Event) bool {
 		bytes.HasPrefix(e.Buffers.Find(event.RoleFilePath), []byte("/tmp/hsperfdata_"))
 }
 
-// isLargeMapping reports whether e has the copy of a cache, which many processes map with the same content.
+// isLargeMapping reports whether e has the copy of a cache or of new code, which many processes map with the same
+// content.
 func isLargeMapping(e *event.Event) bool {
-	const minSize = 1 << 20
-	return e.Call == unix.SYS_MMAP && e.Arguments[2] == unix.PROT_READ && e.Arguments[3]&unix.MAP_SHARED != 0 && len(e.Buffers) > minSize
+	const minCacheSize, minCodeSize = 1 << 20, 64 << 10
+	if e.Call != unix.SYS_MMAP || len(e.Buffers) < minCodeSize {
+		return false
+	}
+	protection, flags := e.Arguments[2], e.Arguments[3]
+	if flags&unix.MAP_SHARED != 0 {
+		return protection == unix.PROT_READ && len(e.Buffers) > minCacheSize
+	}
+	return flags&unix.MAP_DENYWRITE != 0 || protection&unix.PROT_EXEC != 0
 }
 
 // referenceBuffers moves the large payloads and mapped ranges of e into blobs.
@@ -203,6 +211,9 @@ func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader cre
 		if copied := a.findCopiedFile(key.version, reader); copied != nil {
 			found, err = copied, nil
 		}
+	}
+	if err != nil && !key.isSent && !key.mayBeLeased {
+		found, err = a.files.waitForRemovedFile(key.version, reader, err)
 	}
 	hasTLSSites := false
 	if err == nil && key.isUnscanned && found.file != nil {

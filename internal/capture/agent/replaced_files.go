@@ -86,6 +86,23 @@ func (c *fileCache) findReplacedFile(path string, expected fileVersion, reader c
 	return nil
 }
 
+// waitForRemovedFile returns the blob of a file that was too large for a copy in the ring when the script removed it,
+// or
+// else lookupErr. The shim has sent its handle before the removal, but another goroutine receives that.
+func (c *fileCache) waitForRemovedFile(expected fileVersion, reader credentials, lookupErr error) (*blob, error) {
+	var entry *fileCacheEntry
+	if expected.size > maxEagerFileSize && expected.size <= maxBlobSize && !errors.Is(lookupErr, os.ErrPermission) {
+		waitForSentFile(func() bool {
+			entry = c.findEntry(expected, math.MinInt64, reader)
+			return entry != nil
+		})
+	}
+	if entry == nil {
+		return nil, lookupErr
+	}
+	return entry.getBlob()
+}
+
 // deletionCheckInterval is also the least time that the agent has to read the mapping of a deleted file from a ring.
 const deletionCheckInterval = 3 * time.Second
 

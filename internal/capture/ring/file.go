@@ -27,6 +27,8 @@ type Parameters struct {
 	Features                   event.Features
 	ScanTimeout                time.Duration
 	SiteTablePath, ScannerPath string
+	// MaxPacingTime bounds the wait of bulk data for an agent that frees no chunk. It is at most 2 s.
+	MaxPacingTime time.Duration
 }
 
 // DefaultParameters are the bounds that the documentation promises.
@@ -34,6 +36,7 @@ var DefaultParameters = Parameters{
 	ChunkLimit:        ChunkCount,
 	MaxStall:          time.Millisecond,
 	MaxStallPerSecond: 50 * time.Millisecond,
+	MaxPacingTime:     2 * time.Second,
 	TimeSlice:         5 * time.Millisecond,
 	PreemptAfter:      100 * time.Millisecond,
 	OutputTimeout:     100 * time.Millisecond,
@@ -107,6 +110,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 		MayCopyFiles: 1, MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
 		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
 		Features: uint64(parameters.Features), ScanTimeout: int64(parameters.ScanTimeout), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
+		MaxPacingCredit: int32(parameters.MaxPacingTime),
 	}
 	copy(mapping.GetHeader().Path[:], file.Name())
 	copy(mapping.GetHeader().SiteTablePath[:], parameters.SiteTablePath)

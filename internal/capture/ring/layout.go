@@ -17,6 +17,7 @@
 // chunk by zeroing State and then clearing the bit, once every record that touches the
 // chunk is durable. A restarted agent thus finds all unsaved records in the ring.
 //
+// A process with bulk data first waits for as long as Header.PacingCredit lasts.
 // A process that gets no chunk within its stall bound abandons the current record and
 // only counts events, in its open chunk, until it gets one. That chunk has AfterOverflow
 // set: the partial record before it is void, and FirstEventIndex and FirstAccessCount
@@ -36,6 +37,9 @@ const (
 	ChunkCapacity   = ChunkSize - ChunkHeaderSize
 	FileSize        = HeaderSize + ChunkCount*ChunkSize
 )
+
+// PacingTimePerByte, in nanoseconds, makes 10 MB/s the least rate to which bulk data is slowed before it is dropped.
+const PacingTimePerByte = 100
 
 // RelayCount bounds the relays that one script has at a time.
 const RelayCount = 64
@@ -119,6 +123,11 @@ type Header struct {
 	HasWriteLease uint32
 	// ExcludedPipeCount is the length of the list at ExcludedPipeOffset. Above MaxExcludedPipeCount it stands for all pipes.
 	ExcludedPipeCount uint32
+	// Each byte of bulk data adds PacingTimePerByte to PacingCredit, up to MaxPacingCredit. A process that has filled a
+	// chunk with such data may wait that long for the next. PacingChargeTime has the low bits of the time up to which
+	// those waits have been subtracted.
+	PacingCredit, MaxPacingCredit int32
+	PacingChargeTime              uint32
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

@@ -8,6 +8,8 @@ import (
 	"reprise/internal/capture/launch"
 	"reprise/internal/capture/shim"
 	"reprise/internal/model/event"
+
+	"reprise/internal/capture/ring"
 )
 
 // The kernel never raises SIGSTKFLT, so the shim uses it to preempt a thread.
@@ -86,7 +88,13 @@ var limits = []constant{
 	{"MIN_LARGE_FILE_SIZE", 1 << 20},
 	{"MIN_FILE_RANGE_SIZE", 512},
 	// The usage of the ring from which payloads are omitted: at first, if the rest of the file fits, and once the file has filled the ring.
-	{"FILE_RING_PERCENT", 95},
+	// A chunk in which at most MAX_BULK_EVENT_COUNT events start is bulk data.
+	// Its process leaves the end of the ring to others.
+	{"MAX_BULK_EVENT_COUNT", 64},
+	{"BULK_RING_PERCENT", 94},
+	{"PACING_TIME_PER_CHUNK", ring.PacingTimePerByte * ring.ChunkCapacity},
+	{"PACING_SLEEP", uint64(time.Millisecond)},
+	{"FILE_RING_PERCENT", 93}, // omitting a payload is faster than pacing it
 	{"FILE_END_RING_PERCENT", 99},
 	{"OMITTED_FILE_RING_PERCENT", 10},
 	{"SENT_SOURCE_COUNT", 8},

@@ -69,6 +69,9 @@ type Options struct {
 	Ring ring.Parameters
 	// IsDrainDelayed reads the ring only after the command has ended.
 	IsDrainDelayed bool
+	// BeforeDrain, if not nil, is called after the start of the command or with IsDrainDelayed its end, and before
+	// the ring is read. The header is valid until the test's cleanup.
+	BeforeDrain func(*ring.Header)
 	// Processor, if not nil, is what the command sees instead of this machine's processor.
 	Processor processor.Identity
 	// Stdout, if not nil, receives the standard output instead of Outcome.
@@ -101,7 +104,12 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	ringPath := filepath.Join(directory, "ring")
 	mapping, err := ring.Create(ringPath, ring.Owner{UID: uint32(os.Getuid())}, options.Ring)
 	requireSuccess(t, err)
-	defer func() { requireSuccess(t, mapping.Unmap()) }()
+	unmap := func() { requireSuccess(t, mapping.Unmap()) }
+	if options.BeforeDrain != nil {
+		t.Cleanup(unmap)
+	} else {
+		defer unmap()
+	}
 
 	var stdout, stderr bytes.Buffer
 	executable, err := os.Executable()
@@ -123,6 +131,9 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	}()
 	if options.IsDrainDelayed {
 		<-exited
+	}
+	if options.BeforeDrain != nil {
+		options.BeforeDrain(mapping.GetHeader())
 	}
 	log := newLog(argv)
 	log.sentFiles = files

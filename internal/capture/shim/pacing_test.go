@@ -1,0 +1,98 @@
+package shim_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/fleet/testcluster"
+)
+
+func newPacingOptions() shimtest.Options {
+	options := shimtest.Options{Ring: ring.DefaultParameters}
+	options.Ring.ChunkLimit = 200
+	return options
+}
+
+// The test renews the credit, so that no speed of the reader is required.
+func TestBulkDataWaitsForALateReader(t *testing.T) {
+	var renewer sync.WaitGroup
+	var hasEnded atomic.Bool
+	defer renewer.Wait()
+	defer hasEnded.Store(true)
+	options := newPacingOptions()
+	options.BeforeDrain = func(header *ring.Header) {
+		renewer.Go(func() {
+			for ; !hasEnded.Load(); time.Sleep(time.Millisecond) {
+				atomic.StoreInt32(&header.PacingCredit, header.MaxPacingCredit)
+			}
+		})
+		testcluster.WaitUntil(t, "the script has waited longer than other events may", func() bool {
+			return time.Duration(atomic.LoadInt64(&header.StallTime)) > 2*options.Ring.MaxStallPerSecond
+		})
+	}
+	log, outcome := shimtest.RecordWith(t, options, "sh", "-c", "head -c 20M /dev/zero | wc -c")
+	for _, process := range log.ListProcesses() {
+		if len(process.Gaps) > 0 || outcome.Stdout != "20971520\n" {
+			t.Errorf("%s has the gaps %+v and the output %q, expected no gap", process.Name, process.Gaps, outcome.Stdout)
+		}
+	}
+}
+
+func TestOnlyBulkDataEarnsTimeToWaitForAnAbsentReader(t *testing.T) {
+	for blockSize, isBulk := range map[string]bool{"bs=64k": true, "bs=100": false} {
+		options := newPacingOptions()
+		options.Ring.MaxStall, options.IsDrainDelayed = 0, true
+		var final ring.Header
+		options.BeforeDrain = func(header *ring.Header) { final = *header }
+		log, outcome := shimtest.RecordWith(t, options, "dd", "if=/dev/zero", "of=/dev/null", blockSize, "count=10M",
+			"iflag=count_bytes")
+		if gaps := log.ListProcesses()[0].Gaps; len(gaps) == 0 || outcome.WaitStatus != 0 {
+			t.Errorf("%s gives %+v with the gaps %+v, expected an overflow", blockSize, outcome, gaps)
+		}
+		// Each chunk earns its time once, and the last ones are filled without a wait for the earlier ones.
+		minStallTime := int64(options.Ring.ChunkLimit/2) * ring.ChunkCapacity * ring.PacingTimePerByte
+		if isBulk && final.StallTime < minStallTime || !isBulk && final.StallTime != 0 ||
+			time.Duration(final.PacingCredit) >= time.Millisecond {
+			t.Errorf("%s has waited %d ns and has %d ns left", blockSize, final.StallTime, final.PacingCredit)
+		}
+	}
+}
+
+func TestNewLibraryIsStoredOnceForAllProcesses(t *testing.T) {
+	const processCount = 20
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	script := `cp /lib/x86_64-linux-gnu/libc.so.6 "$0"; export LD_LIBRARY_PATH=$0` +
+		strings.Repeat(`; touch "$0/libc.so.6"`, processCount) + "; /bin/echo done"
+	cluster.RequireSuccess("record", "--required", "--run", "job", "sh", "-c", script, directory)
+	library, err := os.Stat(filepath.Join(directory, "libc.so.6"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	sealed := testcluster.DecodeJSONLines[struct {
+		StoredBytes int64 `json:"stored_bytes"`
+	}](t, cluster.RequireSuccess("seal", "job", "--json"))[0]
+	if sealed.StoredBytes > 4*library.Size() {
+		t.Errorf("the events take %d bytes, expected no copy of the library for each process", sealed.StoredBytes)
+	}
+	if output := cluster.RequireSuccess("replay", "job", "--strict"); output != "done\n" {
+		t.Errorf("the replayed output is %q, expected that of the last program", output)
+	}
+}
+
+func TestRemovedMappedFileThatExceedsTheRingReplays(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
+	script := formatPythonCommand(`memory = mmap.mmap(image, 0, access=mmap.ACCESS_COPY); os.unlink(sys.argv[1]); ` +
+		`print(zlib.crc32(memory))`)
+	recorded := recordWithPausedAgent(t, cluster, "job", script, createImage(t, 12<<20))
+	if replayed := cluster.RunCommand("replay", "--strict", "job"); replayed.ExitStatus != 0 ||
+		replayed.Stdout != recorded {
+		t.Errorf("replayed %+v, expected the output %q", replayed, recorded)
+	}
+}
