@@ -134,7 +134,7 @@ func TestReadsThatExceedRingSurviveTruncation(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
 	recordWithPausedAgent(t, cluster, "job", `md5sum "$0"; : >"$0"`, createImage(t, 6<<20))
 	var err error
-	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 0 {
+	if replayed := cluster.RunCommand("replay", "job", "--strict"); replayed.ExitStatus != 0 {
 		err = errors.New(replayed.Stderr)
 	}
 	knownissue.ExpectFailure(t, "changed-large-file-loses-reads", "it changed before it was saved", err)
