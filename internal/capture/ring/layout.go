@@ -38,7 +38,7 @@ const (
 	FileSize        = HeaderSize + ChunkCount*ChunkSize
 )
 
-// PacingTimePerByte, in nanoseconds, makes 10 MB/s the least rate to which bulk data is slowed before it is dropped.
+// PacingTimePerByte is in nanoseconds. Bulk data is thus slowed to no less than 10 MB/s before it is dropped.
 const PacingTimePerByte = 100
 
 // RelayCount bounds the relays that one script has at a time.

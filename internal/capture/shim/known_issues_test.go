@@ -1,7 +1,6 @@
 package shim_test
 
 import (
-	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -82,14 +81,4 @@ sys.stdout.buffer.write(child.stdout.read())`
 		err = fmt.Errorf("the reader got %q, and the replay has no notice: %+v", received, replayed)
 	}
 	knownissue.ExpectIntermittentFailure(t, "unrecorded-overwrite-after-sendfile", "no notice", err)
-}
-
-func TestCopyThatExceedsRingReplays(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing)
-	recordWithPausedAgent(t, cluster, "job", `dd if="$0" of="$0.copy" bs=128k status=none`, createImage(t, 12<<20))
-	var err error
-	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 0 {
-		err = errors.New(replayed.Stderr)
-	}
-	knownissue.ExpectFailure(t, "large-copy-overflows-ring", "overflow", err)
 }

@@ -96,3 +96,13 @@ func TestRemovedMappedFileThatExceedsTheRingReplays(t *testing.T) {
 		t.Errorf("replayed %+v, expected the output %q", replayed, recorded)
 	}
 }
+
+func TestCopyOutlastsAPausedAgentWithAMarkedGap(t *testing.T) {
+	cluster, image := testcluster.Start(t, testcluster.DefaultScanTimeout, smallRing), createImage(t, 12<<20)
+	recordWithPausedAgent(t, cluster, "job", `dd if="$0" of="$0.copy" bs=128k status=none`, image)
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("cmp", image, image+".copy"))
+	replayed := cluster.RunCommand("replay", "job", "--strict")
+	if replayed.ExitStatus != 3 || !strings.Contains(replayed.Stderr, "GAP overflow") {
+		t.Errorf("replayed %+v, expected a halt at an overflow", replayed)
+	}
+}
