@@ -42,15 +42,11 @@ func (c *Catalog) removeStoredRun(ctx context.Context, runName string, force boo
 		return err
 	}
 	if len(names) > 0 {
-		if err := c.checkUnpinned(ctx, run.Name, force); err != nil { // these tombstones would take effect after an unpin
-			return err
-		}
 		names = append(names, scriptPrefix)
 	}
-	if err := c.client.RemoveRecords(ctx, run.Name, names); err != nil {
-		return err
-	}
-	err = c.client.RemoveWithRecords(ctx, run.Name, endedNames, force, aliasPrefix)
+	err = c.client.RemoveWithOptions(ctx, run.Name, quorum.RemovalOptions{
+		Force: force, KeptPrefixes: []string{aliasPrefix}, EarlierRecords: names, SharedRecords: endedNames,
+	})
 	if err == nil && len(names) > 0 && !DescribeRun(run).IsSealed {
 		c.notify("a script of run %q has not ended: the run may be listed again until it has, and the stores then remove the rest", run.Name)
 	}

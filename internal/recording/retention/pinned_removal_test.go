@@ -89,17 +89,49 @@ func TestRestOfARemovedScriptIsRemovedFromTheStreamOfALaterScript(t *testing.T) 
 	knownissue.ExpectFailure(t, "removed-script-stays-after-spool-resend", `"removed"`, checkErr)
 }
 
+// removeWithLatePin removes a run without force. Before its first tombstone it starts a pin, and calls onPinSaved once that is saved.
+func (f *fixture) removeWithLatePin(name string, onPinSaved func()) (removalErr, pinErr error) {
+	pinned, isTriggered, isReleased := make(chan error, 1), make(chan struct{}), make(chan struct{})
+	trigger := sync.OnceFunc(func() { close(isTriggered) })
+	client := f.newInterceptedClient(func(request *storerpc.Request) bool {
+		if request.Method == storerpc.MethodAppend && request.Key.Kind == object.KindTombstone {
+			trigger()
+			<-isReleased
+		}
+		return false
+	})
+	removed := make(chan error, 1)
+	catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: f.t.TempDir()})
+	go func() { removed <- catalog.RemoveRun(f.ctx, name, false) }()
+	<-isTriggered
+	go func(pinner *recording.Catalog) { pinned <- pinner.PinRun(f.ctx, name) }(f.newCatalog())
+	f.WaitUntil("the pin is saved", func() bool {
+		run, err := f.client.GetRun(f.ctx, name)
+		return err == nil && run.IsPinned
+	})
+	onPinSaved()
+	close(isReleased)
+	return <-removed, <-pinned
+}
+
 func TestPinAndTombstoneOfARemovalDoNotBothSucceed(t *testing.T) {
 	f := startFixture(t)
 	f.SaveRun("run", 1)
-	removalErr, pinErr := f.removeWithConcurrentPin("run", func(request *storerpc.Request) bool {
-		return request.Method == storerpc.MethodAppend && request.Key.Kind == object.KindTombstone
-	})
-	var checkErr error
-	if removalErr == nil && pinErr == nil {
-		checkErr = errors.New("both the pin and the removal have succeeded")
-	}
-	knownissue.ExpectFailure(t, "rm-deletes-run-pinned-meanwhile", "both the pin and the removal", checkErr)
+	removalErr, pinErr := f.removeWithLatePin("run", func() {})
+	requireNoError(t, removalErr)
+	requireError(t, pinErr, quorum.ErrExpiring.Error())
+	f.runMaintenance()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
+func TestPinThatTheStoresConfirmOutlastsAStalledRemoval(t *testing.T) {
+	f := startFixture(t)
+	f.SaveRun("run", 1)
+	removalErr, pinErr := f.removeWithLatePin("run", func() { requireNoError(t, f.client.CancelExpiry(f.ctx, "run")) })
+	requireNoError(t, pinErr)
+	requireError(t, removalErr, "is pinned")
+	f.runMaintenance()
+	f.requireCode("run")
 }
 
 func TestUnpinOfACombinationLeavesARunsOwnUntaggedPin(t *testing.T) {

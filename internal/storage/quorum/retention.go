@@ -154,20 +154,9 @@ func (c *Client) removeUnderIntent(ctx context.Context, run *Run, selected []Obj
 	if err != nil {
 		return err
 	}
-	var lastGeneration uint64 // for CancelExpiry
-	for _, listed := range run.objects {
-		lastGeneration = max(lastGeneration, listed.Generation)
-	}
-	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry, fmt.Sprint(lastGeneration, "-"), tombstone)
-	var current *Run
-	if err == nil {
-		current, err = c.getVerifiedRun(ctx, run.Name)
-	}
-	if err == nil {
-		err = check(current)
-	}
+	intent, err := c.saveCheckedIntent(ctx, run, tombstone, check)
 	if err != nil {
-		return errors.Join(err, c.RemoveObjects(context.WithoutCancel(ctx), []Object{intent}))
+		return err
 	}
 	// The intent goes last: while it exists no pin is confirmed. Intents of
 	// other attempts go too, if those can remove nothing that is left.
@@ -200,13 +189,23 @@ func splitDerived(objects []Object) (others, derived []Object) {
 // Remove removes a run, even if it is pinned, except for the records whose names start with one of keptPrefixes.
 // Blobs that no other run uses go with it. Only an administrator may call it.
 func (c *Client) Remove(ctx context.Context, name string, keptPrefixes ...string) error {
-	return c.RemoveWithRecords(ctx, name, nil, true, keptPrefixes...)
+	return c.RemoveWithOptions(ctx, name, RemovalOptions{Force: true, KeptPrefixes: keptPrefixes})
 }
 
-// RemoveWithRecords is Remove whose tombstones also name the records recordNames, as those of RemoveRecords do.
-// A group that has the removal of those therefore has that of the run's objects, also after the restore of another group.
-// Unless force is set, it fails with ErrPinned if its listing has a pin.
-func (c *Client) RemoveWithRecords(ctx context.Context, name string, recordNames []string, force bool, keptPrefixes ...string) error {
+// RemovalOptions configure RemoveWithOptions.
+type RemovalOptions struct {
+	// Force removes a run that is pinned.
+	Force        bool
+	KeptPrefixes []string
+	// EarlierRecords get a tombstone before the run's objects do, as from RemoveRecords.
+	EarlierRecords []string
+	// SharedRecords are named in the tombstones of the run's objects. A group that has the removal of those
+	// therefore has that of the objects, also after the restore of another group.
+	SharedRecords []string
+}
+
+// RemoveWithOptions is Remove. Without Force it saves an intent, as Expire does, so either it or a concurrent pin fails.
+func (c *Client) RemoveWithOptions(ctx context.Context, name string, options RemovalOptions) error {
 	run, err := c.getVerifiedRun(ctx, name)
 	if err != nil {
 		return err
@@ -214,17 +213,72 @@ func (c *Client) RemoveWithRecords(ctx context.Context, name string, recordNames
 	if len(run.objects) == 0 { // a lost group may leave only links and pins
 		return fmt.Errorf("run %q: %w", name, ErrNotFound)
 	}
-	if run.IsPinned && !force {
-		return fmt.Errorf("remove run %q: %w", name, ErrPinned)
+	removed := slices.DeleteFunc(run.ListObjects(), func(listed Object) bool {
+		return storerpc.NeedsData(listed.Key, options.KeptPrefixes)
+	})
+	var intents []Object
+	if !options.Force {
+		if intents, err = c.blockPins(ctx, run, removed); err != nil {
+			return err
+		}
 	}
-	removed := slices.DeleteFunc(run.objects, func(listed Object) bool { return storerpc.NeedsData(listed.Key, keptPrefixes) })
 	for index := range removed {
 		removed[index].Length = math.MaxUint64 // also what a stream has gained since the listing
+	}
+	if err := c.RemoveRecords(ctx, name, options.EarlierRecords); err != nil {
+		return err
 	}
 	if err := c.saveRemovalMarkers(ctx, run.Streams); err != nil {
 		return err
 	}
-	return c.removeInBatches(ctx, removed, c.newRecordObjects(name, recordNames), listGroupsOf)
+	if err := c.removeInBatches(ctx, removed, c.newRecordObjects(name, options.SharedRecords), listGroupsOf); err != nil {
+		return err
+	}
+	if err := c.RemoveObjects(ctx, intents); err != nil || options.Force {
+		return err
+	}
+	// The stores copy a run past the tombstone if a pin has waited for a removal that was slow.
+	if current, err := c.getVerifiedRun(ctx, name); err == nil && current.IsPinned && len(current.Streams) > 0 &&
+		includesNames(current.Streams, run.Streams) {
+		return fmt.Errorf("remove run %q: %w", name, ErrPinned)
+	}
+	return nil
+}
+
+// blockPins returns the intent to remove selected from run, during which no pin is confirmed. It fails if the run has a pin.
+func (c *Client) blockPins(ctx context.Context, run *Run, selected []Object) ([]Object, error) {
+	check := func(current *Run) error {
+		if current.IsPinned {
+			return fmt.Errorf("remove run %q: %w", run.Name, ErrPinned)
+		}
+		return nil
+	}
+	if err := check(run); err != nil {
+		return nil, err
+	}
+	named := (&Run{objects: selected}).selectObjects(copiedKinds...)
+	intent, err := c.saveCheckedIntent(ctx, run, c.newTombstone(named).Encode(), check)
+	return []Object{intent}, err
+}
+
+// saveCheckedIntent saves the intent to save tombstone, and withdraws it unless check accepts a listing that follows.
+func (c *Client) saveCheckedIntent(ctx context.Context, run *Run, tombstone []byte, check func(*Run) error) (Object, error) {
+	var lastGeneration uint64 // for CancelExpiry
+	for _, listed := range run.objects {
+		lastGeneration = max(lastGeneration, listed.Generation)
+	}
+	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry, fmt.Sprint(lastGeneration, "-"), tombstone)
+	var current *Run
+	if err == nil {
+		current, err = c.getVerifiedRun(ctx, run.Name)
+	}
+	if err == nil {
+		err = check(current)
+	}
+	if err != nil {
+		err = errors.Join(err, c.RemoveObjects(context.WithoutCancel(ctx), []Object{intent}))
+	}
+	return intent, err
 }
 
 func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, namePrefix string, data []byte) (Object, error) {
