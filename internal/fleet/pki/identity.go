@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -63,6 +64,8 @@ type Identity struct {
 	certificate        tls.Certificate
 	authority          *x509.CertPool
 	authorityStartTime time.Time
+	// signers has the *x509.Certificate of each encoded one that VerifySignature has accepted.
+	signers sync.Map
 }
 
 // GetAuthorityID returns a text that is the same for all certificates of one authority.

@@ -24,16 +24,31 @@ func (i *Identity) VerifySignature(message, signature []byte) (Principal, error)
 	if len(signature) <= ed25519.SignatureSize {
 		return Principal{}, fmt.Errorf("signature has %d bytes, expected more than %d", len(signature), ed25519.SignatureSize)
 	}
-	certificate, err := x509.ParseCertificate(signature[ed25519.SignatureSize:])
+	certificate, err := i.verifySigner(signature[ed25519.SignatureSize:])
 	if err != nil {
-		return Principal{}, err
-	}
-	options := x509.VerifyOptions{Roots: i.authority, CurrentTime: certificate.NotBefore.Add(clockTolerance), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := certificate.Verify(options); err != nil {
 		return Principal{}, err
 	}
 	if key, isEd25519 := certificate.PublicKey.(ed25519.PublicKey); !isEd25519 || !ed25519.Verify(key, message, signature[:ed25519.SignatureSize]) {
 		return Principal{}, errors.New("signature does not match the message")
 	}
 	return GetPrincipal(certificate), nil
+}
+
+// verifySigner returns an encoded certificate if the authority has issued it.
+func (i *Identity) verifySigner(encoded []byte) (*x509.Certificate, error) {
+	if known, isKnown := i.signers.Load(string(encoded)); isKnown {
+		return known.(*x509.Certificate), nil
+	}
+	certificate, err := x509.ParseCertificate(slices.Clone(encoded))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := certificate.Verify(x509.VerifyOptions{
+		Roots: i.authority, CurrentTime: certificate.NotBefore.Add(clockTolerance),
+		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}); err != nil {
+		return nil, err
+	}
+	i.signers.Store(string(encoded), certificate)
+	return certificate, nil
 }

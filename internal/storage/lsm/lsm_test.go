@@ -21,7 +21,14 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func newOptions(disk *storetest.MemoryDisk) lsm.Options {
-	return lsm.Options{Disk: disk, Directory: "index", FilteredPrefixes: "f"}
+	return lsm.Options{Disk: disk, Directory: "index", FilteredPrefixes: "f", GetGroup: getGroup}
+}
+
+func getGroup(key string) string {
+	if len(key) < 4 || key[0] != 'a' {
+		return ""
+	}
+	return key[:4]
 }
 
 func drawKey(random *rand.Rand) string {
@@ -48,6 +55,9 @@ func checkContent(t *testing.T, random *rand.Rand, snapshot *lsm.Snapshot, expec
 	}
 	for range 30 {
 		key := drawKey(random)
+		if err := checkGroup(t, snapshot, key, expected); err != nil {
+			return err
+		}
 		if value, err := snapshot.Get(key); err != nil {
 			return err
 		} else if value != expected[key] {
@@ -55,6 +65,39 @@ func checkContent(t *testing.T, random *rand.Rand, snapshot *lsm.Snapshot, expec
 		}
 	}
 	return nil
+}
+
+// checkGroup is checkContent for the keys of one group from start on.
+func checkGroup(t *testing.T, snapshot *lsm.Snapshot, start string, expected map[string]string) error {
+	t.Helper()
+	group, actual := getGroup(start), map[string]string{}
+	if group == "" {
+		return nil
+	}
+	err := snapshot.ScanGroup(group, start, func(key, value string) bool {
+		actual[key] = value
+		return true
+	})
+	selected := maps.Clone(expected)
+	maps.DeleteFunc(selected, func(key, _ string) bool { return key < start || getGroup(key) != group })
+	if err == nil && !maps.Equal(actual, selected) {
+		t.Fatalf("scan of the group from %q gave %q, expected %q", start, actual, selected)
+	}
+	return err
+}
+
+func TestGroupIsFoundInATableWithoutGroups(t *testing.T) {
+	options := newOptions(storetest.NewMemoryDisk())
+	options.GetGroup = nil
+	tree, model := lsm.New(options), map[string]string{"a1234": "first", "f1": "second"}
+	for key, value := range model {
+		tree.Set(key, value)
+	}
+	tree.Freeze()
+	requireSuccess(t, tree.Commit(nil))
+	options.GetGroup = getGroup
+	tree, _, err := lsm.Open(options)
+	requireSuccess(t, errors.Join(err, checkGroup(t, tree.NewSnapshot(), "a123", model)))
 }
 
 func TestTreeMatchesAMapAcrossMergesAndPowerLosses(t *testing.T) {

@@ -137,6 +137,18 @@ func (s *Snapshot) Scan(start, end string, visit func(key, value string) bool) e
 	return s.scanWithDeletions(start, end, func(key, value string) bool { return value == "" || visit(key, value) })
 }
 
+// ScanGroup is Scan for the keys from start on that begin with group, a result of Options.GetGroup.
+// start begins with it too. It reads only the tables that may have such a key.
+func (s *Snapshot) ScanGroup(group, start string, visit func(key, value string) bool) error {
+	selected, hash := Snapshot{tree: s.tree, memoryTables: s.memoryTables}, xxhash.Sum64String(group)
+	for _, next := range s.tables {
+		if !next.HasGroups || next.mayHave(start, hash) {
+			selected.tables = append(selected.tables, next)
+		}
+	}
+	return selected.Scan(start, GetPrefixEnd(group), visit)
+}
+
 // Scan is Snapshot.Scan on the present content.
 func (t *Tree) Scan(start, end string, visit func(key, value string) bool) error {
 	snapshot := t.NewSnapshot()

@@ -42,6 +42,8 @@ type tableInfo struct {
 	Number      uint64 `json:"number"`
 	Size        int64  `json:"size"`
 	IndexOffset int64  `json:"index_offset"`
+	// HasGroups says that the filters have the result of Options.GetGroup for each key.
+	HasGroups bool `json:"groups,omitempty"`
 }
 
 type table struct {
@@ -145,7 +147,7 @@ func visitFilterBits(hash uint64, filterSize int, visit func(index uint64, mask 
 	return true
 }
 
-// mayHave reports whether the table may have a filtered key with the given hash.
+// mayHave reports whether the table may have a filtered key, or a group from key on, with the given hash.
 func (t *table) mayHave(key string, hash uint64) bool {
 	index := t.findBlock(key)
 	if index == len(t.blocks) || t.blocks[index].filter == "" {
@@ -196,17 +198,23 @@ type tableWriter struct {
 	*table
 	options              *Options
 	block, index, output []byte
-	hashes               []uint64 // of the block's filtered keys
-	lastKey              string
+	hashes               []uint64 // of the block's filtered keys and groups
+	lastKey, lastGroup   string
+	hasFilteredKey       bool // in the block
 	syncedSize           int64
 }
 
 func (w *tableWriter) addEntry(key, value string) error {
 	w.block, w.lastKey = appendString(appendString(w.block, key), value), key
 	if strings.IndexByte(w.options.FilteredPrefixes, key[0]) >= 0 {
-		w.hashes = append(w.hashes, xxhash.Sum64String(key))
+		w.hashes, w.hasFilteredKey = append(w.hashes, xxhash.Sum64String(key)), true
 	}
-	if len(w.block) >= blockSize || len(w.hashes) > 0 && len(w.block) >= filteredBlockSize {
+	if w.HasGroups {
+		if group := w.options.GetGroup(key); group != "" && group != w.lastGroup {
+			w.hashes, w.lastGroup = append(w.hashes, xxhash.Sum64String(group)), group
+		}
+	}
+	if len(w.block) >= blockSize || w.hasFilteredKey && len(w.block) >= filteredBlockSize {
 		w.finishBlock()
 	}
 	if len(w.output) < writeSize {
@@ -227,7 +235,7 @@ func (w *tableWriter) finishBlock() {
 	w.output = appendBlock(w.output, w.block)
 	size := binary.LittleEndian.AppendUint32(nil, uint32(len(w.output)-start))
 	w.index = appendString(appendString(appendString(w.index, w.lastKey), string(size)), string(filter))
-	w.block, w.hashes = w.block[:0], w.hashes[:0]
+	w.block, w.hashes, w.lastGroup, w.hasFilteredKey = w.block[:0], w.hashes[:0], "", false
 }
 
 func (w *tableWriter) writeOutput(needsSync bool) error {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -36,12 +37,14 @@ func (c *Client) newTombstone(objects []Object) (tombstone object.Tombstone) {
 // approveRemoval returns the data of a tombstone for objects of run that every store accepts.
 func (c *Client) approveRemoval(ctx context.Context, run string, objects []Object) ([]byte, error) {
 	tombstone := c.newTombstone(objects)
-	if len(tombstone.Signatures) == 0 || storerpc.IsApproved(c.signer, tombstone) {
+	if len(tombstone.Signatures) == 0 {
 		return tombstone.Encode(), nil
 	}
-	own, err := c.signer.VerifySignature(nil, c.signer.Sign(nil))
+	own, err := c.signer.VerifySignature(storerpc.GetApprovalMessage(tombstone.Removals), tombstone.Signatures[0])
 	if err != nil {
 		return nil, err
+	} else if own.Role == pki.RoleAdmin {
+		return tombstone.Encode(), nil
 	}
 	isOwn := func(member *member) bool { return member.name == own.Name }
 	groups := c.getGroups()

@@ -122,6 +122,15 @@ func encodeOrdered(text string) string {
 
 func getRunPrefix(run string) string { return objectPrefix + encodeOrdered(run) }
 
+// cutRunPrefix returns the getRunPrefix with which a key of the index begins, or "".
+func cutRunPrefix(key string) string {
+	if !strings.HasPrefix(key, objectPrefix) {
+		return ""
+	}
+	terminator := encodeOrdered("")
+	return key[:strings.Index(key, terminator)+len(terminator)]
+}
+
 func getObjectKey(key object.Key) string {
 	return getRunPrefix(key.Run) + string([]byte{byte(key.Kind)}) + encodeOrdered(key.Name) + encodeSequence(key.Generation)
 }

@@ -49,7 +49,10 @@ type bundleState struct {
 }
 
 func (r *repository) getIndexOptions() lsm.Options {
-	return lsm.Options{Disk: r.disk, Directory: indexDirectory, FilteredPrefixes: fingerprintPrefix + removalPrefix + linkPrefix + referencePrefix}
+	return lsm.Options{
+		Disk: r.disk, Directory: indexDirectory, GetGroup: cutRunPrefix,
+		FilteredPrefixes: fingerprintPrefix + removalPrefix + linkPrefix + referencePrefix,
+	}
 }
 
 // commitIndex is saveIndex for a store that has archived something.

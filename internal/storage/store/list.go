@@ -38,16 +38,17 @@ func (r *repository) visitFiles(after object.Key, isSingleRun bool, visit func(*
 		}
 		return isOpen
 	}
-	end := lsm.GetPrefixEnd(objectPrefix)
-	if isSingleRun {
-		end = lsm.GetPrefixEnd(getRunPrefix(after.Run))
-	}
-	r.checkIndexError(index.Scan(getObjectKey(after)+"\x00", end, func(_, value string) bool {
+	visitArchived := func(_, value string) bool {
 		if archived := decodeArchived(value); !visitOpen(&archived.Key) && !isStopped {
 			isStopped = !visit(r.newArchivedFile(archived))
 		}
 		return !isStopped
-	}))
+	}
+	if start := getObjectKey(after) + "\x00"; isSingleRun {
+		r.checkIndexError(index.ScanGroup(getRunPrefix(after.Run), start, visitArchived))
+	} else {
+		r.checkIndexError(index.Scan(start, lsm.GetPrefixEnd(objectPrefix), visitArchived))
+	}
 	visitOpen(nil)
 }
 
