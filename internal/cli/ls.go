@@ -23,7 +23,8 @@ func newLsCommand() *cobra.Command {
 		Long: `Ls lists the runs in the stores and the recordings imported on this host. A run has failed
 if a script exited nonzero or was killed, or if someone marked it. It is lost, which --failed
 also lists, if a script's host stopped before the script ended, or if the stores have lost a
-part of it. A run that succeeded expires, unless the column EXPIRES says what keeps it. The
+part of it. A run that succeeded expires, unless the column EXPIRES says what keeps it. That
+shows the earliest time, and how much longer the run stays unless the stores are full. The
 column PROCESSES also counts those that ran unrecorded.
 
 ` + timeFormsHelp,
@@ -38,14 +39,21 @@ column PROCESSES also counts those that ran unrecorded.
 		if err != nil {
 			return err
 		}
-		statuses, err := retention.ListRuns(ctx, catalog, filter)
+		output := command.OutOrStdout()
+		if *isJSON {
+			return retention.VisitRuns(ctx, catalog, filter, func(page []retention.Status) error {
+				return writeRunRecords(output, page)
+			})
+		}
+		table := display.NewTable(output,
+			"RUN", "RECORDING", "STARTED", "DURATION", "STATE", "PROCESSES", "GAPS", "SIZE", "EXPIRES", "HOSTS")
+		err = retention.VisitRuns(ctx, catalog, filter, func(page []retention.Status) error {
+			return writeRunRows(table, page)
+		})
 		if err != nil {
 			return err
 		}
-		if *isJSON {
-			return writeRunRecords(command.OutOrStdout(), statuses)
-		}
-		return writeRunTable(command.OutOrStdout(), statuses)
+		return table.Flush()
 	})
 	return command
 }
@@ -63,6 +71,8 @@ type runRecord struct {
 	CaveatCount int `json:"caveat_count"`
 	// Expires is null for a run that is kept.
 	Expires *time.Time `json:"expires"`
+	// ExpiresUnlessFull replaces Expires while the stores have room.
+	ExpiresUnlessFull *time.Time `json:"expires_unless_full,omitempty"`
 	// KeptFor names the failed or running runs without which this one would expire.
 	KeptFor []string `json:"kept_for"`
 	// NotKeptFor names the failed runs that this one overlapped, but that keep their limit of other runs.
@@ -103,7 +113,7 @@ func writeRunRecords(output io.Writer, statuses []retention.Status) error {
 			record.EndTime = &status.EndTime
 		}
 		if !status.ExpiryTime.IsZero() {
-			record.Expires = &status.ExpiryTime
+			record.Expires, record.ExpiresUnlessFull = &status.ExpiryTime, new(status.ExpiryTime.Add(status.Extension))
 		}
 	}
 	return display.WriteJSONLines(output, records...)
@@ -124,8 +134,11 @@ func getRunState(status *retention.Status) string {
 	}
 }
 
-func writeRunTable(output io.Writer, statuses []retention.Status) error {
-	table := display.NewTable(output, "RUN", "RECORDING", "STARTED", "DURATION", "STATE", "PROCESSES", "GAPS", "SIZE", "EXPIRES", "HOSTS")
+// writeRunRows aligns each page by itself, and the header with the first that has a run.
+func writeRunRows(table *display.Table, statuses []retention.Status) error {
+	if len(statuses) == 0 {
+		return nil
+	}
 	for index := range statuses {
 		status, id := &statuses[index], "-"
 		if status.IsSealed {
@@ -141,8 +154,11 @@ func writeRunTable(output io.Writer, statuses []retention.Status) error {
 
 func formatExpiry(status *retention.Status) string {
 	var note string
+	if status.Extension > 0 {
+		note = " (+" + display.FormatDuration(status.Extension) + " unless full)"
+	}
 	if status.HasRepetitions {
-		note = " (old repetitions earlier)"
+		note += " (old repetitions earlier)"
 	}
 	switch {
 	case status.IsImported:

@@ -36,6 +36,7 @@ func getStoreCacheDirectory(configuration *config.Config, storeName string) stri
 func newStoreCatalog(configuration *config.Config, storeName string, client *quorum.Client) *recording.Catalog {
 	return recording.NewCatalog(recording.Options{
 		Client: client, Retention: configuration.Store.Retention.Duration,
+		MinRetention: configuration.Store.GetMinRetention(),
 		// The cache holds a pack and an index only until they are published.
 		CacheDirectory: getStoreCacheDirectory(configuration, storeName), CachesNoBlobs: true,
 	})

@@ -92,6 +92,7 @@ func runStore(command *cobra.Command, name string) error {
 		MaxStoredBytes:   uint64(configuration.Store.DiskQuota),
 		ReadsNeedPeer:    configuration.Store.ReadsNeedPeer && !pki.HasAuthority(configuration.GetAuthorityDirectory()),
 		Groups:           quorum.ConvertGroups(configuration.Groups),
+		MinRetention:     configuration.Store.GetMinRetention(),
 		Retention:        configuration.Store.Retention.Duration,
 		ClassifyObject:   recording.ClassifyObject,
 	}

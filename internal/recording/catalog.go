@@ -49,6 +49,8 @@ type Options struct {
 	ImportDirectory string
 	// Retention is how long package retention keeps a successful run. 0 means forever.
 	Retention time.Duration
+	// MinRetention replaces it while the stores are full. 0 means Retention.
+	MinRetention time.Duration
 	// LargeRunSize replaces defaultLargeRunSize, for tests.
 	LargeRunSize uint64
 	// Flush, if not nil, waits until this host's agent has saved the runs that match a glob.

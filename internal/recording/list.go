@@ -111,7 +111,7 @@ func (c *Catalog) FilterRuns(ctx context.Context, statuses []RunStatus, filter F
 		}
 		statuses = matches
 	}
-	slices.SortFunc(statuses, func(a, b RunStatus) int { return cmp.Or(b.StartTime.Compare(a.StartTime), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(statuses, func(a, b RunStatus) int { return CompareRuns(&a, &b) })
 	return statuses, nil
 }
 

@@ -11,10 +11,26 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-// FetchRetention returns the shortest period after which the stores may expire a run. Two stores of any one group suffice for that,
-// whatever the reader's own store.retention is. Options.Retention replaces the setting of a store that reports none.
+// FetchRetention returns the shortest period after which stores that have room may expire a run. Two stores of any
+// one group suffice for that, whatever the reader's own store.retention is. Options.Retention replaces the setting of
+// a store that reports none.
 func (c *Catalog) FetchRetention(ctx context.Context) time.Duration {
-	client, local := c.client, c.options.Retention
+	return c.fetchPeriod(ctx, c.options.Retention, func(status *quorum.Status) time.Duration { return status.Retention })
+}
+
+// FetchMinRetention is FetchRetention for stores that are full.
+func (c *Catalog) FetchMinRetention(ctx context.Context) time.Duration {
+	local := cmp.Or(c.options.MinRetention, c.options.Retention)
+	return c.fetchPeriod(ctx, local, func(status *quorum.Status) time.Duration {
+		return cmp.Or(status.MinRetention, status.Retention)
+	})
+}
+
+// periodGetter selects a setting of a store.
+type periodGetter func(*quorum.Status) time.Duration
+
+func (c *Catalog) fetchPeriod(ctx context.Context, local time.Duration, getPeriod periodGetter) time.Duration {
+	client := c.client
 	if client == nil {
 		return local
 	}
@@ -23,7 +39,7 @@ func (c *Catalog) FetchRetention(ctx context.Context) time.Duration {
 	var requests sync.WaitGroup
 	for index, group := range groups {
 		if periods[index] = local; !slices.Contains(client.GetAbsentGroups(), group.Name) {
-			requests.Go(func() { periods[index] = fetchGroupRetention(ctx, client, group, local) })
+			requests.Go(func() { periods[index] = fetchGroupRetention(ctx, client, group, local, getPeriod) })
 		}
 	}
 	requests.Wait()
@@ -31,7 +47,9 @@ func (c *Catalog) FetchRetention(ctx context.Context) time.Duration {
 }
 
 // fetchGroupRetention returns the median setting of the stores of group, or a lower bound if one does not answer.
-func fetchGroupRetention(ctx context.Context, client *quorum.Client, group quorum.Group, local time.Duration) time.Duration {
+func fetchGroupRetention(
+	ctx context.Context, client *quorum.Client, group quorum.Group, local time.Duration, getPeriod periodGetter,
+) time.Duration {
 	const timeout, noAnswer = 3 * time.Second, -1
 	ctx, cancel := stall.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -39,7 +57,7 @@ func fetchGroupRetention(ctx context.Context, client *quorum.Client, group quoru
 	for _, endpoint := range group.Stores {
 		go func() {
 			if status, err := client.GetStatus(ctx, endpoint.Name); err == nil {
-				answers <- cmp.Or(status.Retention, local)
+				answers <- cmp.Or(getPeriod(&status), local)
 			} else {
 				answers <- noAnswer
 			}

@@ -1,10 +1,14 @@
 package recording
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/storage/quorum"
 )
@@ -18,6 +22,25 @@ type Search struct {
 	OnlyAliases bool
 	// NeedsRelations asks for SearchResult.Relations.
 	NeedsRelations bool
+	// Page, unless it is zero, lets the store answer with only some of the runs. Release 0.4.0 ignores it.
+	Page Page `json:",omitzero"`
+}
+
+// Page selects about Size runs, from the one with the GetOrderKey FirstKey on.
+type Page struct {
+	FirstKey []byte
+	Size     int
+}
+
+// CompareRuns orders a listing, which has the newest run first.
+func CompareRuns(a, b *RunStatus) int {
+	return cmp.Or(b.StartTime.Compare(a.StartTime), cmp.Compare(a.Name, b.Name))
+}
+
+// GetOrderKey returns a text that sorts as CompareRuns does.
+func GetOrderKey(startTime time.Time, name string) string {
+	key := binary.BigEndian.AppendUint64(nil, uint64(math.MaxInt64)-uint64(startTime.Unix()))
+	return string(binary.BigEndian.AppendUint32(key, ^uint32(startTime.Nanosecond()))) + name
 }
 
 // SearchResult is the answer to a Search.
@@ -30,6 +53,17 @@ type SearchResult struct {
 	Unindexed []string
 	// Relations has an element for each other run that matches and is related to a failed or running one.
 	Relations map[string]Relations `json:",omitempty"`
+	// IsPaged says that of the indexed runs that match, Names and Relations cover only Paged, which is sorted.
+	IsPaged bool     `json:",omitempty"`
+	Paged   []string `json:",omitempty"`
+	// NextKey is the FirstKey of the next Page, or nil.
+	NextKey []byte `json:",omitempty"`
+}
+
+// isInPage reports whether a run that matches belongs to this result, and not to that of another Page.
+func (r *SearchResult) isInPage(status *RunStatus) bool {
+	_, isPaged := slices.BinarySearch(r.Paged, status.Name)
+	return isPaged || !r.IsPaged || !r.IsRunIndexed(status.Name) || status.IsAlias || status.IsImported
 }
 
 // Relations is what the failed and running runs that are related to one run mean for it.
@@ -62,7 +96,7 @@ func (r *SearchResult) GetIndexedRelations(name string) Relations {
 // searchRuns returns the zero result if no store has an index, as during an upgrade.
 func (c *Catalog) searchRuns(ctx context.Context, search Search) (result SearchResult) {
 	query, err := json.Marshal(search)
-	if err != nil || search.IDPrefix == "" && !search.OnlyAliases && search.Filter.isEmpty() {
+	if err != nil || search.IDPrefix == "" && !search.OnlyAliases && search.Page.Size == 0 && search.Filter.IsEmpty() {
 		return SearchResult{}
 	}
 	answer, err := c.client.SearchRuns(ctx, query)
@@ -72,7 +106,8 @@ func (c *Catalog) searchRuns(ctx context.Context, search Search) (result SearchR
 	return result
 }
 
-func (f *Filter) isEmpty() bool {
+// IsEmpty reports whether the filter selects all runs.
+func (f *Filter) IsEmpty() bool {
 	return f.RunPattern == "" && f.Since.IsZero() && f.Until.IsZero() && f.HostPattern == "" && len(f.Peers)+len(f.Labels) == 0 && !f.OnlyFailed
 }
 
@@ -90,10 +125,12 @@ func (c *Catalog) scanResult(ctx context.Context, result SearchResult, recordPre
 }
 
 // ListRunsWithContext returns the result of ListRuns, and all runs that decide whether those expire unless result.Relations does.
-func (c *Catalog) ListRunsWithContext(ctx context.Context, filter Filter) (listed, all []RunStatus, result SearchResult, err error) {
-	all, err = c.listWithImports(ctx, func() ([]RunStatus, error) {
-		c.flushAgent(ctx, "*")
-		result = c.searchRuns(ctx, Search{Filter: filter, NeedsRelations: !filter.OnlyFailed})
+// It returns the runs of page and the unindexed ones, or else all. Only the first page has the imported recordings.
+func (c *Catalog) ListRunsWithContext(
+	ctx context.Context, filter Filter, page Page,
+) (listed, all []RunStatus, result SearchResult, err error) {
+	listStored := func() ([]RunStatus, error) {
+		result = c.searchRuns(ctx, Search{Filter: filter, NeedsRelations: !filter.OnlyFailed, Page: page})
 		statuses, err := c.listResult(ctx, result, &Filter{})
 		if err != nil || !result.IsIndexed {
 			return statuses, err
@@ -105,9 +142,22 @@ func (c *Catalog) ListRunsWithContext(ctx context.Context, filter Filter) (liste
 		}
 		members, err := c.listResult(ctx, SearchResult{IsIndexed: true, Names: names}, &Filter{})
 		return append(statuses, members...), err
-	})
+	}
+	if page.FirstKey != nil {
+		all, err = listStored()
+	} else {
+		all, err = c.listWithImports(ctx, func() ([]RunStatus, error) {
+			c.flushAgent(ctx, "*")
+			statuses, err := listStored()
+			if err != nil { // the imported recordings are then the last page
+				result = SearchResult{}
+			}
+			return statuses, err
+		})
+	}
 	if err == nil {
-		listed, err = c.FilterRuns(ctx, slices.Clone(all), filter)
+		listed = slices.DeleteFunc(slices.Clone(all), func(status RunStatus) bool { return !result.isInPage(&status) })
+		listed, err = c.FilterRuns(ctx, listed, filter)
 	}
 	return listed, all, result, err
 }

@@ -247,7 +247,7 @@ func (f *Finder) noteExpiry(ctx context.Context, since activity.Time) {
 	if f.Catalog.GetOptions().Client == nil {
 		return
 	}
-	if period := f.Catalog.FetchRetention(ctx); period > 0 && time.Since(since.GetWallTime()) > period {
+	if period := f.Catalog.FetchMinRetention(ctx); period > 0 && time.Since(since.GetWallTime()) > period {
 		f.addOmissions(activity.OmissionExpired)
 	}
 }

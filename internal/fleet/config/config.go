@@ -71,12 +71,19 @@ type Member struct {
 type Store struct {
 	// Retention is how long a successful run is kept.
 	Retention Duration `toml:"retention"`
+	// MinimumRetention is how long it is kept while the stores are full. See GetMinRetention.
+	MinimumRetention Duration `toml:"minimum_retention"`
 	// DiskQuota bounds the data of one store. 0 means no bound.
 	DiskQuota Size `toml:"disk_quota"`
 	// ReadsNeedPeer keeps a store that has missed a revocation from serving that certificate, and a client from trusting a revoked store.
 	// The last running store of a group then serves nobody (journal/bugs/isolated-store-misses-revocation.md).
 	ReadsNeedPeer  bool   `toml:"reads_need_peer"`
 	MetricsAddress string `toml:"metrics_address"`
+}
+
+// GetMinRetention returns MinimumRetention, whose default is a third of Retention.
+func (s *Store) GetMinRetention() time.Duration {
+	return cmp.Or(s.MinimumRetention.Duration, s.Retention.Duration/3)
 }
 
 // Agent holds the settings of each host's agent.

@@ -85,6 +85,8 @@ func (c *Config) validate(document *tomlfile.Document) error {
 	}
 	v.require(c.CacheSize >= 0, "cache_size", "expected a size of at least 0, found %d", c.CacheSize)
 	v.require(c.Store.Retention.Duration > 0, "store.retention", "expected a positive duration")
+	v.require(c.Store.MinimumRetention.Duration >= 0 && c.Store.MinimumRetention.Duration <= c.Store.Retention.Duration,
+		"store.minimum_retention", "expected at most store.retention")
 	v.require(c.Store.DiskQuota >= 0, "store.disk_quota", "expected a size of at least 0, found %d", c.Store.DiskQuota)
 	v.checkListenAddress("store.metrics_address", c.Store.MetricsAddress)
 	v.checkAgent(&c.Agent)

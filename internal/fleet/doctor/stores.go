@@ -47,7 +47,7 @@ func CheckStores(ctx context.Context, configuration *config.Config, client *quor
 	if len(answers) == 0 {
 		return findings
 	}
-	findings = append(findings, checkRestoredDisks(answers)...)
+	findings = slices.Concat(findings, checkSpace(answers), checkRestoredDisks(answers))
 	return slices.Concat(findings, checkGroupLists(configuration, client.GetGroups(), answers), checkClocks(answers), checkRetention(configuration, answers))
 }
 
@@ -102,6 +102,10 @@ func checkStore(probe storeProbe) Finding {
 		return NewFinding(check, StatusWarning, "%s has not caught up from both of its peers", probe.Name)
 	case status.DamagedCount > 0:
 		return NewFinding(check, StatusWarning, "%s has %d damaged objects that await repair", probe.Name, status.DamagedCount)
+	case status.DerivedSpace.NeedsExpiry:
+		return NewFinding(check, StatusWarning,
+			"%s is over 95%% full: once every group is, runs that succeeded expire after %v",
+			probe.Name, status.MinRetention)
 	case status.DerivedSpace.IsExhausted:
 		return NewFinding(check, StatusWarning, "%s is over 80%% full, so its group saves no packs or indexes, and large runs open slowly", probe.Name)
 	}
@@ -216,6 +220,15 @@ func checkRetention(configuration *config.Config, answers []storeProbe) (finding
 	for _, answer := range answers {
 		if actual := answer.status.Retention; actual != median {
 			findings = append(findings, NewFinding(check, StatusFailed, "%s has store.retention %v, and the stores' median is %v: correct its file and restart it", answer.Name, actual, median))
+		}
+	}
+	getMinimum := func(answer storeProbe) time.Duration { return answer.status.MinRetention }
+	minimum := getMedian(answers, configuration.Store.GetMinRetention(), getMinimum)
+	for _, answer := range answers {
+		if actual := getMinimum(answer); answer.status.Retention == median && min(actual, minimum) > 0 && actual != minimum {
+			findings = append(findings, NewFinding(check, StatusFailed,
+				"%s has store.minimum_retention %v, and the stores' median is %v: correct its file and restart it",
+				answer.Name, actual, minimum))
 		}
 	}
 	if local != median {

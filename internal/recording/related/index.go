@@ -30,6 +30,14 @@ func GetSeconds(moment time.Time) uint64 { return uint64(min(max(moment.Unix(), 
 // EncodeSeconds returns 8 bytes that sort as seconds does.
 func EncodeSeconds(seconds uint64) string { return string(binary.BigEndian.AppendUint64(nil, seconds)) }
 
+// SecondsSize is the size of a result of EncodeSeconds.
+const SecondsSize = 8
+
+// DecodeSeconds takes a text that begins with a result of EncodeSeconds.
+func DecodeSeconds(encoded string) uint64 {
+	return binary.BigEndian.Uint64([]byte(encoded[:SecondsSize]))
+}
+
 func getLengthClass(lifetime recording.Interval) byte {
 	start, end := GetSeconds(lifetime.Start), GetSeconds(lifetime.End)
 	return byte(bits.Len64(end-min(start, end)) / 3)

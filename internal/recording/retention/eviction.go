@@ -97,7 +97,7 @@ func (p *pass) evictDerivedData(ctx context.Context) (err error) {
 			continue
 		}
 		for _, name := range p.current.listEvictedRuns(groupName, excessBytes-releasedBytes[groupName]) {
-			if slices.Index(rankStores(p.storeNames, name), p.storeName) == 0 {
+			if p.assignment.isOwnRun(name) && p.assignment.getRank(p.storeName, name) == 0 {
 				err = cmp.Or(err, p.evictRun(ctx, name))
 			}
 		}

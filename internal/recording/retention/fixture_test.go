@@ -30,6 +30,8 @@ import (
 
 const testRetention = 72 * time.Hour
 
+var testPolicy = policy{retention: testRetention}
+
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -58,9 +60,10 @@ type fixture struct {
 	ctx    context.Context
 	client *quorum.Client
 	// retentions and quota apply from the next start of a store.
-	retentions  []time.Duration
-	quota       uint64
-	maintainers []*Maintainer
+	retentions   []time.Duration
+	minRetention time.Duration
+	quota        uint64
+	maintainers  []*Maintainer
 	// usesSpareSpace applies from the next start too. Without it the stores count as half full, so that only the ranking keeps a neighbor.
 	usesSpareSpace bool
 	// indexDisks, where they are not nil, keep the maintainers' indexes across restarts.
@@ -136,7 +139,10 @@ func startGroups(t *testing.T, groupCount int, optionChanges ...func(*store.Opti
 		}})
 		requireNoError(t, err)
 		t.Cleanup(client.Close)
-		catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: filepath.Join(cacheDirectory, rand.Text()), Retention: f.retentions[index]})
+		catalog := recording.NewCatalog(recording.Options{
+			Client: client, CacheDirectory: filepath.Join(cacheDirectory, rand.Text()),
+			Retention: f.retentions[index], MinRetention: f.minRetention,
+		})
 		f.maintainers[index] = NewMaintainer(catalog, Options{StoreName: options.Name, Logger: slog.New(slog.DiscardHandler), Disk: f.indexDisks[index], MinIndexedCount: 1})
 		f.maintainers[index].probeTimeout = storetest.Timeout
 		if !f.usesSpareSpace {
@@ -212,7 +218,10 @@ func (f *fixture) requireCode(name string) {
 
 // newCatalog returns a catalog with an empty cache, as on another host.
 func (f *fixture) newCatalog() *recording.Catalog {
-	return recording.NewCatalog(recording.Options{Client: f.client, CacheDirectory: f.t.TempDir(), CacheSize: 1 << 30, Retention: testRetention})
+	return recording.NewCatalog(recording.Options{
+		Client: f.client, CacheDirectory: f.t.TempDir(), CacheSize: 1 << 30,
+		Retention: testRetention, MinRetention: f.minRetention,
+	})
 }
 
 func (f *fixture) openRecording(catalog *recording.Catalog, name string) *recording.Recording {

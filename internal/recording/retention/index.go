@@ -112,6 +112,8 @@ type entry struct {
 	IsCurrent bool `json:",omitzero"`
 	// SummaryTime is otherwise the time before which the run has done nothing that Status lacks.
 	SummaryTime time.Time `json:",omitzero"`
+	// PreviousStartTime is Status.StartTime before its oldest starts last went, or zero.
+	PreviousStartTime time.Time `json:",omitzero"`
 	// SubjectTime is when getSubject last changed.
 	SubjectTime time.Time `json:",omitzero"`
 	// ErrorTime is the start of the first pass in a row in which the run could not be summarized, or zero.
@@ -205,8 +207,11 @@ func (i *index) findMember(name string) *entry {
 // updateEntry returns the entry that follows known, which may be nil, for a listing after startTime. It is valid even with an error.
 //
 // An expiry depends only on what happened a retention period ago. A run that is being written is therefore
-// scanned four times in that period, and the stores are asked for the age only of a run that may be due or has failed.
-func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *entry, run *quorum.Run, startTime time.Time) (*entry, error) {
+// scanned four times in that period, and the stores are asked for the age only of a run that has failed,
+// or that may be due in this store's group, which isOwn says.
+func (m *Maintainer) updateEntry(
+	ctx context.Context, current *index, known *entry, run *quorum.Run, startTime time.Time, isOwn bool,
+) (*entry, error) {
 	next := &entry{SummaryTime: current.getCompleteTime()}
 	if known != nil && known.HasStreams {
 		*next = *known
@@ -238,7 +243,7 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	}
 	next.Status.Name, next.Status.IsMarked, next.Status.IsPinned, next.Status.Combinations = run.Name, described.IsMarked, described.IsPinned, combinations
 	next.Status.Holds, next.EvictableBytes = described.Holds, recording.EstimateEvictableBytes(run)
-	if err == nil {
+	if err == nil && (isOwn || hasFailures(&next.Status)) {
 		err = cmp.Or(m.updateTimes(ctx, next, run, startTime), m.updateSkewedFailures(ctx, next, run), m.updateRevivalTime(ctx, next, run))
 	}
 	if len(next.Status.MarkedEnds) != recording.CountMarks(run) { // a new summary has none
@@ -264,7 +269,7 @@ func (m *Maintainer) updateSummary(
 		hasSameLoss := !isSealed || next.Status.HasLostData == described.HasLostData // which can change while the streams do not
 		return next.HasSummary && next.Status.Input == next.Input && !next.Status.IsRunning && hasSameLoss
 	}
-	if !isCurrent() && (isSealed || startTime.Sub(next.SummaryTime) > m.retention/4) {
+	if !isCurrent() && (isSealed || startTime.Sub(next.SummaryTime) > m.getMinRetention()/4) {
 		status, err := m.catalog.SummarizeRun(ctx, run)
 		if err != nil {
 			if next.ErrorTime = cmp.Or(next.ErrorTime, startTime); isSealed && status.IsFailed() {
@@ -275,6 +280,9 @@ func (m *Maintainer) updateSummary(
 			return err
 		}
 		next.HasTimes = next.HasTimes && status.StartTime.Equal(next.Status.StartTime) && !next.Status.IsRunning
+		if next.HasSummary && status.StartTime.After(next.Status.StartTime) {
+			next.PreviousStartTime = next.Status.StartTime
+		}
 		next.Status, next.HasSummary, next.SummaryTime, next.ErrorTime = status, true, startTime, time.Time{}
 		if next.Status.Runs = nil; !next.HasTimes {
 			next.OldestTime = time.Time{}
@@ -288,7 +296,7 @@ func (m *Maintainer) updateSummary(
 
 // needsTimes reports whether the age and the clock offset of a run matter yet.
 func (p policy) needsTimes(status *recording.RunStatus, now time.Time) bool {
-	mayBeDue := p.retention > 0 && status.StartTime.Before(now.Add(-p.retention))
+	mayBeDue := p.retention > 0 && status.StartTime.Before(now.Add(-p.getMinRetention()))
 	return mayBeDue || status.EndTime.After(now.Add(related.MaxClockError)) || status.IsFailed()
 }
 

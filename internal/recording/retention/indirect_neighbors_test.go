@@ -176,7 +176,8 @@ func TestNeighborOfALostScriptIsKeptWhileItsBacklogArrives(t *testing.T) {
 	f.getListedStatus("neighbor") // a listing saves holds
 	lost, neighbor := f.getListedStatus("lost").RunStatus, f.getListedStatus("neighbor").RunStatus
 	isKept := func() bool {
-		_, isSelected := policy{testRetention}.findNeighbors([]related.Entry{{RunStatus: &lost}, {RunStatus: &neighbor}})["neighbor"]
+		runs := []related.Entry{{RunStatus: &lost}, {RunStatus: &neighbor}}
+		_, isSelected := testPolicy.findNeighbors(runs)["neighbor"]
 		return isSelected || len(neighbor.Holds) > 0
 	}
 	requireEqual(t, "isKept while the script is lost", isKept(), true)

@@ -70,7 +70,7 @@ func TestEveryStartThatStaysWithAFailureKeepsNeighbors(t *testing.T) {
 		requireNoError(t, err)
 		run, err := f.client.GetRun(f.ctx, name)
 		requireNoError(t, err)
-		known, err := maintainer.updateEntry(f.ctx, maintainer.index.Load(), nil, run, time.Now())
+		known, err := maintainer.updateEntry(f.ctx, maintainer.index.Load(), nil, run, time.Now(), true)
 		requireNoError(t, err)
 		starts, err := maintainer.getStarts(f.ctx, run)
 		requireNoError(t, err)

@@ -22,6 +22,8 @@ type Status struct {
 	recording.RunStatus
 	// ExpiryTime is the earliest time at which the last start of the run expires. It is zero if some start is kept.
 	ExpiryTime time.Time
+	// Extension is how much longer it stays while the stores have room.
+	Extension time.Duration
 	// KeptFor names the failed or running runs without which this one would expire, sorted. Each has a saved hold or combination.
 	KeptFor []string
 	// NotKeptFor names, if the run expires, the failed runs that it is related to, sorted.
@@ -49,10 +51,34 @@ type listing struct {
 
 // ListRuns is recording.Catalog.ListRuns with what keeps each run, or the time at which it expires.
 // No expiry removes a run earlier than that, whatever runs arrive or expire afterwards.
-func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.Filter) ([]Status, error) {
-	listed, all, search, err := catalog.ListRunsWithContext(ctx, filter)
+func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.Filter) (all []Status, _ error) {
+	err := VisitRuns(ctx, catalog, filter, func(page []Status) error {
+		all = append(all, page...)
+		return nil
+	})
 	if err != nil {
 		return nil, err
+	}
+	return all, nil
+}
+
+// listPage omits the runs in isListed, and adds its own to that.
+func listPage(
+	ctx context.Context, catalog *recording.Catalog, filter recording.Filter, page recording.Page,
+	isListed map[string]bool,
+) ([]Status, *recording.SearchResult, error) {
+	listed, all, search, err := catalog.ListRunsWithContext(ctx, filter, page)
+	if err != nil {
+		return nil, nil, err
+	}
+	getKey := func(status *recording.RunStatus) string {
+		return fmt.Sprint(status.IsAlias, status.Name)
+	}
+	listed = slices.DeleteFunc(listed, func(status recording.RunStatus) bool { return isListed[getKey(&status)] })
+	for index := range listed {
+		if !listed[index].IsImported {
+			isListed[getKey(&listed[index])] = true
+		}
 	}
 	current := newListing(ctx, catalog, all)
 	if slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return current.isExpirable(&status) && !status.IsPartial }) {
@@ -66,7 +92,7 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 	if saveErr, notify := current.saveErr.Load(), catalog.GetOptions().Notify; saveErr != nil && notify != nil && ctx.Err() == nil {
 		notify(fmt.Sprintf("runs that overlapped a failure may stay longer than is shown: %v", *saveErr))
 	}
-	return statuses, err
+	return statuses, &search, err
 }
 
 func newListing(ctx context.Context, catalog *recording.Catalog, all []recording.RunStatus) *listing {
@@ -81,7 +107,10 @@ func newListing(ctx context.Context, catalog *recording.Catalog, all []recording
 	}
 	l.addOwnersWithLostData()
 	if len(l.subjects) > 0 {
-		l.retention = catalog.FetchRetention(ctx)
+		var requests sync.WaitGroup
+		requests.Go(func() { l.retention = catalog.FetchRetention(ctx) })
+		requests.Go(func() { l.minRetention = catalog.FetchMinRetention(ctx) })
+		requests.Wait()
 	}
 	return l
 }
@@ -168,7 +197,7 @@ func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Sta
 		return status
 	}
 	if run.IsPartial { // a failure that keeps it may be in the absent group
-		status.ExpiryTime = run.EndTime.Add(l.retention)
+		status.ExpiryTime = run.EndTime.Add(l.getMinRetention())
 		return status
 	}
 	for _, hold := range l.confirmHolds(ctx, run) {
@@ -180,7 +209,8 @@ func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Sta
 	slices.Sort(status.KeptFor)
 	status.KeptFor = slices.Compact(status.KeptFor)
 	if len(status.KeptFor) == 0 {
-		status.ExpiryTime = cmp.Or(l.savedTimes[run.Name], run.EndTime).Add(l.retention)
+		status.ExpiryTime = cmp.Or(l.savedTimes[run.Name], run.EndTime).Add(l.getMinRetention())
+		status.Extension = l.retention - l.getMinRetention()
 		status.NotKeptFor = slices.Compact(slices.Sorted(slices.Values(l.relations[run.Name].Failures)))
 	}
 	return status
@@ -270,7 +300,7 @@ func (p policy) fetchSavedTimes(ctx context.Context, catalog *recording.Catalog,
 	const ageResolution = time.Second
 	var mutex sync.Mutex
 	client, savedTimes := catalog.GetOptions().Client, map[string]time.Time{}
-	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
+	_ = parallel.RunWithLimit(ctx, len(runs), smallRunConcurrency, func(ctx context.Context, index int) error {
 		run, snapshot := &runs[index], &quorum.Run{Name: runs[index].Name}
 		getDelay := func(ages map[string]time.Duration) time.Duration {
 			return time.Since(run.EndTime) - slices.Min(slices.Collect(maps.Values(ages)))
@@ -291,13 +321,13 @@ func (p policy) fetchSavedTimes(ctx context.Context, catalog *recording.Catalog,
 		if len(ages.Saved) == 0 { // its host's clock was ahead by an unknown amount, so it may expire at once
 			mutex.Lock()
 			defer mutex.Unlock()
-			savedTimes[run.Name] = time.Now().Add(-p.retention)
+			savedTimes[run.Name] = time.Now().Add(-p.getMinRetention())
 			return nil
 		}
 		now, savedTime := time.Now(), run.EndTime.Add(getDelay(getMaxSavedAges(ages)))
 		// An expiry removes one copy after another, and the remaining ones then look like a run that was only just saved.
 		earliestTime := getEarlier(run.EndTime, run.EndTime.Add(getDelay(ages.Highest)))
-		if now.Sub(earliestTime) >= p.retention && now.Sub(savedTime) < p.retention && !run.IsKept() {
+		if period := p.getMinRetention(); now.Sub(earliestTime) >= period && now.Sub(savedTime) < period && !run.IsKept() {
 			isConfirmed, _ := catalog.ConfirmNoExpiry(ctx, run.Name) // false after an error
 			if !isConfirmed {
 				savedTime = earliestTime

@@ -116,7 +116,7 @@ func TestNeighborLimitAppliesToEachFailedStartAndSparesReusedNames(t *testing.T)
 	for index := range maxNeighborCount {
 		runs = append(runs, newRun(fmt.Sprint("early", index), 0, 0), newRun(fmt.Sprint("late", index), 10, 10))
 	}
-	requireEqual(t, "neighbor count", len(policy{testRetention}.findNeighbors(runs)), len(runs)-1)
+	requireEqual(t, "neighbor count", len(testPolicy.findNeighbors(runs)), len(runs)-1)
 }
 
 func TestServerAndClientScriptsAreNeighbors(t *testing.T) {

@@ -1,10 +1,8 @@
 package retention
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,7 +15,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"reprise/internal/base/retry"
-	"reprise/internal/base/stall"
 	"reprise/internal/recording"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
@@ -44,7 +41,7 @@ const (
 // growing, checkpoints the scans of those that have not, publishes the packs and derived files
 // of large ones that are kept, and removes what has expired or has become garbage.
 //
-// One runs beside each store, and the stores that are up divide the runs by rendezvous
+// One runs beside each store. The groups, and then the stores of each that are up, divide the runs by rendezvous
 // hashing. Every task is idempotent and decided from a verified listing, so stores that
 // disagree about who is up only repeat or delay work.
 type Maintainer struct {
@@ -57,6 +54,7 @@ type Maintainer struct {
 	temporaryBudget *tempspace.Budget
 	derivedTasks    taskSet
 	releases        releaseLog
+	early           earlyExpiry
 	followers       followerTable
 	lostRuns        lostRunSet
 	storeName       string
@@ -111,7 +109,8 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 		options.GetTime = time.Now
 	}
 	m := &Maintainer{
-		policy: policy{catalog.GetOptions().Retention}, catalog: catalog, client: catalog.GetOptions().Client,
+		policy:  policy{catalog.GetOptions().Retention, catalog.GetOptions().MinRetention},
+		catalog: catalog, client: catalog.GetOptions().Client,
 		publisher: recording.NewPublisher(catalog, options.Deriver, options.Logger), storeName: options.StoreName, logger: options.Logger,
 		getTime: options.GetTime, probeTimeout: time.Second, feedGraceTime: feedGraceTime, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
 		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}}, holdSemaphore: semaphore.NewWeighted(1),
@@ -171,49 +170,6 @@ func (m *Maintainer) forgetScans() {
 	}
 }
 
-// listAvailableStores returns the stores that are caught up and accept data. If all are full, they still have to expire runs,
-// also if that keeps them from catching up. It updates isSpaceLow.
-func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
-	ctx, cancel := stall.WithTimeout(ctx, m.probeTimeout)
-	defer cancel()
-	names := m.client.GetStoreNames()
-	statuses := make([]quorum.Status, len(names))
-	var probes sync.WaitGroup
-	for index, name := range names {
-		probes.Go(func() { statuses[index], _ = m.client.GetStatus(ctx, name) })
-	}
-	probes.Wait()
-	var writable, caughtUp, full []string
-	lowSpaceCount := 0
-	for index, status := range statuses {
-		if status.Incarnation != 0 && !status.IsJoining && !status.HasSpareSpace {
-			lowSpaceCount++
-		}
-		if status.Incarnation != 0 && !status.IsJoining && !status.IsWritable {
-			full = append(full, names[index])
-		}
-		if status.IsCaughtUp && !status.IsJoining {
-			if caughtUp = append(caughtUp, names[index]); status.IsWritable {
-				writable = append(writable, names[index])
-			}
-		}
-	}
-	m.isSpaceLow.Store(lowSpaceCount >= m.minLowSpaceCount)
-	if len(caughtUp) == 0 {
-		return full
-	}
-	if len(writable) == 0 {
-		return caughtUp
-	}
-	return writable
-}
-
-// rankStores returns storeNames in the order in which they are responsible for run.
-func rankStores(storeNames []string, run string) []string {
-	getScore := func(name string) []byte { return new(sha256.Sum256([]byte(name + "\x00" + run)))[:] }
-	return slices.SortedFunc(slices.Values(storeNames), func(a, b string) int { return bytes.Compare(getScore(b), getScore(a)) })
-}
-
 // runLook is a run in one pass.
 type runLook struct {
 	run *quorum.Run
@@ -262,13 +218,14 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 // expireRun sets isPending if this store has proposed an expiry in vain. It scans a run that keeps changing, as one that cron starts does, only once in each step.
 func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook) (isExpired, isPending bool, err error) {
 	run, notes, now := look.run, look.notes, m.getTime()
-	if look.rank != 0 && look.rank != 1 || !m.mayExpire(current, look.next, run, now.Add(-m.retention-time.Duration(look.rank)*takeoverDelay)) {
+	deadline := now.Add(-m.getExpiryAge() - time.Duration(look.rank)*takeoverDelay)
+	if look.rank != 0 && look.rank != 1 || !m.mayExpire(current, look.next, run, deadline) {
 		return false, false, nil
 	}
 	m.mutex.Lock()
 	scan, scanTime := m.scans[run.Name], m.scanTimes[run.Name]
 	if scan == nil || scan.input != recording.HashRun(run) {
-		if now.Sub(scanTime).Abs() < m.getStep() {
+		if now.Sub(scanTime).Abs() < m.getScanInterval() {
 			m.mutex.Unlock()
 			return false, false, nil
 		}
@@ -292,8 +249,10 @@ func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook
 		m.mutex.Unlock()
 	}
 	if err != nil {
+		m.early.refusedCount.Add(1)
 		return false, true, m.classifyError(notes, err)
 	}
+	m.early.expiredCount.Add(1)
 	notes.refusalTime = time.Time{}
 	m.logger.Info("run expired", "run", run.Name, "streams", streamCount, "of", len(run.Streams))
 	return true, false, nil

@@ -53,10 +53,11 @@ func TestNeighborsAreBoundedAndPreferARarePeer(t *testing.T) {
 			expected = append(expected, runs[len(runs)-1].Name)
 		}
 	}
-	requireEqual(t, "neighbors", slices.Sorted(maps.Keys(policy{testRetention}.findNeighbors(runs))), expected)
+	requireEqual(t, "neighbors", slices.Sorted(maps.Keys(testPolicy.findNeighbors(runs))), expected)
 
 	failed.HasFailed, failed.IsRunning = false, true
-	requireEqual(t, "neighbors of a run that may still fail", slices.Sorted(maps.Keys(policy{testRetention}.findNeighbors(runs[:3]))), expected[:1])
+	requireEqual(t, "neighbors of a run that may still fail",
+		slices.Sorted(maps.Keys(testPolicy.findNeighbors(runs[:3]))), expected[:1])
 }
 
 // All streams have about the same age, as after the replacement of all disks.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"reprise/internal/base/parallel"
 	"reprise/internal/recording"
 	"reprise/internal/recording/related"
@@ -24,13 +26,17 @@ const (
 	maxScanPeriod = 24 * time.Hour
 	// feedGraceTime keeps the cursor of a group's slowest store from falling behind.
 	feedGraceTime = 200 * time.Millisecond
+	// An expiry or a seal is a sequence of about ten round trips, so smallRunConcurrency of them share the stores' syncs.
+	// A run of more than maxSmallRunSize counts as much as lets runConcurrency of those proceed.
+	smallRunConcurrency = 256
+	maxSmallRunSize     = 1 << 20
 )
 
 // pass is one round of a Maintainer.
 type pass struct {
 	*Maintainer
 	current    *index
-	storeNames []string
+	assignment assignment
 	startTime  time.Time
 
 	resultMutex  sync.Mutex
@@ -47,13 +53,15 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 		m.logger.Warn("rebuilding the index of the runs", "reason", err)
 		m.index.Store(newEmptyIndex(m.index.Load().disk, m.policy))
 	}
-	p := &pass{Maintainer: m, current: m.index.Load(), storeNames: m.listAvailableStores(ctx), startTime: m.getTime()}
+	p := &pass{Maintainer: m, current: m.index.Load(), assignment: m.assignRuns(ctx), startTime: m.getTime()}
+	p.current.noteAssignment(&p.assignment)
 	if err := p.current.readChanges(ctx, m.client, m.feedGraceTime); errors.Is(err, quorum.ErrNoQuorum) {
 		return nil, nil // doctor and the stores' own logs report that
 	} else if err != nil {
 		return nil, err
 	}
 	p.current.queueDueRuns(p.startTime)
+	p.queueEarlyRuns()
 	err := p.visitQueue(ctx)
 	var isScanned bool
 	if err == nil {
@@ -128,26 +136,45 @@ func (p *pass) continueScan(ctx context.Context) (isScanned bool, err error) {
 	}
 }
 
+// forEachRun calls visit concurrently with the index of each run.
+func forEachRun(ctx context.Context, runs []*quorum.Run, visit func(ctx context.Context, index int)) {
+	slots := semaphore.NewWeighted(smallRunConcurrency)
+	_ = parallel.RunWithLimit(ctx, len(runs), smallRunConcurrency, func(ctx context.Context, index int) error {
+		weight, size := int64(1), uint64(0)
+		for _, stream := range runs[index].Streams {
+			size += stream.Size
+		}
+		if size > maxSmallRunSize {
+			weight = smallRunConcurrency / runConcurrency
+		}
+		if err := slots.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		defer slots.Release(weight)
+		visit(ctx, index)
+		return nil
+	})
+}
+
 // visitRuns looks at runs, which had marks in the queue when they were listed. It indexes all before it maintains any, since a new mark or failure of one keeps others.
 func (p *pass) visitRuns(ctx context.Context, runs []*quorum.Run, marks map[string]string) {
 	known, next, indexErrs := make([]*entry, len(runs)), make([]*entry, len(runs)), make([]error, len(runs))
-	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
+	forEachRun(ctx, runs, func(ctx context.Context, index int) {
 		if run := runs[index]; run.IsVerified {
 			if known[index] = p.current.findEntry(run.Name); len(run.ListObjects()) > 0 {
-				next[index], indexErrs[index] = p.updateEntry(ctx, p.current, known[index], run, p.startTime)
+				isOwn := p.assignment.isOwnRun(run.Name)
+				next[index], indexErrs[index] = p.updateEntry(ctx, p.current, known[index], run, p.startTime, isOwn)
 			}
 			p.current.replaceEntry(run.Name, known[index], next[index])
 			p.releases.noteChange(known[index], next[index])
 		}
-		return nil
 	})
-	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
+	forEachRun(ctx, runs, func(ctx context.Context, index int) {
 		if run := runs[index]; run.IsVerified && ctx.Err() == nil && p.visitRun(ctx, run, known[index], next[index], indexErrs[index]) {
 			p.current.removeFromQueue(run.Name, marks[run.Name])
 		} else if marks[run.Name] == "" {
 			p.current.addToQueue(run.Name)
 		}
-		return nil
 	})
 	saveErr := p.current.saveIfDue(p.minIndexedCount, false)
 	p.resultMutex.Lock()
@@ -174,16 +201,22 @@ func (p *pass) visitRun(ctx context.Context, run *quorum.Run, known, next *entry
 	if next == nil {
 		return true
 	}
-	look := runLook{run: run, known: cmp.Or(known, &entry{}), next: next, notes: &notes, rank: slices.Index(rankStores(p.storeNames, run.Name), p.storeName)}
-	publications, isFinished, err := p.maintainRun(ctx, p.current, look)
-	if isSettled = isFinished && cmp.Or(err, indexErr) == nil && len(publications) == 0; isSettled {
-		isSettled = p.scheduleRun(run, next)
+	look := runLook{run: run, known: cmp.Or(known, &entry{}), next: next, notes: &notes, rank: -1}
+	var publications []recording.Publication
+	var err error
+	if p.assignment.isOwnRun(run.Name) {
+		var isFinished bool
+		look.rank = p.assignment.getRank(p.storeName, run.Name)
+		publications, isFinished, err = p.maintainRun(ctx, p.current, look)
+		isSettled = isFinished && cmp.Or(err, indexErr) == nil && len(publications) == 0 && p.scheduleRun(run, next)
+	} else {
+		isSettled = indexErr == nil && (next.IsCurrent || !next.HasStreams) && (!next.NeedsTimes || !next.isFailure())
 	}
 	if err = cmp.Or(err, indexErr); errors.Is(err, quorum.ErrNotFound) && p.hasChanged(ctx, run) {
 		err = nil // the run stays in the queue
 	}
 	// A run that stays unreadable delays expiry for only one step, or it would fill the disks.
-	isBehind := next.HasStreams && !next.IsCurrent && p.startTime.Sub(next.SummaryTime) > p.retention/2
+	isBehind := next.HasStreams && !next.IsCurrent && p.startTime.Sub(next.SummaryTime) > p.getMinRetention()/2
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
 	p.isIncomplete, p.firstErr = p.isIncomplete || isBehind && p.startTime.Sub(next.ErrorTime) <= p.getStep(), cmp.Or(p.firstErr, err)
@@ -217,14 +250,14 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 	case !next.RevivalTime.IsZero():
 		scheduled.DueTime = getEarlier(next.RevivalTime.Add(p.retention), p.startTime.Add(p.getScanPeriod()))
 	case p.retention == 0 || !next.HasStreams || !next.Status.HasRepeatedScript && !next.Status.IsClean():
-	case !oldestTime.Before(p.startTime.Add(-p.retention)):
+	case !oldestTime.Before(p.startTime.Add(-p.getExpiryAge())):
 		scheduled.DueTime = oldestTime.Add(p.retention)
 	case p.startTime.Before(next.MinExpiryTime):
 		scheduled.DueTime = next.MinExpiryTime
 	case !p.current.isUsable():
 		return false
 	case next.Status.HasRepeatedScript:
-		scheduled.DueTime = p.startTime.Add(p.getStep())
+		scheduled.DueTime = p.startTime.Add(p.getScanInterval())
 	default:
 		failures, isKept := p.findReasonsToKeep(p.current, next, &status)
 		for _, f := range failures {

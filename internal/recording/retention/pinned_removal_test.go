@@ -89,7 +89,8 @@ func TestRestOfARemovedScriptIsRemovedFromTheStreamOfALaterScript(t *testing.T) 
 	knownissue.ExpectFailure(t, "removed-script-stays-after-spool-resend", `"removed"`, checkErr)
 }
 
-// removeWithLatePin removes a run without force. Before its first tombstone it starts a pin, and calls onPinSaved once that is saved.
+// removeWithLatePin removes a run without force. Before its first tombstone it starts a pin, and calls onPinSaved
+// once that is saved.
 func (f *fixture) removeWithLatePin(name string, onPinSaved func()) (removalErr, pinErr error) {
 	pinned, isTriggered, isReleased := make(chan error, 1), make(chan struct{}), make(chan struct{})
 	trigger := sync.OnceFunc(func() { close(isTriggered) })

@@ -90,13 +90,14 @@ func (m *Maintainer) mayExpire(current *index, known *entry, run *quorum.Run, de
 
 // planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.
 func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
-	deadline, known := m.getTime().Add(-m.retention), current.findEntry(run.Name)
+	age := m.getExpiryAge()
+	deadline, known := m.getTime().Add(-age), current.findEntry(run.Name)
 	if !m.mayExpire(current, known, run, deadline) {
 		return nil, nil
 	}
 	// The index covers a start, and whatever overlapped it, only some time after its end.
 	for _, coveredTime := range []time.Time{current.getSummaryTime(known), current.getCompleteTime()} {
-		if coveredTime = coveredTime.Add(-m.retention / 2); coveredTime.Before(deadline) {
+		if coveredTime = coveredTime.Add(-age / 2); coveredTime.Before(deadline) {
 			deadline = coveredTime
 		}
 	}
@@ -211,5 +212,6 @@ func (m *Maintainer) CheckRemoval(ctx context.Context, name string, removals []o
 		}
 		err = cmp.Or(err, planErr)
 	}
-	return cmp.Or(err, fmt.Errorf("it keeps the run, with a retention of %v at %s", m.retention, m.getTime().UTC().Format(time.RFC3339)))
+	return cmp.Or(err, fmt.Errorf("it keeps the run, with a retention of %v at %s",
+		m.getExpiryAge(), m.getTime().UTC().Format(time.RFC3339)))
 }

@@ -11,6 +11,7 @@
 package retention
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,7 +31,16 @@ const (
 )
 
 // policy is a retention period. 0 means forever.
-type policy struct{ retention time.Duration }
+type policy struct {
+	retention time.Duration
+	// minRetention is recording.Options.MinRetention.
+	minRetention time.Duration
+}
+
+// getMinRetention returns the least time for which a start is kept, also while the stores are full.
+func (p policy) getMinRetention() time.Duration {
+	return min(cmp.Or(p.minRetention, p.retention), p.retention)
+}
 
 // getStep returns how far from a failure the other starts of its run are kept, and how often old starts are removed.
 func (p policy) getStep() time.Duration {

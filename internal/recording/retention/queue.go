@@ -24,9 +24,9 @@ import (
 const (
 	indexDirectory = "index"
 	// indexVersion changes with the keys, or with the rules that decide when a run needs a look.
-	indexVersion = 5
+	indexVersion = 6
 	// maxDueCount bounds the runs that become due in one pass, so that a backlog of expiries delays no seal.
-	maxDueCount    = 4096
+	maxDueCount    = 16384
 	commitInterval = 30 * time.Second
 	maxChangeSize  = 16 << 20
 )
@@ -39,6 +39,8 @@ type indexState struct {
 	Cursors   quorum.ChangeCursors
 	// NeedsScan says that changes have been missed. IsScanning says that the scan which makes up for that has begun.
 	NeedsScan, IsScanning bool
+	// StoreNames is that of the last assignment.
+	StoreNames []string
 	// ScanCursor is the name at which the scan goes on.
 	ScanCursor string
 	// NextScanTime is when a slow scan does.
@@ -139,6 +141,21 @@ func (i *index) addToQueue(names ...string) {
 	}
 }
 
+// dueMark is the mark of a run that has not changed since it was indexed.
+const dueMark = "due"
+
+// addDueRuns queues those of names that are not in the queue.
+func (i *index) addDueRuns(names []string) {
+	for _, name := range names {
+		i.mutex.Lock()
+		mark, err := i.tree.Get(queuePrefix + name)
+		if i.err = cmp.Or(i.err, err); mark == "" {
+			i.tree.Set(queuePrefix+name, dueMark)
+		}
+		i.mutex.Unlock()
+	}
+}
+
 // getMark returns "" unless the run is in the queue.
 func (i *index) getMark(name string) string {
 	mark, err := i.tree.Get(queuePrefix + name)
@@ -172,7 +189,7 @@ func (i *index) queueDueRuns(now time.Time) {
 		names = append(names, strings.Clone(name))
 		return len(names) < maxDueCount
 	}))
-	i.addToQueue(names...)
+	i.addDueRuns(names)
 }
 
 func getRunTopic(name string) string { return "r" + name + "\x00" }

@@ -55,14 +55,29 @@ func (i *index) searchRuns(search *recording.Search, limit int) (result recordin
 		return result, errIndexIncomplete
 	}
 	matches, isSelective, matchErr := findMatches(snapshot, search, limit)
+	page := search.Page
+	if page.Size > 0 && (!isSelective || len(matches) > pageGrowthFactor*page.Size || page.FirstKey != nil) {
+		if isSelective && matches == nil {
+			matches = []string{}
+		}
+		var pageErr error
+		matches, result.NextKey, pageErr = selectPage(snapshot, search, matches)
+		result.Paged, result.IsPaged, isSelective, limit = matches, true, true, maxMatchCount
+		matchErr = cmp.Or(matchErr, pageErr)
+	}
 	addName := func(names *[]string) func(string) {
 		return func(name string) { *names = append(*names, strings.Clone(name)) }
 	}
-	queueErr := scanPrefix(snapshot, queuePrefix, func(name, _ string) bool {
-		addName(&result.Unindexed)(name)
+	queueErr := scanPrefix(snapshot, queuePrefix, func(name, mark string) bool {
+		if mark != dueMark {
+			addName(&result.Unindexed)(name)
+		}
 		return len(result.Unindexed) <= limit
 	})
-	aliasErr := scanTerms(snapshot, aliasPrefix, "", matchesAll, getInterval(&recording.Filter{}), addName(&result.Names))
+	var aliasErr error
+	if search.Page.FirstKey == nil {
+		aliasErr = scanTerms(snapshot, aliasPrefix, "", matchesAll, getInterval(&recording.Filter{}), addName(&result.Names))
+	}
 	if i.noteError(cmp.Or(matchErr, queueErr, aliasErr)); !isSelective || len(result.Unindexed) > limit {
 		return recording.SearchResult{}, i.getError()
 	}
@@ -82,9 +97,10 @@ func getInterval(filter *recording.Filter) recording.Interval {
 
 // findMatches returns a superset of the indexed runs that search selects. isSelective is false if no criterion has narrowed them to limit.
 func findMatches(source related.Tree, search *recording.Search, limit int) (matches []string, isSelective bool, err error) {
-	var selected map[string]bool // nil stands for all runs
+	var selected, next map[string]bool // nil stands for all runs
+	source = stoppableTree{source, func() bool { return len(next) > limit }}
 	narrow := func(scan func(visit func(name string)) error) {
-		next := map[string]bool{}
+		next = map[string]bool{}
 		err = cmp.Or(err, scan(func(name string) {
 			if len(next) <= limit && (selected == nil || selected[name]) && search.Filter.MatchesName(name) {
 				next[name] = true
@@ -111,6 +127,8 @@ func findMatches(source related.Tree, search *recording.Search, limit int) (matc
 	switch {
 	case search.OnlyAliases:
 		return nil, true, nil
+	case search.IDPrefix == "" && filter.IsEmpty():
+		return nil, false, nil
 	case search.IDPrefix != "":
 		narrowByTerm(idPrefix, search.IDPrefix[:min(len(search.IDPrefix), indexedIDLength)], matchesAll)
 	case filter.OnlyFailed:
@@ -123,6 +141,10 @@ func findMatches(source related.Tree, search *recording.Search, limit int) (matc
 				return true
 			})
 		})
+	}
+	hasWindow := !filter.Since.IsZero() || !filter.Until.IsZero()
+	if hasWindow && !isNarrow() { // the keys of a term are not ordered by time
+		narrowByTime(timePrefix)
 	}
 	for _, label := range filter.Labels {
 		if !isNarrow() {
@@ -137,7 +159,7 @@ func findMatches(source related.Tree, search *recording.Search, limit int) (matc
 	if filter.HostPattern != "" && !isNarrow() {
 		narrowByTerm(hostPrefix, "", filter.MatchesHost)
 	}
-	if !isNarrow() && (selected == nil || !filter.Since.IsZero() || !filter.Until.IsZero()) {
+	if selected == nil && !hasWindow && search.Page.Size == 0 {
 		narrowByTime(timePrefix)
 	}
 	return slices.Sorted(maps.Keys(selected)), selected != nil, err

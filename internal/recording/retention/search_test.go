@@ -116,7 +116,7 @@ func TestIdleMaintainersListNothingAlsoAfterARestart(t *testing.T) {
 }
 
 func TestIndexFindsTheNeighborsThatRankingAllRunsFinds(t *testing.T) {
-	random, rules := rand.New(rand.NewPCG(1, 1)), policy{testRetention}
+	random, rules := rand.New(rand.NewPCG(1, 1)), testPolicy
 	current := newEmptyIndex(nil, rules)
 	var entries []*entry
 	var subjects []related.Entry

@@ -105,13 +105,15 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 		"other command before a long start":  {starts: []start{newStart("sh", "prepare", 0, true), long}},
 		"loop whose last step has a new age": {starts: []start{newStart("push", "1", 0, true), restored}},
 		"neighbor of a failure": {
-			starts:   []start{newStart("job", "", 0, true), newStart("job", "", 3, true), newStart("job", "", 6, true)},
-			failures: policy{testRetention}.listFailures(related.Entry{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}}),
+			starts: []start{newStart("job", "", 0, true), newStart("job", "", 3, true), newStart("job", "", 6, true)},
+			failures: testPolicy.listFailures(
+				related.Entry{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}}),
 			expected: []string{"0", "6"},
 		},
 	} {
 		var actual []string
-		for _, expired := range (policy{testRetention}).selectExpired(testCase.starts, recordingtest.EndTime.Add(100*time.Hour), testCase.failures) {
+		deadline := recordingtest.EndTime.Add(100 * time.Hour)
+		for _, expired := range testPolicy.selectExpired(testCase.starts, deadline, testCase.failures) {
 			actual = append(actual, expired.StreamNames...)
 		}
 		requireEqual(t, "expired starts of "+name, actual, testCase.expected)
@@ -311,8 +313,9 @@ func TestJobStaysWithAFailureBetweenTwoStepsOfOneName(t *testing.T) {
 		}}
 	}
 	probe := recording.RunStatus{Summary: newStart("probe", 10*time.Minute).Summary}
-	failures := policy{testRetention}.listFailures(related.Entry{RunStatus: &probe})
-	expired := policy{testRetention}.selectExpired([]start{newStart("down", 0), newStart("up", 20*time.Minute)}, recordingtest.EndTime.Add(time.Hour), failures)
+	failures := testPolicy.listFailures(related.Entry{RunStatus: &probe})
+	expired := testPolicy.selectExpired([]start{newStart("down", 0), newStart("up", 20*time.Minute)},
+		recordingtest.EndTime.Add(time.Hour), failures)
 	requireEqual(t, "number of expired starts", len(expired), 0)
 }
 

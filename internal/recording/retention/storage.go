@@ -6,6 +6,7 @@ package retention
 //	q NAME                    the run needs a look in each pass, since it has changed or is not finished with
 //	d TIME NAME               it needs one at that time
 //	t CLASS END NAME          its related.Entry, in a related.TreeIndex
+//	s ORDER                   its end and its name, under its recording.GetOrderKey
 //	f CLASS END NAME          the same, if it has failed or is running; also, with 0 INDEX, each of its SkewedFailures
 //	p KIND TERM 0 NAME        it has that peer, host, label, recording ID or owner of a hold, or is the name of a combination
 //	v GROUP 0 END NAME        it has published data in that group, with its size
@@ -28,6 +29,7 @@ const (
 	queuePrefix   = "q"
 	duePrefix     = "d"
 	timePrefix    = "t"
+	orderPrefix   = "s"
 	failurePrefix = "f"
 	watchPrefix   = "w"
 	noticePrefix  = "n"
@@ -76,6 +78,7 @@ func (e *entry) listKeys() map[string]string {
 		keys[fmt.Sprint(skewed.ListTreeKeys(failurePrefix)[0], "\x00", index)] = skewed.Encode()
 	}
 	e.addEvictableKeys(keys)
+	e.addOrderKeys(keys)
 	for _, hold := range run.Holds {
 		keys[holdPrefix+hold.GetOwnerName()+"\x00"+name] = termValue
 	}

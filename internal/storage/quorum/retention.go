@@ -204,7 +204,8 @@ type RemovalOptions struct {
 	SharedRecords []string
 }
 
-// RemoveWithOptions is Remove. Without Force it saves an intent, as Expire does, so either it or a concurrent pin fails.
+// RemoveWithOptions is Remove. Without Force it saves an intent, as Expire does, so either it or a concurrent pin
+// fails.
 func (c *Client) RemoveWithOptions(ctx context.Context, name string, options RemovalOptions) error {
 	run, err := c.getVerifiedRun(ctx, name)
 	if err != nil {
@@ -245,7 +246,8 @@ func (c *Client) RemoveWithOptions(ctx context.Context, name string, options Rem
 	return nil
 }
 
-// blockPins returns the intent to remove selected from run, during which no pin is confirmed. It fails if the run has a pin.
+// blockPins returns the intent to remove selected from run, during which no pin is confirmed. It fails if the run has
+// a pin.
 func (c *Client) blockPins(ctx context.Context, run *Run, selected []Object) ([]Object, error) {
 	check := func(current *Run) error {
 		if current.IsPinned {
@@ -262,7 +264,9 @@ func (c *Client) blockPins(ctx context.Context, run *Run, selected []Object) ([]
 }
 
 // saveCheckedIntent saves the intent to save tombstone, and withdraws it unless check accepts a listing that follows.
-func (c *Client) saveCheckedIntent(ctx context.Context, run *Run, tombstone []byte, check func(*Run) error) (Object, error) {
+func (c *Client) saveCheckedIntent(
+	ctx context.Context, run *Run, tombstone []byte, check func(*Run) error,
+) (Object, error) {
 	var lastGeneration uint64 // for CancelExpiry
 	for _, listed := range run.objects {
 		lastGeneration = max(lastGeneration, listed.Generation)

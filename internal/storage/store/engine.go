@@ -26,6 +26,7 @@ type engine struct {
 	// revocationTime is when a peer last answered whose revocations this incarnation has, or nil.
 	revocationTime atomic.Pointer[time.Time]
 
+	growth             growthLog
 	groups             groupState
 	epoch              epochState
 	lineage            lineageState
@@ -82,6 +83,7 @@ func (e *engine) runTasks(ctx context.Context) {
 			if e.checkFreeBytes() == nil {
 				e.fillReserve()
 			}
+			e.growth.addSample(time.Now(), e.getStoredBytes(), e.isCaughtUp())
 			e.sweepUploads()
 			e.sweepBlobs()
 			return true

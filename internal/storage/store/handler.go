@@ -256,7 +256,8 @@ func (e *engine) serveLeases(caller pki.Principal, request *storerpc.Request, re
 func (e *engine) getStatus() storerpc.Status {
 	isJoining, report, histories := e.checkJoined(0) != nil, e.getGroupReport(), e.getHistories()
 	isWritable := e.ctx.Err() == nil && !isJoining && e.checkFreeSpace(object.KindStream) == nil
-	derivedSpace := e.getDerivedSpace()
+	availableBytes := e.getAvailableBytes(e.getTemporaryBytes())
+	derivedSpace := e.getDerivedSpace(float64(availableBytes))
 	var diskError string
 	if err := e.store.diskProbe.getError(); err != nil {
 		diskError = err.Error()
@@ -269,6 +270,7 @@ func (e *engine) getStatus() storerpc.Status {
 		Name: e.options.Name, Incarnation: e.incarnation, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
+		MinRetention: e.options.MinRetention, Growth: e.growth.getGrowth(time.Now(), e.storedBytes, availableBytes),
 		SegmentVersion: segment.ChainedVersion, DiskError: diskError, CopyWarning: e.store.copyWarning, DerivedSpace: derivedSpace,
 		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(), HasSpareSpace: e.hasSpareSpace(e.storedBytes),
 	}

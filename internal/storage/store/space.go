@@ -19,6 +19,8 @@ const (
 	minPublishingFraction = 0.2
 	// minAvailableFraction is restored by evicting derived data.
 	minAvailableFraction = 0.1
+	// minRetainingFraction is restored by expiring runs early.
+	minRetainingFraction = 0.05
 )
 
 // GetAvailableBytes returns how much more the store can save, if temporaryBytes count toward its quota.
@@ -46,12 +48,13 @@ func (r *repository) getTemporaryBytes() uint64 {
 	return r.options.GetTemporaryBytes()
 }
 
-func (r *repository) getDerivedSpace() storerpc.DerivedSpace {
-	availableBytes := float64(r.getAvailableBytes(r.getTemporaryBytes()))
+// getDerivedSpace takes the result of getAvailableBytes.
+func (r *repository) getDerivedSpace(availableBytes float64) storerpc.DerivedSpace {
 	capacity := availableBytes + float64(r.getStoredBytes())
 	return storerpc.DerivedSpace{
 		IsExhausted: availableBytes < minPublishingFraction*capacity,
 		ExcessBytes: uint64(max(minAvailableFraction*capacity-availableBytes, 0)),
+		NeedsExpiry: availableBytes < minRetainingFraction*capacity,
 	}
 }
 

@@ -83,8 +83,8 @@ type Options struct {
 	Peers []storerpc.Endpoint
 	// Groups are those of the store's configuration, with its own. Without them it accepts data without joining.
 	Groups []storerpc.Group
-	// Retention is the setting that the store reports in its status.
-	Retention time.Duration
+	// Retention and MinRetention are the settings that the store reports in its status.
+	Retention, MinRetention time.Duration
 	// RevocationPath names a revocation file of package pki, which is read again every second.
 	RevocationPath string
 	// RevocationCachePath names such a file outside Directory, to which the store copies its revocations, so that a restore undoes none.

@@ -141,6 +141,9 @@ type Status struct {
 	WallTime int64 `json:"wall_time"`
 	// Retention is the store's retention setting.
 	Retention time.Duration `json:"retention"`
+	// MinRetention is its store.minimum_retention, or 0 from a release without early expiry.
+	MinRetention time.Duration `json:"minimum_retention,omitempty"`
+	Growth       Growth        `json:"growth,omitzero"`
 	// Epoch numbers the periods after which tombstones are forgotten. It is 0 from a store that is empty.
 	Epoch uint64 `json:"epoch"`
 	// Histories name the sequences of epochs whose data the store has copied in full. Epochs compare only within one.
@@ -173,6 +176,17 @@ type DerivedSpace struct {
 	IsExhausted bool `json:"exhausted,omitempty"`
 	// ExcessBytes is how much should be evicted.
 	ExcessBytes uint64 `json:"excess_bytes,omitempty"`
+	// NeedsExpiry says that so little is left that runs should expire early.
+	NeedsExpiry bool `json:"needs_expiry,omitempty"`
+}
+
+// Growth says how fast a store fills. It is zero from earlier releases.
+type Growth struct {
+	// AvailableBytes is how much more it can save.
+	AvailableBytes uint64 `json:"available_bytes"`
+	// AddedBytes is by how much its objects have grown in the last Period, less what was removed.
+	AddedBytes uint64        `json:"added_bytes"`
+	Period     time.Duration `json:"period"`
 }
 
 // ListOneKind is the Limit with which MethodList ends after the objects of Key.Kind in Run. Release 0.4.0 ignores it.

@@ -1,0 +1,89 @@
+package retention
+
+// While every group is almost full, runs expire before the retention period has passed, the oldest first. Each pass
+// lowers the age at which they do by one step, down to the minimum retention, which is what listings show. Each store
+// does that by itself, so an early expiry needs two that have seen the lack of space, like any other two that agree.
+
+import (
+	"cmp"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/recording/related"
+)
+
+const (
+	// earlyStepCount is the number of steps from the retention period to its minimum.
+	earlyStepCount = 128
+	// earlyScanDivisor shortens the interval at which the old starts of a reused name are removed.
+	earlyScanDivisor = 12
+)
+
+// earlyExpiry is zero while some group has room.
+type earlyExpiry struct {
+	// age is the time.Duration that replaces the retention period.
+	age atomic.Int64
+	// The last pass has had expiredCount proposals accepted, and refusedCount refused.
+	expiredCount, refusedCount atomic.Int64
+	// queuedSeconds is the due time before which all runs have been queued. Only the running pass uses it.
+	queuedSeconds uint64
+}
+
+// getExpiryAge returns how long ago a start must have been saved to expire now.
+func (m *Maintainer) getExpiryAge() time.Duration {
+	return cmp.Or(time.Duration(m.early.age.Load()), m.retention)
+}
+
+// getScanInterval returns how often the old starts of a reused name are removed.
+func (m *Maintainer) getScanInterval() time.Duration {
+	if m.early.age.Load() != 0 {
+		return m.getStep() / earlyScanDivisor
+	}
+	return m.getStep()
+}
+
+// queueEarlyRuns takes the next step if the stores are full, and have agreed on most of the last one.
+func (p *pass) queueEarlyRuns() {
+	early, maxAdvance := &p.early, p.retention-p.getMinRetention()
+	isRefused := early.refusedCount.Swap(0) > early.expiredCount.Swap(0)
+	if !p.assignment.isFull || maxAdvance == 0 {
+		early.age.Store(0)
+		early.queuedSeconds = 0
+		return
+	}
+	if isRefused || !p.current.isUsable() {
+		return
+	}
+	if early.age.Load() == 0 {
+		p.logger.Warn("every group is 95% full, so runs that succeeded expire early",
+			"minimum_retention", p.getMinRetention())
+	}
+	first := max(early.queuedSeconds, related.GetSeconds(p.startTime))
+	limit := related.GetSeconds(p.startTime.Add(maxAdvance))
+	early.queuedSeconds = p.current.queueDueRange(first, limit, uint64((maxAdvance / earlyStepCount).Seconds()))
+	advance := time.Unix(int64(early.queuedSeconds), 0).Sub(p.startTime)
+	early.age.Store(int64(p.retention - min(max(advance, 0), maxAdvance)))
+}
+
+// queueDueRange queues the earliest runs that are due in the seconds [first, limit): about maxDueCount at most, within
+// maxSpan of each other. It returns the second before which it has queued all.
+func (i *index) queueDueRange(first, limit, maxSpan uint64) uint64 {
+	var names []string
+	var previous uint64
+	start, end := duePrefix+related.EncodeSeconds(first), duePrefix+related.EncodeSeconds(limit)
+	i.noteError(i.tree.Scan(start, end, func(key, name string) bool {
+		seconds := related.DecodeSeconds(key[len(duePrefix):])
+		if len(names) == 0 {
+			limit = min(limit, seconds+maxSpan+1)
+		} else if len(names) >= maxDueCount && seconds > previous {
+			limit = min(limit, seconds)
+		}
+		if seconds < limit {
+			names, previous = append(names, strings.Clone(name)), seconds
+		}
+		return seconds < limit
+	}))
+	i.addDueRuns(names)
+	return limit
+}
