@@ -52,6 +52,7 @@ def parse_options() -> argparse.Namespace:
     added = add_workload("mixed", "record the mixed run", recording, measuring)
     added.add_argument("--rate", type=float, default=45, help="requests per second of the busiest scripts")
     added.add_argument("--speedup", type=int, default=1, help="multiplies the rates of requests and of new processes")
+    mixed.add_burst_options(added)
     added.add_argument("--tail", type=int, default=30, help="seconds for which the other scripts outlast the failure")
     add_workload("reopen", "start the stores of a mixed run that was kept in --directory", measuring)
     options = parser.parse_args()
@@ -95,7 +96,13 @@ def record_mixed_run(fleet: Fleet, injector: faults.Injector, options: argparse.
     shutil.copytree(mixed.SCRIPT_DIRECTORY, fleet.directory / "scripts")
     fleet.variables = services.EMULATED_LAYOUT.get_variables(list(map(get_address, fleet.hosts)))
     schedule = mixed.Schedule("mixed", len(fleet.hosts), time.time(), [options.duration], options.tail, options.rate,
-                              options.speedup)
+                              options.speedup, burst_rate=options.burst, burst_key_count=options.burst_keys)
+    if options.burst:
+        shards = [(services.EMULATED_LAYOUT.redis_host, services.SHARD_PORT + index) for index in range(options.hosts)]
+        fleet.variables.update(services.format_shard_variable(shards))
+        for address in shards:
+            services.start_shard(fleet, address)
+            services.require_listener(address)
     mixed.write_json(fleet.directory / "results" / "fleet.json",
                      {"group_count": options.groups, "schedule": dataclasses.asdict(schedule)})
     mixed.start_unrecorded_script(fleet, schedule)

@@ -1,4 +1,5 @@
 """The mixed run: 20 long scripts for each site, in one run. A planted failure is a lost update and a lock timeout."""
+import argparse
 import dataclasses
 import json
 import os
@@ -37,6 +38,11 @@ class Schedule:
     tail: int
     rate: float
     speedup: int
+    # The hosts that have a relay, or 0 for site_count. A host has at most one, since they share a port.
+    relay_count: int = 0
+    # If burst_rate is positive, every script that is neither planted nor a relay runs burst.py with these arguments.
+    burst_rate: float = 0
+    burst_key_count: int = 100000
 
     def __post_init__(self) -> None:
         offsets = self.failure_offsets
@@ -45,6 +51,9 @@ class Schedule:
         if self.tail < 0 or not self.rate > 0 or self.speedup < 1:
             raise ValueError(f"--tail {self.tail} must be at least 0, --rate {self.rate} positive,"
                              f" and --speedup {self.speedup} at least 1")
+        if not self.burst_rate >= 0 or self.burst_key_count < 1:
+            raise ValueError(f"--burst {self.burst_rate} must be at least 0, and --burst-keys {self.burst_key_count}"
+                             " at least 1")
 
     def get_load_time(self) -> int:
         return int(self.start_time + self.site_count * sum(SCRIPT_COUNTS.values()) * START_INTERVAL) + 1
@@ -59,9 +68,11 @@ class Schedule:
         return self.get_failure_time(-1) + self.tail
 
     def list_scripts(self) -> list[Script]:
-        """Script i runs on host i modulo the host count, so the relays are on the first site_count hosts."""
+        """Script i runs on host i modulo the host count, so the relays are on the first hosts."""
         scripts = [Script(f"{role}_{site_index + 1}_{index}", role) for role, count in SCRIPT_COUNTS.items()
                    for index in range(count) for site_index in range(self.site_count)]
+        for site_index in range(self.relay_count or self.site_count, self.site_count):
+            scripts[site_index] = Script(f"inventory_{site_index + 1}_{SCRIPT_COUNTS['inventory']}", "inventory")
         planted = [Script(get_planted_name(role, index), role, index)
                    for index in range(len(self.failure_offsets)) for role in PLANTED_ROLES]
         scripts[self.site_count:self.site_count + len(planted)] = planted
@@ -70,8 +81,18 @@ class Schedule:
     def get_command(self, script: Script) -> list[str]:
         programs = {"shell": ["bash", "scripts/job.sh"], "perl": ["perl", "scripts/job.pl"]}
         end_time = self.get_end_time() if script.failure_index is None else self.get_race_time(script.failure_index)
+        if self.burst_rate and script.failure_index is None and script.role != "relay" and script.name != "unrecorded":
+            return ["python3", "scripts/burst.py", script.name,
+                    *map(str, [end_time, self.burst_rate, self.burst_key_count])]
         numbers = [end_time, self.rate * self.speedup, self.speedup, (script.failure_index or 0) + 1]
         return [*programs.get(script.role, ["python3", "scripts/job.py", script.role]), script.name, *map(str, numbers)]
+
+
+def add_burst_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--burst", type=float, default=0, metavar="RATE",
+                        help="replace the unplanted scripts by ones with RATE accesses per second, such as 5000")
+    parser.add_argument("--burst-keys", type=int, default=Schedule.burst_key_count, metavar="COUNT",
+                        help="keys of each of the burst's Redis servers")
 
 
 def get_planted_name(role: str, failure_index: int) -> str:

@@ -9,6 +9,7 @@ from .machine import Machine
 from .processes import wait_until
 
 DEVICE_COUNT, ROUTER_COUNT = 16, 8
+SHARD_PORT = 6400
 Address = tuple[str, int]
 
 
@@ -95,6 +96,16 @@ def start_api(machine: Machine, host: str) -> None:
 def start_redis(machine: Machine, layout: Layout) -> None:
     host = layout.listen_host or layout.redis_host
     machine.start_daemon("redis", ["redis-server", "--bind", host, "--protected-mode", "no", "--save", ""])
+
+
+def start_shard(machine: Machine, address: Address) -> None:
+    """Starts one of the burst's Redis servers."""
+    machine.start_daemon(f"shard{address[1]}", ["redis-server", "--bind", address[0], "--port", str(address[1]),
+                                                "--protected-mode", "no", "--save", ""])
+
+
+def format_shard_variable(addresses: list[Address]) -> dict[str, str]:
+    return {"SHARDS": ",".join(f"{host}:{port}" for host, port in addresses)}
 
 
 def start_other_services(machine: Machine, layout: Layout, site_count: int) -> None:

@@ -4,7 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from .. import measure, mixed_checks
+from .. import measure, mixed, mixed_checks
 from ..machine import READERS
 from . import steps, table
 from .node import LIST_NAME, Node
@@ -48,9 +48,11 @@ def create_parser() -> argparse.ArgumentParser:
     added.add_argument("--run", default="mixed", help="the run's name")
     added.add_argument("--failures", type=int, nargs="+", default=[3600], metavar="SECONDS", help="their offsets")
     added.add_argument("--tail", type=int, default=420, help="seconds for which the scripts outlast the last failure")
-    added.add_argument("--sites", type=int, help="each has 20 scripts; without it, 20 or the host count")
+    added.add_argument("--sites", type=int, help="each has 20 scripts, and the whole fleet has 150;"
+                                                 " without it, 20 or the host count")
     added.add_argument("--rate", type=float, default=45, help="requests per second of the busiest scripts")
     added.add_argument("--speedup", type=int, default=1, help="multiplies the rates of requests and of new processes")
+    mixed.add_burst_options(added)
     added.add_argument("--crash-follower", type=int, metavar="SECONDS", help="kill the follower's store at this offset")
     added.add_argument("--downtime", type=int, default=60, help="seconds until that store starts again")
     add_measure_options(added, len(READERS))

@@ -22,6 +22,8 @@ from .node import CHECK_READER, DAEMON_ROLES, LIST_NAME, Node
 # Seconds between two of a host's short scripts, whose starts are timed.
 PROBE_INTERVAL = 30
 MAX_LOG_SIZE = 1 << 20
+# PostgreSQL allows the connections of so many sites for each host.
+MAX_SITES_PER_HOST = 3
 RESULTS_NAME = "results.json.xz"
 
 
@@ -164,11 +166,12 @@ def run_engineer(node: Node, schedule: mixed.Schedule, options: Namespace) -> No
 
 def start_run(node: Node, options: Namespace) -> None:
     hosts = list(node.inventory.addresses["host"].values())
-    schedule = mixed.Schedule(options.run, options.sites or node.inventory.get_default_site_count(), options.start_time,
-                              options.failures, options.tail, options.rate, options.speedup)
+    site_count = options.sites or node.inventory.get_default_site_count()
+    schedule = mixed.Schedule(options.run, site_count, options.start_time, options.failures, options.tail, options.rate,
+                              options.speedup, min(site_count, len(hosts)), options.burst, options.burst_keys)
     results = node.directory / "results"
-    if not 2 <= schedule.site_count <= len(hosts):
-        raise ValueError(f"--sites {schedule.site_count} must be from 2 to the host count {len(hosts)}")
+    if not 2 <= schedule.site_count <= MAX_SITES_PER_HOST * len(hosts):
+        raise ValueError(f"--sites {schedule.site_count} must be from 2 to {MAX_SITES_PER_HOST * len(hosts)}")
     if schedule.start_time < time.time():
         raise ValueError(f"--start-time {schedule.start_time} was {time.time() - schedule.start_time:.0f} s ago")
     if not node.find_pid("sampler") or node.find_pid("schedule"):
@@ -180,6 +183,10 @@ def start_run(node: Node, options: Namespace) -> None:
     if node.role in ("host", "services"):
         relay_hosts = list(map(socket.gethostbyname, hosts[:schedule.site_count]))
         node.variables = node.inventory.resolve_layout().get_variables(relay_hosts)
+        shards = [(socket.gethostbyname(host), services.SHARD_PORT) for host in hosts]
+        node.variables.update(services.format_shard_variable(shards))
+    if node.role == "host" and options.burst and not node.find_pid(f"shard{services.SHARD_PORT}"):
+        services.start_shard(node, (socket.gethostbyname(options.address), services.SHARD_PORT))
     functions = {"host": run_host, "store": run_store, "services": run_services, "engineer": run_engineer}
     if node.role in functions:
         node.fork_daemon("schedule", lambda: functions[node.role](node, schedule, options))
