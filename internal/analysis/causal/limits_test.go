@@ -2,6 +2,7 @@ package causal_test
 
 import (
 	"context"
+	"flag"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/model/event"
 )
+
+var benchmarkChildCount = flag.Int("children", 100_000, "number of short processes in BenchmarkFollower")
 
 func getProcessorTime() time.Duration {
 	user, system := getCPUTimes()
@@ -44,7 +47,7 @@ var hardTraffic = []struct {
 	}},
 	{"many keys", func() event.Log { return generateLog(400, 16<<20, 1_000_000, 50) }},
 	{"many processes", func() event.Log {
-		log, _ := generateChildren(1, 200_000)
+		log, _ := generateChildren(400, *benchmarkChildCount/400)
 		return log
 	}},
 }
@@ -67,7 +70,10 @@ func measureFollower(b *testing.B, log event.Log) {
 		b.Fatal(err)
 	}
 	defer file.Close()
-	builder, err := causal.NewPeriodBuilder(causal.Options{CacheDirectory: b.TempDir()}, file)
+	periods := causal.PeriodOptions{
+		Step: 16 * time.Second, Margin: 4 * time.Second, MinEventCount: 1, MinRunEventCount: 1, StepEventCount: 3 << 20,
+	}
+	builder, err := causal.NewPeriodBuilder(causal.Options{CacheDirectory: b.TempDir(), Periods: periods}, file)
 	if err != nil {
 		b.Fatal(err)
 	}
