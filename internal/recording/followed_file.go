@@ -45,6 +45,9 @@ type FileBuilder interface {
 type steppedBuilder interface {
 	// SetStableHandler sets a function that Extend and Finish call whenever GetStableSize has grown.
 	SetStableHandler(handle func(context.Context) error)
+	// ExtendUntil is Extend, which makes some progress and then returns soon after deadline. backlog is how much of the
+	// run it has left, or 0.
+	ExtendUntil(ctx context.Context, log event.Log, deadline time.Time) (backlog time.Duration, err error)
 }
 
 // fileState is a followedFile at one time.
@@ -87,6 +90,8 @@ type followedFile struct {
 	// states are those to which late events can take the builder back, the oldest first. stateCount counts all that have been added.
 	states     []spilledState
 	stateCount int
+	// backlog is the result of extendFile in the last Follower.extendWindows.
+	backlog time.Duration
 }
 
 func (f *followedFile) discardBuilder() {
@@ -226,16 +231,24 @@ func (f *followedFile) checkResult(err error) error {
 	return err
 }
 
-// extendFile saves the chunks that have become stable as one window.
-func (f *followedFile) extendFile(ctx context.Context, opened *Recording) error {
-	err := f.runBuilder(ctx, opened, time.Now().After(f.rebuildTime), func() error { return f.builder.Extend(ctx, opened) })
+// extendFile saves the chunks that have become stable as one window. A steppedBuilder gets one time slice, and backlog
+// is what it has left.
+func (f *followedFile) extendFile(ctx context.Context, opened *Recording) (backlog time.Duration, err error) {
+	err = f.runBuilder(ctx, opened, time.Now().After(f.rebuildTime), func() (err error) {
+		stepped, isStepped := f.builder.(steppedBuilder)
+		if !isStepped {
+			return f.builder.Extend(ctx, opened)
+		}
+		backlog, err = stepped.ExtendUntil(ctx, opened, time.Now().Add(timeSlice))
+		return err
+	})
 	if errors.Is(err, growing.ErrDeclined) {
-		return nil
+		return 0, nil
 	}
 	if err == nil {
 		err = f.saveStableChunks(ctx)
 	}
-	return f.wrapError(err)
+	return backlog, f.wrapError(err)
 }
 
 // limitLocalFile keeps a builder that is far behind from filling the disk.

@@ -24,6 +24,8 @@ import (
 const (
 	// windowInterval is how often a follower extends the pack and the derived files. It bounds the work that is left when a reader asks.
 	windowInterval = 10 * time.Second
+	// timeSlice is how long a derived file that is behind may hold up the pack, the other files and the requests.
+	timeSlice = windowInterval
 	// followerPollInterval is how often a follower lists the run for requests.
 	followerPollInterval = 100 * time.Millisecond
 	// FollowerIdleTimeout is how long a run or one of its streams must not grow before a follower takes it for ended.
@@ -168,11 +170,11 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 		case listing.time.Before(endTime): // it may lack windows of the canceled upload
 		case listing.time.Sub(growthTime) > FollowerIdleTimeout || len(run.Streams) == 0:
 			return f.removeUnusedWindows(ctx, run, ListWindows(run))
-		case input != extendedInput && time.Since(extensionTime) >= windowInterval:
+		case (input != extendedInput || f.getBacklog() > 0) && time.Since(extensionTime) >= windowInterval:
 			extendedInput, extensionTime = input, time.Now()
 			if err = f.extendWindows(ctx, run, listing.time); err == nil {
-				f.logger.Info("run indexed", "run", f.runName, "lag", time.Since(listing.time), "pack_size", f.pack.GetSize(),
-					"live_heap_size", readLiveHeapSize())
+				f.logger.Info("run indexed", "run", f.runName, "lag", time.Since(listing.time)+f.getBacklog(),
+					"pack_size", f.pack.GetSize(), "live_heap_size", readLiveHeapSize())
 				err = f.maintainState(ctx, run)
 			}
 		}
@@ -281,7 +283,10 @@ func (f *Follower) extendWindows(ctx context.Context, run *quorum.Run, now time.
 	var tasks errgroup.Group
 	tasks.Go(func() error { return f.savePackWindows(ctx) })
 	for _, file := range f.files {
-		tasks.Go(func() error { return file.extendFile(ctx, opened) })
+		tasks.Go(func() (err error) {
+			file.backlog, err = file.extendFile(ctx, opened)
+			return err
+		})
 	}
 	return tasks.Wait()
 }
@@ -302,15 +307,20 @@ func (f *Follower) extendPack(ctx context.Context, manifest *sealedManifest) (*R
 	return opened, nil
 }
 
+// openRequested is extendPack for a recording that has been saved.
+func (f *Follower) openRequested(ctx context.Context, id Hash) (*Recording, error) {
+	manifest, err := f.catalog.fetchManifest(ctx, event.Hash(id))
+	if err != nil {
+		return nil, err
+	}
+	f.adoptLostTails(manifest.Manifest)
+	return f.extendPack(ctx, manifest)
+}
+
 // publishRecording announces the pack and the derived files of a recording, each as soon as it is complete.
 func (f *Follower) publishRecording(ctx context.Context, id Hash, files []*followedFile) error {
 	startTime := time.Now()
-	manifest, err := f.catalog.fetchManifest(ctx, event.Hash(id))
-	if err != nil {
-		return err
-	}
-	f.adoptLostTails(manifest.Manifest)
-	opened, err := f.extendPack(ctx, manifest)
+	opened, err := f.openRequested(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -336,7 +346,7 @@ func (f *Follower) publishRecording(ctx context.Context, id Hash, files []*follo
 				f.logger.Info("a file is left to the reader", "run", f.runName, "reason", err)
 				return nil
 			}
-			logResult("index published", err == nil && int(publishedCount.Add(1)) == len(files))
+			logResult("index published", err == nil && int(publishedCount.Add(1)) == len(f.files))
 			return err
 		})
 	}

@@ -112,7 +112,25 @@ func WriteIndex(
 
 // Extend builds the periods that later events cannot change.
 func (p *PeriodBuilder) Extend(ctx context.Context, log event.Log) error {
-	return p.runSteps(ctx, log, false)
+	_, err := p.runSteps(ctx, log, false, time.Time{})
+	return err
+}
+
+// ExtendUntil is Extend, except that it starts no step but the first after deadline. backlog is then how much
+// of the run it has left, and otherwise 0.
+func (p *PeriodBuilder) ExtendUntil(
+	ctx context.Context, log event.Log, deadline time.Time,
+) (backlog time.Duration, err error) {
+	if isDone, err := p.runSteps(ctx, log, false, deadline); isDone || err != nil || !p.isStepSaved() {
+		return 0, err
+	}
+	backlog = time.Nanosecond
+	for _, host := range p.schedule.hosts {
+		if samples := log.ListClockSamples(host.bootID); len(samples) > 0 {
+			backlog = max(backlog, time.Duration(samples[len(samples)-1].Monotonic-p.getHorizon(host.boundary)))
+		}
+	}
+	return backlog, nil
 }
 
 // Finish writes the rest of the index of log.
@@ -144,7 +162,7 @@ func (p *PeriodBuilder) finishIndex(ctx context.Context, log event.Log) (*indexf
 		p.resetState(true)
 		defer p.resetState(false)
 	}
-	if err := p.runSteps(ctx, log, true); err != nil {
+	if _, err := p.runSteps(ctx, log, true, time.Time{}); err != nil {
 		return nil, err
 	}
 	last := p.newPeriod(true)
@@ -158,9 +176,11 @@ func (p *PeriodBuilder) finishIndex(ctx context.Context, log event.Log) (*indexf
 	return p.merged.buildMetadata(last)
 }
 
-// runSteps continues with a later recording. If isFinal it scans all of that.
-func (p *PeriodBuilder) runSteps(ctx context.Context, log event.Log, isFinal bool) error {
-	err := p.advanceLog(log)
+// runSteps continues with a later recording. If isFinal it scans all of that. A zero deadline is none.
+func (p *PeriodBuilder) runSteps(
+	ctx context.Context, log event.Log, isFinal bool, deadline time.Time,
+) (isDone bool, err error) {
+	err = p.advanceLog(log)
 	if err == nil {
 		p.file.TruncateBlocks(p.stableSize)
 	}
@@ -168,10 +188,10 @@ func (p *PeriodBuilder) runSteps(ctx context.Context, log event.Log, isFinal boo
 	if scannable, isScannable := log.(event.ScannableLog); isScannable {
 		p.listedFirstTimes = scannable.ListFirstTimes(ctx)
 	}
-	for isDone := false; err == nil && !isDone; {
+	for isLate := false; err == nil && !isDone && !isLate; isLate = !deadline.IsZero() && time.Now().After(deadline) {
 		isDone, err = p.runStep(ctx, isFinal)
 	}
-	return err
+	return isDone, err
 }
 
 func (p *PeriodBuilder) advanceLog(log event.Log) error {
