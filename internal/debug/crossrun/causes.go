@@ -57,6 +57,7 @@ func (f *Finder) summarizeSubject(
 ) (*activity.Summary, error) {
 	summarizer, processes := f.getOwnSummarizer(), f.Own.ListProcesses()
 	options := summarize.Options{NeedsMessage: true, Message: subject.Message, References: f.references}
+	options.IsNeeded = newMessageFilter(subject.Message)
 	if !subject.Until.IsZero() {
 		options.Until = activity.NewTime(subject.Until)
 	}
@@ -83,6 +84,23 @@ func (f *Finder) summarizeSubject(
 		return f.OwnIndex.ReadSections(ctx, processIndex, func(section causal.Section) bool { return isSelected[section] },
 			handle)
 	})
+}
+
+// newMessageFilter selects the uses whose target ends with a word of message. An audit may read more keys than a
+// summary holds, and then report one of the first.
+func newMessageFilter(message string) func(*activity.Use) bool {
+	isInMessage := map[uint32]bool{}
+	activity.VisitTokens(message, func(token uint32) bool {
+		isInMessage[token] = true
+		return true
+	})
+	return func(use *activity.Use) (isNamed bool) {
+		activity.VisitTokens(use.Target, func(token uint32) bool {
+			isNamed = isInMessage[token]
+			return true
+		})
+		return isNamed
+	}
 }
 
 const omissionLongScript activity.Omission = "only the last requests of the script were looked up"

@@ -149,3 +149,16 @@ func TestLockExpiresWithoutAContender(t *testing.T) {
 		"within its time to live": {addRelease(0.5), "", "expired"},
 	})
 }
+
+func TestAuditOfManyKeysIsExplainedByTheEndOfAKey(t *testing.T) {
+	runStatementTests(t, map[string]statementTest{"first of 2,000 keys": {func(a, b, c inspecttest.Client) {
+		a.ReadKey("prefixes:acme", "first")
+		b.WriteKey("prefixes:acme", "first,second")
+		a.WriteKey("prefixes:acme", "first,third")
+		c.ReadKey("prefixes:acme", "first,third")
+		for index := range 2000 {
+			c.ReadKey(fmt.Sprint("prefixes:", index), "first")
+		}
+		c.WritePayload(2, "second is missing for acme\n").ExitProcess(1)
+	}, "cause: lost update .* a overwrote b's prefixes:acme", ""}})
+}

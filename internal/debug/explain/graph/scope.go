@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -127,11 +128,16 @@ func (r *Reader) loadObservations(ctx context.Context, failure *Failure, ancesto
 		lastAccesses[current.ID.Process] = min(current.ID.Number, cmp.Or(failure.TracebackAccesses[current.ID.Process], current.ID.Number))
 	}
 	isNamed := func(own protocol.Operation) bool { return words[string(own.Key)] || words[string(own.Value.Bytes)] }
+	// A message often names only the end of a key, such as acme for prefixes:acme.
+	isEndNamed := func(own protocol.Operation) bool {
+		return words[string(own.Key[bytes.LastIndexAny(own.Key, ":/=")+1:])]
+	}
 	var hasSkipped atomic.Bool
 	requests, err := r.LoadRequests(ctx, slices.Sorted(maps.Keys(lastAccesses)), recentAccessCount,
 		func(decoded *inspect.DecodedRequest) bool {
 			last := lastAccesses[decoded.ID.Process]
-			isSelected := decoded.GetAccess()+recentAccessCount >= last || slices.ContainsFunc(decoded.Operations, isNamed)
+			isSelected := decoded.GetAccess()+recentAccessCount >= last || slices.ContainsFunc(decoded.Operations, isNamed) ||
+				!decoded.Connection.Channel.IsFile && slices.ContainsFunc(decoded.Operations, isEndNamed)
 			if !isSelected && !decoded.Connection.Channel.IsFile {
 				hasSkipped.Store(true)
 			}
@@ -142,7 +148,7 @@ func (r *Reader) loadObservations(ctx context.Context, failure *Failure, ancesto
 	}
 	slices.Reverse(requests)
 	slices.SortStableFunc(requests, func(first, second *Request) int { return second.SendTime.Compare(first.SendTime) })
-	keptCount, seen := 0, map[string]int{}
+	keptCount, endNamedCount, seen := 0, 0, map[string]int{}
 	return slices.DeleteFunc(requests, func(observed *Request) bool {
 		const maxRepetitionCount = 3 // of a request that is polled
 		if seen[observed.Summary]++; seen[observed.Summary] > maxRepetitionCount && !observed.IsFile {
@@ -153,6 +159,11 @@ func (r *Reader) loadObservations(ctx context.Context, failure *Failure, ancesto
 		}
 		isDropped := keptCount > MaxObservationCount && (keptCount > 16*MaxObservationCount ||
 			!slices.ContainsFunc(observed.Operations, func(own *Operation) bool { return isNamed(own.Operation) }))
+		const maxEndNamedCount = 4
+		if isDropped && !observed.IsFile && endNamedCount < maxEndNamedCount &&
+			slices.ContainsFunc(observed.Operations, func(own *Operation) bool { return isEndNamed(own.Operation) }) {
+			isDropped, endNamedCount = false, endNamedCount+1
+		}
 		if isDropped {
 			limits.AddSearchLimit(LimitObservations)
 		}
