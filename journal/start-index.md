@@ -32,3 +32,19 @@ One store's child process decodes, and the other two copy its summaries. These t
 
 The same control closes a second error. A trial that gave the reader an older value also removed all later writes, so it passed if one of those was at fault, and confirmed a harmless race.
 Its control is the value that the race itself left.
+
+## Time
+
+The figures of the audit under load are in [the manual](../docs/internals/starts.md#speed).
+
+One run had four scripts and 1.1 million accesses, and its failure read a key that an earlier run had written. Old and new ran alternately, three times each, on 4 cores with a warm cache and over loopback:
+
+| | Before | After |
+|---|---|---|
+| With the writer's run | 3.2 to 3.6 s, and no cause | 7.1 to 8.0 s, with the writer |
+| After `rm` of that run | 3.2 to 3.5 s | 3.4 to 4.0 s |
+
+Without experiments the first row is 1.3 s against 2.4 s, so most of the difference is a second series of trials of a script with 280,000 accesses. A race that is confirmed within the run opens no other, and costs what it did.
+
+The search of other runs first followed all experiments in the script's own run, and got what remained of their timeout. An audit has no suspect of its own, so `why` spent that on mutating its inputs.
+It now tests the races with other runs first, unless the run has a quoted error or another actor. For an audit of a file whose jobs import redis-py, that alone took `why` from 8.5 to 6.8 s, in one run each.

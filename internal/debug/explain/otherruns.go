@@ -2,10 +2,10 @@ package explain
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
@@ -13,11 +13,17 @@ import (
 	"reprise/internal/model/display"
 )
 
-// explainWithOtherRuns repeats an investigation together with the starts of other runs that may have influenced the
-// script. It returns that explanation if its cause involves one of them, and otherwise own, with what was searched.
-func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*Explanation, error) {
-	if len(s.Observations) == 0 && (own.Cause == nil || own.Cause.Channel == "") {
-		return own, nil
+// otherRuns is the causal set of a failure, which is opened at its first use.
+type otherRuns struct {
+	*inspect.CombinedRuns
+	// explainer is nil unless there is an Analyzer.
+	explainer *Explainer
+	err       error
+}
+
+func (s *search) openOtherRuns(ctx context.Context) *otherRuns {
+	if s.others != nil {
+		return s.others
 	}
 	subject := inspect.CausalSubject{ProcessIndex: s.Failure.ID.Process, Message: s.Failure.Summary,
 		MaxEventCount: graph.MaxScanEventCount}
@@ -25,28 +31,92 @@ func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*E
 		subject.Until = s.Failure.Time
 	}
 	s.ReportProgress("looking in other runs")
-	combined, err := s.OpenCausalSet(ctx, subject)
+	s.others = &otherRuns{}
+	if s.others.CombinedRuns, s.others.err = s.OpenCausalSet(ctx, subject); s.others.err == nil &&
+		s.others.Analyzer != nil {
+		s.others.explainer = new(*s.explainer)
+		s.others.explainer.Reader = &graph.Reader{Analyzer: s.others.Analyzer.AlignClocks(), OnProgress: s.OnProgress}
+	}
+	return s.others
+}
+
+func (s *search) closeOtherRuns() error {
+	if s.others == nil || s.others.explainer == nil {
+		return nil
+	}
+	return s.others.Close()
+}
+
+// confirmRaceInOtherRuns returns nil unless a replay confirms a race with another run. It precedes the experiments in
+// the script's own run if findings, which are ranked, offer neither a quoted error nor another actor: mutating each
+// input would take longer, and could show less. It subtracts the time of its experiments from timeout.
+func (s *search) confirmRaceInOtherRuns(
+	ctx context.Context, findings []*finding.Finding, timeout *time.Duration,
+) (*Explanation, error) {
+	isStronger := func(found *finding.Finding) bool {
+		return found.GetTier() <= finding.TierQuotedError || mayBeFinal(found) || s.namesOtherScript(found)
+	}
+	if len(s.Observations) == 0 || slices.ContainsFunc(findings, isStronger) || s.openOtherRuns(ctx).explainer == nil {
+		return nil, ctx.Err()
+	}
+	combined, err := s.others.explainer.startSearch(ctx, s.Failure.ID, s.others.explainer.getWidestReach())
 	if err != nil {
-		own.Caveats = append(own.Caveats, "Other runs could not be searched: "+s.Formatter.FormatText(err.Error())+".")
+		return nil, err
+	}
+	if findings, err = combined.ListCandidates(ctx); err != nil {
+		return nil, err
+	}
+	wider, err := combined.confirmRace(ctx, slices.DeleteFunc(findings, func(found *finding.Finding) bool {
+		return !s.involvesOtherRun(found) || found.Lost != nil && combined.MayWriteAnyKey(found.Lost)
+	}), timeout)
+	if wider == nil || err != nil {
+		return nil, err
+	}
+	s.addOmissions(wider)
+	return wider, s.separateOtherRuns(ctx, wider, nil)
+}
+
+// explainWithOtherRuns repeats an investigation together with the starts of other runs that may have influenced the
+// script. It returns that explanation if its cause involves one of them, and otherwise own, with what was searched.
+func (s *search) explainWithOtherRuns(
+	ctx context.Context, own *Explanation, timeout time.Duration,
+) (*Explanation, error) {
+	if len(s.Observations) == 0 && (own.Cause == nil || own.Cause.Channel == "") {
+		return own, nil
+	}
+	others := s.openOtherRuns(ctx)
+	if others.err != nil {
+		own.Caveats = append(own.Caveats, "Other runs could not be searched: "+s.Formatter.FormatText(others.err.Error())+".")
 		return own, ctx.Err()
+	} else if others.explainer == nil {
+		s.addOmissions(own)
+		return own, nil
 	}
-	best := own
-	if combined.Analyzer != nil {
-		best, err = s.selectExplanation(ctx, combined, own)
-		if err = errors.Join(err, combined.Close()); err != nil {
-			return nil, err
-		}
+	wider, err := s.explainInCombination(ctx, others.explainer, own, timeout)
+	if err != nil {
+		return nil, err
 	}
-	if len(combined.SkippedRuns) > 0 {
-		best.Caveats = append(best.Caveats,
+	if wider != nil && wider.Cause != nil && slices.ContainsFunc(wider.Steps, s.isInOtherRun) &&
+		isBetterExplanation(wider, own) {
+		s.addOmissions(wider)
+		return wider, s.separateOtherRuns(ctx, wider, own.Caveats)
+	}
+	if s.addOmissions(own); own.Cause == nil || own.Cause.Confidence != finding.Confirmed {
+		own.Caveats = append(own.Caveats, "These other runs were also searched: "+formatRuns(others.Runs)+".")
+	}
+	return own, nil
+}
+
+func (s *search) addOmissions(explanation *Explanation) {
+	if len(s.others.SkippedRuns) > 0 {
+		explanation.Caveats = append(explanation.Caveats,
 			"These runs used the same keys, files or peers, and were too large to search with this one: "+
-				formatRuns(combined.SkippedRuns)+".")
+				formatRuns(s.others.SkippedRuns)+".")
 	}
-	if len(combined.Omissions) > 0 {
-		best.Caveats = append(best.Caveats,
-			"The search of other runs is incomplete: "+s.Formatter.FormatText(strings.Join(combined.Omissions, "; "))+".")
+	if len(s.others.Omissions) > 0 {
+		explanation.Caveats = append(explanation.Caveats,
+			"The search of other runs is incomplete: "+s.Formatter.FormatText(strings.Join(s.others.Omissions, "; "))+".")
 	}
-	return best, nil
 }
 
 func formatRuns(runs []string) string {
@@ -59,26 +129,13 @@ func formatRuns(runs []string) string {
 	return text
 }
 
-// selectExplanation returns the better of own and the explanation in combined.
-func (s *search) selectExplanation(
-	ctx context.Context, combined *inspect.CombinedRuns, own *Explanation,
-) (*Explanation, error) {
-	explainer := *s.explainer
-	explainer.Reader = &graph.Reader{Analyzer: combined.Analyzer.AlignClocks(), OnProgress: s.OnProgress}
-	wider, err := s.explainInCombination(ctx, &explainer, own)
-	if err != nil {
-		return nil, err
-	}
-	if wider == nil || wider.Cause == nil || !slices.ContainsFunc(wider.Steps, s.isInOtherRun) || !isBetterExplanation(wider, own) {
-		if own.Cause == nil || own.Cause.Confidence != finding.Confirmed {
-			own.Caveats = append(own.Caveats, "These other runs were also searched: "+formatRuns(combined.Runs)+".")
-		}
-		return own, nil
-	}
+// separateOtherRuns completes an explanation in the combination. Of the caveats on gaps it keeps those in ownCaveats,
+// or all if that is nil.
+func (s *search) separateOtherRuns(ctx context.Context, wider *Explanation, ownCaveats []string) error {
 	wider.OtherRunSteps = slices.DeleteFunc(slices.Clone(wider.Steps), func(step *graph.Step) bool { return !s.isInOtherRun(step) })
 	wider.Steps = slices.DeleteFunc(wider.Steps, s.isInOtherRun)
 	wider.Caveats = slices.DeleteFunc(wider.Caveats, func(caveat string) bool {
-		return strings.Contains(caveat, " may hide requests") && !slices.Contains(own.Caveats, caveat)
+		return strings.Contains(caveat, " may hide requests") && ownCaveats != nil && !slices.Contains(ownCaveats, caveat)
 	})
 	role := "A listed call is from"
 	if s.involvesOtherRun(wider.finding) {
@@ -87,10 +144,10 @@ func (s *search) selectExplanation(
 	wider.Caveats = append(wider.Caveats, role+" another run. NAME@RUN is a script of that run, and -p accepts that name.")
 	// The caller locates the steps of the script's own run, after the combination has been closed.
 	mode := StacksIfQuick
-	if explainer.Tools.NewTrialRunner == nil {
+	if s.explainer.Tools.NewTrialRunner == nil {
 		mode = StacksNever
 	}
-	return wider, explainer.LocateCode(ctx, &Explanation{Steps: wider.OtherRunSteps}, mode)
+	return s.others.explainer.LocateCode(ctx, &Explanation{Steps: wider.OtherRunSteps}, mode)
 }
 
 // involvesOtherRun reports whether a finding in combined runs gives a role to a call of another run. Its ContextSteps have none.
@@ -118,9 +175,10 @@ func isBetterExplanation(wider, own *Explanation) bool {
 }
 
 // explainInCombination returns nil unless a finding has a request of another run.
-func (s *search) explainInCombination(ctx context.Context, wider *Explainer, own *Explanation) (*Explanation, error) {
-	reaches := wider.listReaches()
-	search, err := wider.startSearch(ctx, s.Failure.ID, reaches[len(reaches)-1])
+func (s *search) explainInCombination(
+	ctx context.Context, wider *Explainer, own *Explanation, timeout time.Duration,
+) (*Explanation, error) {
+	search, err := wider.startSearch(ctx, s.Failure.ID, wider.getWidestReach())
 	if err != nil {
 		return nil, err
 	}
@@ -148,5 +206,8 @@ func (s *search) explainInCombination(ctx context.Context, wider *Explainer, own
 		return nil, err
 	}
 	search.Deadline, search.IsCombined = s.Deadline, true
-	return search.explainFindings(ctx, findings, wider.getExperimentTimeout(s.Failure.ID.Process))
+	if wider.ExperimentTimeout == 0 {
+		search.Deadline = time.Time{} // the default timeout applies to each of the two searches
+	}
+	return search.explainFindings(ctx, findings, timeout)
 }

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 type search struct {
 	*experiment.Tester
 	explainer *Explainer
+	// others is nil until openOtherRuns is called.
+	others *otherRuns
 }
 
 func (e *Explainer) startSearch(ctx context.Context, id causal.AccessID, reach graph.Reach) (*search, error) {
@@ -23,7 +26,8 @@ func (e *Explainer) startSearch(ctx context.Context, id causal.AccessID, reach g
 	if err != nil {
 		return nil, err
 	}
-	return &search{experiment.NewTester(detect.NewFailureDetector(subject), e.Tools.NewTrialRunner), e}, nil
+	tester := experiment.NewTester(detect.NewFailureDetector(subject), e.Tools.NewTrialRunner)
+	return &search{Tester: tester, explainer: e}, nil
 }
 
 func (e *Explainer) listReaches() []graph.Reach {
@@ -31,6 +35,11 @@ func (e *Explainer) listReaches() []graph.Reach {
 		return e.reaches
 	}
 	return e.ListReaches()
+}
+
+func (e *Explainer) getWidestReach() graph.Reach {
+	reaches := e.listReaches()
+	return reaches[len(reaches)-1]
 }
 
 // getExperimentTimeout allows by default for a replay of the process from its start, as is needed without a checkpoint.
@@ -45,9 +54,10 @@ func (e *Explainer) getExperimentTimeout(processIndex int) time.Duration {
 // ExplainAccess explains how a process came to an access. The search widens until its result is final: from the last requests to
 // the whole run and then, unless the cause lies between recorded actors, to the starts of other runs that may have
 // influenced the script.
-func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Explanation, error) {
+func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (_ *Explanation, err error) {
 	reaches, timeout := e.listReaches(), e.getExperimentTimeout(id.Process)
-	if e.Tools.NewTrialRunner != nil && e.IsFailedExit(id) {
+	runsTrials := e.Tools.NewTrialRunner != nil && e.IsFailedExit(id)
+	if runsTrials {
 		if explanation, err := e.explainNearby(ctx, id, reaches[:len(reaches)-1], &timeout); explanation != nil || err != nil {
 			return explanation, err
 		}
@@ -60,11 +70,17 @@ func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Exp
 	if err != nil {
 		return nil, err
 	}
+	defer func() { err = errors.Join(err, search.closeOtherRuns()) }()
+	if runsTrials && e.OpenCausalSet != nil && len(reaches) == 1 {
+		if explanation, err := search.confirmRaceInOtherRuns(ctx, findings, &timeout); explanation != nil || err != nil {
+			return explanation, err
+		}
+	}
 	explanation, err := search.explainFindings(ctx, findings, timeout)
 	if err != nil || e.OpenCausalSet == nil || explanation.involvesOtherActor() {
 		return explanation, err
 	}
-	return search.explainWithOtherRuns(ctx, explanation)
+	return search.explainWithOtherRuns(ctx, explanation, timeout)
 }
 
 // mayBeFinal reports whether no other finding can rank above found once a replay has confirmed it.
@@ -86,16 +102,27 @@ func (e *Explainer) explainNearby(ctx context.Context, id causal.AccessID, reach
 		if err != nil || len(findings) > 0 && findings[0].GetTier() <= finding.TierQuotedError {
 			return nil, err
 		}
-		findings = slices.DeleteFunc(findings, func(found *finding.Finding) bool { return !mayBeFinal(found) })
-		startTime := time.Now()
-		search.TestRaces(ctx, findings, *timeout*2/3)
-		if *timeout -= time.Since(startTime); len(findings) == 0 || findings[0].GetEffect() != finding.EffectPassed {
-			continue
-		}
-		explanation, err := search.renderFindings(ctx, findings)
-		if err != nil || explanation.Cause != nil && explanation.Cause.Confidence == finding.Confirmed {
+		if explanation, err := search.confirmRace(ctx, findings, timeout); explanation != nil || err != nil {
 			return explanation, err
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// confirmRace returns nil unless a replay confirms one of findings that may be final. It uses at most two thirds of
+// timeout, and subtracts what it has used.
+func (s *search) confirmRace(
+	ctx context.Context, findings []*finding.Finding, timeout *time.Duration,
+) (*Explanation, error) {
+	findings = slices.DeleteFunc(findings, func(found *finding.Finding) bool { return !mayBeFinal(found) })
+	startTime := time.Now()
+	s.TestRaces(ctx, findings, *timeout*2/3)
+	if *timeout -= time.Since(startTime); len(findings) == 0 || findings[0].GetEffect() != finding.EffectPassed {
+		return nil, nil
+	}
+	explanation, err := s.renderFindings(ctx, findings)
+	if err != nil || explanation.Cause == nil || explanation.Cause.Confidence != finding.Confirmed {
+		return nil, err
+	}
+	return explanation, nil
 }

@@ -144,7 +144,8 @@ func (s *search) explainFindings(ctx context.Context, findings []*finding.Findin
 func (s *search) mayBeCause(best *finding.Finding) bool {
 	tier := best.GetTier()
 	if best.HasEvidence(finding.TrialSkipped) && best.GetEffect() == finding.EffectUnknown {
-		return best.Fault != nil && tier < finding.TierPreceding // the recording links that error to the failure
+		// The recording links such an error or change to the failure.
+		return (best.Fault != nil || best.HasEvidence(finding.AccountsForMessage)) && tier < finding.TierPreceding
 	}
 	// In a fleet, some race between other scripts precedes every failure.
 	isForeign := best.Fault == nil && best.Subject != nil && !s.IsOwn(best.Subject.ID.Process) && !s.hasOwnRequest(best)

@@ -46,7 +46,8 @@ func (t *Tester) runExperiments(ctx context.Context, findings []*finding.Finding
 			if t.testFinding(ctx, found); ctx.Err() == nil {
 				found.RemoveEvidence(finding.TrialSkipped)
 			}
-			if isLong && found.GetEffect() >= finding.EffectAvoided {
+			if isLong && found.GetEffect() >= finding.EffectAvoided ||
+				found.IsCycle && found.HasEvidence(finding.AccountsForMessage) && found.GetEffect() == finding.EffectPassed {
 				return
 			}
 		}
@@ -97,6 +98,13 @@ func (t *Tester) testFinding(ctx context.Context, found *finding.Finding) {
 
 // trySerialOrder tests a cycle with what its last write would have been after a fresh read.
 func (t *findingTest) trySerialOrder(ctx context.Context) {
+	// After later writes the result of that replay lacks their changes, and the value with the lost change has them.
+	if first := t.found.Alternatives; t.found.HasEvidence(finding.AccountsForMessage) && len(first) > 0 &&
+		first[0].Value != nil && t.FindReplacedValue(t.found.Final, t.found.Subject) != nil {
+		if t.tryAlternatives(ctx, first[:1]); t.found.GetEffect() == finding.EffectPassed {
+			return
+		}
+	}
 	serial, isUnused := t.findSerialResult(ctx, t.found)
 	if !isUnused {
 		for index := range serial { // they lack the later writes
