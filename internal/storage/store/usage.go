@@ -105,6 +105,10 @@ func (c *usageCollector) Collect(metrics chan<- prometheus.Metric) {
 	c.mutex.Lock()
 	sizes := c.sizes
 	c.mutex.Unlock()
+	if len(sizes) == 0 { // the metric also exists in an empty store
+		category, _ := c.store.options.ClassifyObject(object.Key{Kind: object.KindBlob})
+		sizes = map[string]uint64{category: 0}
+	}
 	for category, size := range sizes {
 		metrics <- prometheus.MustNewConstMetric(c.description, prometheus.GaugeValue, float64(size), category)
 	}
