@@ -98,6 +98,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Replay from a cut before the failure, and trailing replays](failure-cuts.md)
 - [Workers](workers.md)
 - [Checking a fix](fix-check.md)
+- [Parallel attempts, private servers and wrong verdicts of `check`](parallel-check.md)
 - [Live replay](live-replay.md)
 - [Live replay of a SQL database](sql-live-replay.md)
 - [Writes with an unknown outcome in a live replay](live-unknown-outcomes.md)
