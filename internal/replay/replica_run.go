@@ -23,6 +23,14 @@ type ReplicaControl struct {
 // noChild is the index of no process.
 const noChild = -1
 
+var errUnreachedFork = errors.New("does not reach the fork")
+
+// IsCausedByGap reports whether a gap of a replica or of its ancestors explains err.
+func IsCausedByGap(err error) bool {
+	divergence, isDivergence := errors.AsType[*Divergence](err)
+	return isDivergence && divergence.Gap != nil || errors.Is(err, errUnreachedFork)
+}
+
 // Run feeds events until control refuses one or the process ends.
 func (r *Replica) Run(ctx context.Context, control ReplicaControl) error {
 	_, err := r.runEvents(ctx, control, noChild)
@@ -33,7 +41,8 @@ func (r *Replica) Run(ctx context.Context, control ReplicaControl) error {
 func (r *Replica) RunToChild(ctx context.Context, control ReplicaControl, childIndex int) (*Replica, error) {
 	child, err := r.runEvents(ctx, control, childIndex)
 	if child == nil && err == nil {
-		err = fmt.Errorf("%s does not reach the fork of %s", r.process.summary.Name, r.set.original.processes[childIndex].summary.Name)
+		childName := r.set.original.processes[childIndex].summary.Name
+		err = fmt.Errorf("%s %w of %s", r.process.summary.Name, errUnreachedFork, childName)
 	}
 	return child, err
 }

@@ -132,3 +132,35 @@ func TestRecordingAnswersForChildAcrossLostEvents(t *testing.T) {
 		t.Errorf("main/1 has the output limits %q, expected one for its lost events", summary.Processes[1].OutputLimits)
 	}
 }
+
+// The child and the grandchild would pass line 10 too, after the child's gap.
+const forkingScript = `import ctypes, os
+def run_child():
+    ctypes.CDLL(None).syscall(206, 1, ctypes.byref(ctypes.c_long()))
+    if os.fork():
+        os.wait()
+    print_line("child")
+    os._exit(0)
+def print_line(text):
+    suffix = " line"
+    print(text + suffix, flush=True)
+if os.fork() == 0:
+    run_child()
+os.wait()
+print_line("parent")
+`
+
+func TestStopsFollowAnAnsweredChild(t *testing.T) {
+	f, path := startFixture(t), filepath.Join(t.TempDir(), "job.py")
+	requireNoError(t, os.WriteFile(path, []byte(forkingScript), 0o600))
+	f.RequireSuccess("record", "--required", "--run", "job", "--name", "main", "/usr/bin/python3", "-I", "-S", path)
+	session := f.RequireSuccess("debug", "job", "--batch", "-e", "break job.py:10", "-e", "continue", "-e", "print text",
+		"-e", "reverse-continue")
+	if !strings.Contains(session, "'parent'") || !strings.Contains(session, "The replay is at its start") {
+		t.Errorf("the debugger shows %q, expected one stop, in the parent", session)
+	}
+	stopped := f.RunCommand("replay", "job", "--until", "main/1/1:1")
+	if stopped.ExitStatus != 0 || !strings.Contains(stopped.Stderr, "partial replay, stopped after") {
+		t.Errorf("--until gives %+v, expected a partial replay", stopped)
+	}
+}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -58,7 +59,12 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 		a.resolvePending(s)
 	}
 	a.reportCounters(s)
+	laggard := s.findLaggard()
+	isLagging := laggard != nil && a.visitProcess(laggard, math.MaxInt64)
 	for _, source := range sources {
+		if laggard != nil && source == laggard.source {
+			continue
+		}
 		p := s.processes[source]
 		if p == nil {
 			p = &process{script: s, source: source, position: source.GetPosition()}
@@ -66,7 +72,14 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 			p.restoreState()
 			a.resumeCheckpoint(p)
 		}
-		hasBacklog = a.drainProcess(p) || hasBacklog
+		endTime := int64(math.MaxInt64)
+		if isLagging && p.hasBacklog {
+			endTime = laggard.eventTime
+		}
+		hasBacklog = a.visitProcess(p, endTime) || hasBacklog
+	}
+	if s.run.batch.isFull() {
+		a.flushRun(s.run)
 	}
 	a.advanceReferences(s)
 	s.saveLatestOrigin()
@@ -74,7 +87,18 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 	if len(sources) == 0 && !s.hasUnsavedCounters {
 		a.removeScript(s)
 	}
-	return hasBacklog
+	return hasBacklog || isLagging
+}
+
+// findLaggard returns the process with the oldest backlog, or nil. The others with a backlog are read only up to its
+// time, so that the bytes that pass through a pipe between them are in one segment, which stores them once.
+func (s *script) findLaggard() (laggard *process) {
+	for _, p := range s.processes {
+		if p.hasBacklog && (laggard == nil || p.eventTime < laggard.eventTime) {
+			laggard = p
+		}
+	}
+	return laggard
 }
 
 // reportCounters passes on what the shim counted in the control page.
@@ -93,14 +117,28 @@ func (a *Agent) reportCounters(s *script) {
 
 // drainProcess moves events of p from the ring to its run's batch.
 func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
+	hasBacklog = a.visitProcess(p, math.MaxInt64)
+	if r := p.script.run; p.script.processes != nil && r.batch.isFull() {
+		a.flushRun(r)
+	}
+	return hasBacklog
+}
+
+// visitProcess is drainProcess up to the first event after endTime. It lets the batch grow for the next processes.
+func (a *Agent) visitProcess(p *process, endTime int64) (hasBacklog bool) {
 	s := p.script
 	if s.processes[p.source] == nil {
 		return false
 	}
 	isDrained := p.hasEnded()
-	if freeSize := a.getFreeMemory(s.run); !isDrained && !a.isPaused && freeSize > 0 && s.pending == nil {
-		isDrained = a.readEvents(p, min(freeSize, maxVisitSize))
+	freeSize := a.getFreeMemory(s.run)
+	if endTime != math.MaxInt64 { // the laggard may just have taken the last memory
+		freeSize += 2 * maxVisitSize
+	}
+	if !isDrained && !a.isPaused && freeSize > 0 && s.pending == nil {
+		isDrained = a.readEvents(p, min(freeSize, maxVisitSize), endTime)
 		hasBacklog = !isDrained && p.heldEvent == nil
+		p.hasBacklog = hasBacklog && !p.hasEnded()
 	}
 	switch {
 	case p.hasEnded():
@@ -118,14 +156,14 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 		p.drainedPass = a.pass
 		a.requestCheckpoint(p)
 	}
-	if s.run.batch.isFull() {
+	if batch := &s.run.batch; batch.size >= maxBatchSize+2*maxVisitSize || len(batch.blobs) >= maxBatchBlobCount {
 		a.flushRun(s.run)
 	}
 	return hasBacklog
 }
 
 // readEvents reports whether it read all the events that p has committed. It stops after maxSize bytes of records.
-func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
+func (a *Agent) readEvents(p *process, maxSize, endTime int64) (isDrained bool) {
 	s, initialSize, initialReadSize := p.script, 0, p.source.ReadSize
 	if p.encoder != nil {
 		initialSize = p.encoder.GetSize()
@@ -133,7 +171,8 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 	// A small record can stand for a large read, so the batch is a limit too.
 	// Events that were read early do not count, and end at the next read whose blocks are not hashed.
 	for p.source.ReadSize-initialReadSize < maxSize && len(s.run.batch.blobs) < maxBatchBlobCount &&
-		(p.encoder == nil || p.encoder.GetSize()-initialSize < maxBatchSize) {
+		p.eventTime <= endTime &&
+		(p.encoder == nil || s.run.batch.size+p.encoder.GetSize()-initialSize < 2*maxBatchSize) {
 		e := p.heldEvent
 		if e == nil {
 			if e = a.takeEvent(p); e == nil {

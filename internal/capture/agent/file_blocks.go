@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 )
 
@@ -178,7 +179,7 @@ func (c *blockCache) matchPayload(payload []byte, transfer *transferState) (refe
 		for start > 0 && offset > 0 && payload[start-1] == content[offset-1] {
 			start, offset = start-1, offset-1
 		}
-		if size := measureCommonPrefix(payload[start:], content[offset:]); size >= minMatchSize {
+		if size := segment.MeasureCommonPrefix(payload[start:], content[offset:]); size >= minMatchSize {
 			extent := event.Extent{Blob: block.blob.hash, Offset: uint32(offset), Size: uint32(size)}
 			reference = reference.AppendPiece(payload[:start], extent)
 			blobs = append(blobs, block.blob)
@@ -189,13 +190,4 @@ func (c *blockCache) matchPayload(payload []byte, transfer *transferState) (refe
 		reference = reference.AppendLastPiece(payload)
 	}
 	return reference, blobs
-}
-
-func measureCommonPrefix(left, right []byte) (size int) {
-	for step := 4096; step > 0; step /= 8 {
-		for size+step <= min(len(left), len(right)) && bytes.Equal(left[size:size+step], right[size:size+step]) {
-			size += step
-		}
-	}
-	return size
 }

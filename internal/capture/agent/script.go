@@ -95,6 +95,8 @@ type process struct {
 	lookahead   lookahead
 	// eventTime is the latest Time of an event that was read. Those with an earlier Time than drainedTime have entered a batch.
 	eventTime, drainedTime int64
+	// hasBacklog says that the last visit has left events that it could have read.
+	hasBacklog bool
 	// drainedPass is the latest pass that left none of the process's events in the ring.
 	drainedPass uint64
 

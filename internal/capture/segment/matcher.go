@@ -30,6 +30,7 @@ type matcher struct {
 	hashShift int                      // a small body uses only the start of each table, which stays in the cache
 	byPrefix  [1 << maxTableBits]int32 // by the hash of the bytes that start there
 	byContent [1 << maxTableBits]int32 // by the hash of the buffer that starts there
+	byAnchor  [1 << anchorBits]int32   // see repeats.go
 	byLength  [2 * maxMessageSize]int32
 }
 
@@ -42,7 +43,7 @@ func (m *matcher) appendFrame(output, body []byte, columnSizes [columnCount]int)
 	m.hashShift = 64 - min(max(bits.Len(uint(len(body)))-3, 6), maxTableBits)
 	m.writer.Start(output, body)
 	controlEnd := columnSizes[columnControl]
-	m.compressBytes(0, controlEnd)
+	m.compressBytes(0, controlEnd, m.searchMatches)
 	timesEnd := controlEnd + columnSizes[columnTimes]
 	m.compressTimes(controlEnd, timesEnd)
 	m.compressBuffers(timesEnd, len(body))
@@ -51,10 +52,10 @@ func (m *matcher) appendFrame(output, body []byte, columnSizes [columnCount]int)
 }
 
 // compressBytes writes [start, end) as blocks of its own.
-func (m *matcher) compressBytes(start, end int) {
+func (m *matcher) compressBytes(start, end int, search func(start, end int)) {
 	for start < end {
 		blockEnd := min(start+zstdframe.MaxBlockSize, end)
-		m.searchMatches(start, blockEnd)
+		search(start, blockEnd)
 		m.writer.EndBlock(blockEnd)
 		start = blockEnd
 	}
@@ -89,8 +90,10 @@ func (m *matcher) compressBuffers(position, end int) {
 		}
 		switch size := next - position; {
 		case size > zstdframe.MaxBlockSize:
-			m.compressBytes(position, next)
+			m.compressBytes(position, next, m.searchLargeBuffer)
 			blockStart = next
+		case size >= minRepeatingSize:
+			m.searchLargeBuffer(position, next)
 		case size > maxMessageSize:
 			m.searchMatches(position, next)
 		default:

@@ -123,3 +123,19 @@ func FuzzMatcher(f *testing.F) {
 		requireRoundTrip(t, m, control, nil, buffers)
 	})
 }
+
+func TestStreamThatIsDividedTwiceIsStoredOnce(t *testing.T) {
+	stream := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(stream)
+	for _, sizes := range [][2]int{{4096, 65536}, {65536, 4096}, {16384, 12288}, {10240, 3001}, {300_000, 8192}} {
+		var buffers event.Buffers
+		for _, size := range sizes {
+			for part := range slices.Chunk(stream, size) {
+				buffers = buffers.Append(event.RolePayload, part)
+			}
+		}
+		if _, frame := requireRoundTrip(t, new(matcher), nil, nil, buffers); len(frame) > len(stream)*110/100 {
+			t.Errorf("parts of %v bytes take %d bytes, expected at most 10%% more than %d", sizes, len(frame), len(stream))
+		}
+	}
+}

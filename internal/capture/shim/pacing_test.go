@@ -1,6 +1,7 @@
 package shim_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -75,11 +76,8 @@ func TestNewLibraryIsStoredOnceForAllProcesses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sealed := testcluster.DecodeJSONLines[struct {
-		StoredBytes int64 `json:"stored_bytes"`
-	}](t, cluster.RequireSuccess("seal", "job", "--json"))[0]
-	if sealed.StoredBytes > 4*library.Size() {
-		t.Errorf("the events take %d bytes, expected no copy of the library for each process", sealed.StoredBytes)
+	if storedSize := readStoredSize(t, cluster, "job"); storedSize > 4*library.Size() {
+		t.Errorf("the events take %d bytes, expected no copy of the library for each process", storedSize)
 	}
 	if output := cluster.RequireSuccess("replay", "job", "--strict"); output != "done\n" {
 		t.Errorf("the replayed output is %q, expected that of the last program", output)
@@ -105,4 +103,26 @@ func TestCopyOutlastsAPausedAgentWithAMarkedGap(t *testing.T) {
 	if replayed.ExitStatus != 3 || !strings.Contains(replayed.Stderr, "GAP overflow") {
 		t.Errorf("replayed %+v, expected a halt at an overflow", replayed)
 	}
+}
+
+// The writer's records are a third larger than the reader's, so equal visits would drift apart.
+func TestBacklogOfAPipeIsStoredOnce(t *testing.T) {
+	const size = 16 << 20
+	writer := formatPythonCommand(fmt.Sprintf(`import fcntl, random; fcntl.fcntl(1, fcntl.F_SETPIPE_SZ, 4096); `+
+		`null = os.open(os.devnull, 1); `+
+		`[(os.write(1, random.randbytes(4096)), os.write(null, bytes(1400))) for _ in range(%d)]`, size/4096))
+	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout)
+	cluster.RequireSuccess("record", "--required", "--run", "scan", python, "-ISc", "import fcntl, random")
+	recorded := recordWithPausedAgent(t, cluster, "job", writer+" | md5sum", createImage(t, 1))
+	requireReplay(t, cluster, "job", recorded)
+	if storedSize := readStoredSize(t, cluster, "job"); storedSize > size*3/2 {
+		t.Errorf("the events take %d bytes, expected less than 1.5 times the %d of the pipe", storedSize, size)
+	}
+}
+
+func readStoredSize(t *testing.T, cluster *testcluster.Cluster, run string) int64 {
+	t.Helper()
+	return testcluster.DecodeJSONLines[struct {
+		StoredBytes int64 `json:"stored_bytes"`
+	}](t, cluster.RequireSuccess("seal", run, "--json"))[0].StoredBytes
 }

@@ -84,6 +84,10 @@ func (s *lineSearches) newProcessSearch(processIndex int, isFromStart bool) *pro
 	case !hasPassedEvent && !s.isBackward:
 	case !hasPassedEvent, status.Next == nil && !s.isBackward, status.State == replay.StateNotStarted:
 		return nil
+	case status.Answer.IsSet() && (status.Answer.IsInherited || !s.isBackward):
+		return nil
+	case status.Answer.IsSet():
+		search.origin.Event = min(status.Answer.Gap.EventIndex, summary.EventCount)
 	case status.State == replay.StateAtGap:
 		search.origin.Event = min(status.Gap.EventIndex, summary.EventCount)
 	case status.Next == nil:
@@ -109,7 +113,10 @@ func (s *lineSearches) findHit(ctx context.Context, bound time.Time) (*lineHit, 
 		if nearest.hit != nil {
 			return nearest.hit, nil
 		}
-		if err := s.advanceSearch(ctx, nearest); err != nil {
+		err := s.advanceSearch(ctx, nearest)
+		if s.player.Processes[nearest.process].Parent != event.NoParent && replay.IsCausedByGap(err) {
+			nearest.isDone = true // the recording answers for the rest of it, which has no lines
+		} else if err != nil {
 			return nil, err
 		}
 		if nearest.isDone && nearest.hit == nil && len(nearest.candidates) == 0 {
