@@ -141,7 +141,7 @@ func (s *sealer) markAbsentBlobs(ctx context.Context, manifest *Manifest) error 
 	if !s.omitAbsentBlobs(manifest) {
 		return nil
 	}
-	gaps := map[event.ProcessKey][]event.Gap{}
+	gaps := map[event.ProcessKey][]GapEntry{}
 	for _, scanner := range s.scanners {
 		for _, scan := range scanner.listScans() {
 			if !scanner.loss.code.namesAbsentBlob(scan) {
@@ -159,13 +159,38 @@ func (s *sealer) markAbsentBlobs(ctx context.Context, manifest *Manifest) error 
 	return nil
 }
 
-// collectBlobGaps adds to gaps one for each event of stream that names an absent blob.
-func (c *Catalog) collectBlobGaps(ctx context.Context, stream *Stream, isAbsent map[event.Hash]bool, gaps map[event.ProcessKey][]event.Gap) error {
+// addTemplateGaps adds to gaps one for each range of a segment whose template is absent.
+func addTemplateGaps(header *segment.Header, gaps map[event.ProcessKey][]GapEntry) {
+	for _, summary := range header.Ranges {
+		gap := event.Gap{
+			Kind: event.GapDataLoss, EventIndex: summary.FirstIndex, FirstAccess: summary.FirstAccessCount + 1,
+			AccessCount: int64(summary.NextAccessCount - summary.FirstAccessCount),
+			Detail:      "no store has the template of these events",
+		}
+		gaps[summary.Key] = append(gaps[summary.Key], GapEntry{Gap: gap, EventCount: summary.NextIndex - summary.FirstIndex})
+	}
+}
+
+// collectBlobGaps adds to gaps one for each event of stream that names an absent blob, or needs an absent template.
+func (c *Catalog) collectBlobGaps(
+	ctx context.Context, stream *Stream, isAbsent map[event.Hash]bool, gaps map[event.ProcessKey][]GapEntry,
+) error {
 	var decoder segment.Decoder
 	var chain segment.Chain
 	return c.client.ReadStream(ctx, stream.getRange(quorum.Position{}), func(stored quorum.Segment, _ quorum.Position) error {
 		decoder.Reset()
-		decoded, err := decoder.DecodeWholeEntry(&chain, stored.Metadata, stored.Data)
+		header, body, err := decoder.DecodeEntry(&chain, stored.Metadata, stored.Data)
+		if err != nil {
+			return err
+		}
+		if isAbsent[header.Template] {
+			addTemplateGaps(header, gaps)
+			return nil
+		}
+		if err := header.LoadTemplate(func(hash event.Hash) ([]byte, error) { return c.fetchBlob(ctx, hash) }); err != nil {
+			return err
+		}
+		decoded, err := decoder.DecodeRanges(header, body)
 		if err != nil {
 			return err
 		}
@@ -181,7 +206,7 @@ func (c *Catalog) collectBlobGaps(ctx context.Context, stream *Stream, isAbsent 
 				}
 				if namesAnyBlob(e, isAbsent) {
 					gap.Detail = fmt.Sprintf("no store has the code or payload of this %s", e.Call)
-					gaps[key] = append(gaps[key], gap)
+					gaps[key] = append(gaps[key], GapEntry{Gap: gap, EventCount: 1})
 				}
 			}
 		}
@@ -203,24 +228,40 @@ func namesAnyBlob(e *event.Event, hashes map[event.Hash]bool) bool {
 	return false
 }
 
-// replaceEvents replaces the event at the EventIndex of each of gaps by that gap, unless no span has it.
-func (p *ProcessEntry) replaceEvents(gaps []event.Gap) {
+// mergeOverlappingGaps sorts gaps, and joins those that overlap because two streams have the same events.
+func mergeOverlappingGaps(gaps []GapEntry) (merged []GapEntry) {
+	slices.SortStableFunc(gaps, func(a, b GapEntry) int { return cmp.Compare(a.EventIndex, b.EventIndex) })
+	for _, gap := range gaps {
+		if len(merged) == 0 || gap.EventIndex >= merged[len(merged)-1].EventIndex+merged[len(merged)-1].EventCount {
+			merged = append(merged, gap)
+		} else if last := &merged[len(merged)-1]; gap.EventIndex+gap.EventCount > last.EventIndex+last.EventCount {
+			last.EventCount = gap.EventIndex + gap.EventCount - last.EventIndex
+			last.AccessCount = int64(gap.FirstAccess-last.FirstAccess) + gap.AccessCount
+		}
+	}
+	return merged
+}
+
+// replaceEvents replaces the events of each of gaps by that gap, unless no span has the first.
+func (p *ProcessEntry) replaceEvents(gaps []GapEntry) {
 	if len(gaps) == 0 {
 		return
 	}
-	gaps = sortUnique(gaps, func(gap event.Gap) uint64 { return gap.EventIndex })
+	gaps = mergeOverlappingGaps(gaps)
 	var spans []Span
+	var replacedEnd uint64 // a gap may reach into the next span
 	for _, span := range p.Spans {
 		for ; len(gaps) > 0 && gaps[0].EventIndex < span.NextIndex; gaps = gaps[1:] {
-			if gap := gaps[0]; gap.EventIndex >= span.FirstIndex {
-				spans = append(spans, Span{Stream: span.Stream, FirstIndex: span.FirstIndex, NextIndex: gap.EventIndex})
-				span.FirstIndex, p.Gaps = gap.EventIndex+1, append(p.Gaps, GapEntry{Gap: gap, EventCount: 1})
+			if gap, first := gaps[0], max(span.FirstIndex, replacedEnd); gap.EventIndex >= first {
+				spans = append(spans, Span{Stream: span.Stream, FirstIndex: first, NextIndex: gap.EventIndex})
+				replacedEnd, p.Gaps = gap.EventIndex+gap.EventCount, append(p.Gaps, gap)
 				p.AccessCount -= min(p.AccessCount, uint64(gap.AccessCount))
 			}
 		}
+		span.FirstIndex = max(span.FirstIndex, replacedEnd)
 		spans = append(spans, span)
 	}
-	p.Spans = slices.DeleteFunc(spans, func(span Span) bool { return span.FirstIndex == span.NextIndex })
+	p.Spans = slices.DeleteFunc(spans, func(span Span) bool { return span.FirstIndex >= span.NextIndex })
 	slices.SortStableFunc(p.Gaps, func(a, b GapEntry) int { return cmp.Compare(a.EventIndex, b.EventIndex) })
 }
 

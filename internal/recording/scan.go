@@ -86,6 +86,9 @@ func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) erro
 	}
 	s.Stream.SegmentCount, s.Stream.ByteCount, s.Stream.Head = end.Length, end.Size, Hash(end.Head)
 	s.Stream.LastTime, s.hasBacklog = header.Time, header.HasBacklog
+	if header.HasTemplate() {
+		s.Blobs[header.Template] = true
+	}
 	for _, script := range header.Scripts {
 		s.Scripts[script.ID], s.Stream.BootID = script, script.BootID
 	}

@@ -146,12 +146,25 @@ func (s *storeSource) retryRead(ctx context.Context, read func() error) error {
 	return err
 }
 
+// LoadTemplate prepares the header of a segment of m for DecodeBody. If isLost is set, its events are in gaps of m.
+func (m *Manifest) LoadTemplate(
+	ctx context.Context, header *segment.Header, readBlob func(context.Context, event.Hash) ([]byte, error),
+) (isLost bool, _ error) {
+	if header.HasTemplate() && !m.hasBlob(header.Template) {
+		return true, nil
+	}
+	return false, header.LoadTemplate(func(hash event.Hash) ([]byte, error) { return readBlob(ctx, hash) })
+}
+
 // describePack returns what the pack of the manifest is built from.
 func (m *Manifest) describePack(from archive.Source) *pack.Input {
 	input := &pack.Input{}
 	for index, stream := range m.Streams {
 		input.Streams = append(input.Streams, pack.Stream{
 			Name: stream.Name, BootID: stream.BootID, SegmentCount: stream.SegmentCount, WrapError: stream.WrapError,
+			LoadTemplate: func(ctx context.Context, header *segment.Header) (bool, error) {
+				return m.LoadTemplate(ctx, header, from.ReadBlob)
+			},
 			ReadSegments: func(ctx context.Context, start quorum.Position, visit func(quorum.Segment, quorum.Position) error) error {
 				if stores, isInStores := from.(quorumSource); isInStores {
 					return stores.catalog.client.ReadStream(ctx, stream.getRange(start), visit)

@@ -150,7 +150,7 @@ func (r *groupReader) decodeLog(ctx context.Context, manifest *Manifest, decoder
 	for index := range manifest.Streams {
 		segments, err := r.loadStream(ctx, manifest.Streams[index].getRange(quorum.Position{}))
 		if err == nil {
-			err = log.addStream(index, segments, decoder)
+			err = log.addStream(ctx, index, segments, decoder)
 		}
 		if err != nil {
 			return nil, err
@@ -177,7 +177,9 @@ type memoryLog struct {
 	decodedSize int
 }
 
-func (l *memoryLog) addStream(streamIndex int, segments []loadedSegment, decoder *segment.Decoder) error {
+func (l *memoryLog) addStream(
+	ctx context.Context, streamIndex int, segments []loadedSegment, decoder *segment.Decoder,
+) error {
 	var chain segment.Chain
 	bootID := l.manifest.Streams[streamIndex].BootID
 	for _, stored := range segments {
@@ -190,6 +192,9 @@ func (l *memoryLog) addStream(streamIndex int, segments []loadedSegment, decoder
 			return errNotDecoded
 		} else if len(header.Ranges) == 0 {
 			continue
+		}
+		if isLost, err := l.manifest.LoadTemplate(ctx, header, l.ReadBlob); isLost || err != nil {
+			return errNotDecoded
 		}
 		events, err := decoder.DecodeBody(header, body)
 		if err != nil {

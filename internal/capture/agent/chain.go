@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -49,9 +50,25 @@ func (b *chainBudget) chargeTime(startTime time.Time, duration time.Duration) {
 	b.repaidTime = b.repaidTime.Add(min(duration, maxChainBurst/4) * chainTimeDivisor) // a longer duration was a pause
 }
 
-// encodeEntry returns the entry of the writer's next segment. Only entries are chained, so a segment that
-// is spooled, or sent again in another stream, depends on nothing.
-func (s *stream) encodeEntry(encoded []byte) (entry quorum.Segment) {
+// addTemplate takes a batch that is encoded.
+func (s *stream) addTemplate(batch *upload) {
+	if !s.mayUseTemplates.Load() {
+		return
+	}
+	if batch.template = s.templates.selectTemplate(batch, time.Now()); batch.template != nil {
+		batch.blobs = append(slices.Clip(batch.blobs), batch.template.blob)
+	}
+}
+
+// encodeEntry returns the entry of the writer's next segment, whose template may be nil. Only entries are chained or
+// have a template, so a segment that is spooled, or sent again in another stream, depends on nothing.
+func (s *stream) encodeEntry(encoded []byte, shared *template) (entry quorum.Segment) {
+	if shared != nil && s.isLinked[shared.blob.hash] {
+		if entry.Metadata, entry.Data = shared.encoder.Encode(encoded, object.MaxMetadataSize); entry.Metadata != nil {
+			s.metrics.templatedSegments.Inc()
+			return entry
+		}
+	}
 	if len(encoded) > segment.MaxChainableSize {
 		s.largeLength = s.length
 	}

@@ -218,6 +218,18 @@ func (c *clockProber) getQuorumRoundTrip(storeNames []string) (slowest int64) {
 	return slowest
 }
 
+// getSegmentVersion returns the lowest that a store has reported in its latest answer, or 0.
+func (c *clockProber) getSegmentVersion() (version int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, result := range c.results {
+		if result.sample.Reference != "" && (version == 0 || result.status.SegmentVersion < version) {
+			version = max(result.status.SegmentVersion, 1)
+		}
+	}
+	return version
+}
+
 // checkQuorum fails unless two stores of each group accepted writes when they were last probed.
 func (c *clockProber) checkQuorum(storeNames []string) error {
 	c.mutex.Lock()

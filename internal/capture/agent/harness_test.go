@@ -180,6 +180,16 @@ func (h *harness) readRun(name string) *savedRun {
 	return h.readStreams(listing.Streams...)
 }
 
+func (h *harness) decodeEntry(chain *segment.Chain, stored quorum.Segment) (*segment.Segment, error) {
+	var decoder segment.Decoder
+	header, body, err := decoder.DecodeEntry(chain, stored.Metadata, stored.Data)
+	if err != nil {
+		return nil, err
+	}
+	h.requireNoError(header.LoadTemplate(func(hash event.Hash) ([]byte, error) { return h.readBlob(hash[:]), nil }))
+	return decoder.DecodeRanges(header, body)
+}
+
 func (h *harness) readStreams(streams ...quorum.Object) *savedRun {
 	h.t.Helper()
 	saved := &savedRun{scripts: map[event.ScriptID]event.Script{}, events: map[event.ProcessKey]map[uint64]event.Event{}}
@@ -187,7 +197,7 @@ func (h *harness) readStreams(streams ...quorum.Object) *savedRun {
 		isRegistered := map[event.ScriptID]bool{}
 		var chain segment.Chain
 		h.requireNoError(h.stores.ReadStream(h.t.Context(), stream.GetRange(), func(stored quorum.Segment, _ quorum.Position) error {
-			decoded, err := new(segment.Decoder).DecodeWholeEntry(&chain, stored.Metadata, stored.Data)
+			decoded, err := h.decodeEntry(&chain, stored)
 			if err != nil {
 				return err
 			}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"reprise/internal/capture/segment"
 )
 
 const (
@@ -137,6 +139,7 @@ func (a *Agent) runTask(task func()) bool {
 
 func (a *Agent) cleanUp(now time.Time) {
 	a.markAlive()
+	a.uploader.mayUseTemplates.Store(a.clocks.getSegmentVersion() >= segment.TemplatedVersion)
 	a.removeIdleRuns(now)
 	a.removeOldMappedFiles(now)
 	a.sources.mounts.updateIfDue(now)

@@ -88,7 +88,7 @@ func (h *harness) summarizeWorkload(run string) workloadResult {
 	for _, stream := range listing.Streams {
 		var chain segment.Chain
 		h.requireNoError(h.stores.ReadStream(h.t.Context(), stream.GetRange(), func(stored quorum.Segment, _ quorum.Position) error {
-			decoded, err := new(segment.Decoder).DecodeWholeEntry(&chain, stored.Metadata, stored.Data)
+			decoded, err := h.decodeEntry(&chain, stored)
 			for index := 0; err == nil && index < len(decoded.Ranges); index++ {
 				for _, peer := range decoded.Ranges[index].Peers {
 					if use, isUse := resource.Decode([]byte(peer)); isUse {

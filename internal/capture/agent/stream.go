@@ -206,6 +206,7 @@ func (s *stream) encodeIncoming(ctx context.Context) {
 		encodedSize := uploadOverhead + next.blobSize + next.getSegmentSize()
 		s.addMemory(encodedSize - next.memorySize)
 		next.memorySize = encodedSize
+		s.addTemplate(next)
 		s.noteBlobs(next)
 		next.isAppended = next.isFromEarlierAgent && s.isRefusalRemoved(ctx)
 	default:
@@ -312,7 +313,7 @@ func (s *stream) appendUpload(next *upload) error {
 				continue
 			}
 		}
-		entry := s.encodeEntry(encoded)
+		entry := s.encodeEntry(encoded, next.template)
 		end, err := s.writer.Append(entry)
 		if err != nil {
 			s.releaseChain()

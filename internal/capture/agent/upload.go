@@ -26,7 +26,10 @@ type uploader struct {
 	goroutines   sync.WaitGroup
 	encoderSlots chan struct{}
 	chains       chainBudget
-	memorySize   atomic.Int64 // the sum over all streams
+	templates    templateSet
+	// mayUseTemplates says that every store which has answered can seal such segments.
+	mayUseTemplates atomic.Bool
+	memorySize      atomic.Int64 // the sum over all streams
 	// volatileCount is the number of uploads that are neither saved nor spooled.
 	volatileCount atomic.Int64
 	progressCount atomic.Int64 // see progressReader
@@ -57,6 +60,7 @@ type upload struct {
 	creationTime time.Time
 	// spooledScripts are the scripts of a file that this agent has written, for the heartbeats while it waits.
 	spooledScripts []*event.Script
+	template       *template // of its only segment, or nil
 	isBlobLost     map[event.Hash]bool
 	segments       [][]byte   // nil while they are only in file
 	file           *spoolFile // nil unless the upload was spooled

@@ -19,7 +19,7 @@ func OpenBlock(encoded []byte) (*Block, error) {
 	if len(header.Ranges) != 1 || header.IsChained() {
 		return nil, newMalformedError("a block is chained or has %d ranges, expected 1", len(header.Ranges))
 	}
-	columns, err := memory.decompressBody(body, header.GetBodySize())
+	columns, err := memory.decompressBody(nil, body, header.GetBodySize())
 	if err != nil {
 		return nil, err
 	}

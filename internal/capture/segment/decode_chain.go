@@ -8,6 +8,8 @@ func (d *Decoder) DecodeEntry(chain *Chain, metadata, data []byte) (header *Head
 	switch {
 	case len(metadata) == 0:
 		return d.DecodeHeader(data)
+	case metadata[0] == TemplatedVersion:
+		header, err = d.decodeTemplatedHeader(metadata)
 	case metadata[0] == ChainedVersion:
 		header = &d.headers.allocateZeroed(1)[0]
 		err = header.decodeChained(&scanner{data: metadata, offset: 1}, chain, &d.ranges)

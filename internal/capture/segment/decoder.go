@@ -56,6 +56,11 @@ func (d *Decoder) DecodeWholeEntry(chain *Chain, metadata, data []byte) (*Segmen
 	if err != nil {
 		return nil, err
 	}
+	return d.DecodeRanges(header, body)
+}
+
+// DecodeRanges is DecodeBody with the events divided by range.
+func (d *Decoder) DecodeRanges(header *Header, body []byte) (*Segment, error) {
 	events, err := d.DecodeBody(header, body)
 	if err != nil {
 		return nil, err
@@ -83,7 +88,10 @@ func (d *Decoder) DecodeBody(header *Header, body []byte) ([]event.Event, error)
 	if header.IsChained() {
 		return d.decodeChainedBody(header, body)
 	}
-	columns, err := d.decompressBody(body, header.GetBodySize())
+	if header.HasTemplate() && header.templateDecoder == nil {
+		return nil, ErrMissingTemplate
+	}
+	columns, err := d.decompressBody(header.templateDecoder, body, header.GetBodySize())
 	if err != nil {
 		return nil, err
 	}
@@ -102,10 +110,13 @@ func (d *Decoder) DecodeBody(header *Header, body []byte) ([]event.Event, error)
 	return events, nil
 }
 
-func (d *Decoder) decompressBody(body []byte, size int) ([]byte, error) {
+// decompressBody takes a nil decompressor for a body without a template.
+func (d *Decoder) decompressBody(decompressor *zstd.Decoder, body []byte, size int) ([]byte, error) {
 	const copyMargin = 16 // lets zstd copy in whole vectors up to the end of the body
-	decompressor := decompressors.Get().(*zstd.Decoder)
-	defer decompressors.Put(decompressor)
+	if decompressor == nil {
+		decompressor = decompressors.Get().(*zstd.Decoder)
+		defer decompressors.Put(decompressor)
+	}
 	columns, err := decompressor.DecodeAll(body, d.bytes.allocate(size + copyMargin)[:0])
 	if err != nil {
 		return nil, newMalformedError("body: %v", err)

@@ -17,6 +17,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"reprise/internal/model/event"
 )
 
@@ -79,6 +81,10 @@ type Header struct {
 	// StartsChain says that the segment is chained, but needs no earlier one.
 	StartsChain bool
 
+	// Template is the hash of the blob without which the body cannot be decoded, or zero (template.go).
+	Template event.Hash
+
+	templateDecoder *zstd.Decoder
 	// A chained segment has only the size of its buffers.
 	columnSizes [columnCount]int
 	chain       *Chain

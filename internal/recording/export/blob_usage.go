@@ -72,9 +72,9 @@ func scanUsage(ctx context.Context, content *recording.Content, streamIndexes []
 	hasBlobs := func(summary *segment.Range) bool { return len(summary.Blobs) != 0 && isSelected(summary.Key.Script) }
 	var mutex sync.Mutex
 	err := parallel.RunWithLimit(ctx, len(streamIndexes), readConcurrency, func(ctx context.Context, position int) error {
-		var decoder rangeDecoder
+		decoder := rangeDecoder{content: content}
 		err := content.ReadStream(ctx, streamIndexes[position], func(stored quorum.Segment, _ quorum.Position) error {
-			_, err := decoder.visitRanges(stored, hasBlobs, func(summary *segment.Range, events []event.Event) {
+			_, err := decoder.visitRanges(ctx, stored, hasBlobs, func(summary *segment.Range, events []event.Event) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				scan.addRange(summary, events)
@@ -172,16 +172,20 @@ func findUnsearched(ctx context.Context, content *recording.Content) (found Unse
 
 // rangeDecoder decodes the consecutive segments of one stream.
 type rangeDecoder struct {
+	content *recording.Content
 	decoder segment.Decoder
 	chain   segment.Chain
 }
 
 // visitRanges passes the selected ranges of stored that have events to visit. The header is valid until the next call.
-func (d *rangeDecoder) visitRanges(stored quorum.Segment, isSelected func(*segment.Range) bool,
+func (d *rangeDecoder) visitRanges(ctx context.Context, stored quorum.Segment, isSelected func(*segment.Range) bool,
 	visit func(*segment.Range, []event.Event)) (*segment.Header, error) {
 	d.decoder.Reset()
 	header, body, err := d.decoder.DecodeEntry(&d.chain, stored.Metadata, stored.Data)
 	if err != nil || !header.IsChained() && !slices.ContainsFunc(header.Ranges, func(summary segment.Range) bool { return isSelected(&summary) }) {
+		return header, err
+	}
+	if isLost, err := d.content.Manifest.LoadTemplate(ctx, header, d.content.ReadBlob); isLost || err != nil {
 		return header, err
 	}
 	events, err := d.decoder.DecodeBody(header, body)

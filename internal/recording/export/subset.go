@@ -143,9 +143,9 @@ func (w *subsetWriter) writeStreams(ctx context.Context, file *os.File) error {
 
 func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (recording.Stream, error) {
 	stream, end := w.original.Manifest.Streams[streamIndex], object.Position{}
-	w.decoder.chain = segment.Chain{}
+	w.decoder.content, w.decoder.chain = w.original, segment.Chain{}
 	err := w.original.ReadStream(ctx, streamIndex, func(stored quorum.Segment, _ quorum.Position) error {
-		encoded, err := w.filterSegment(stored)
+		encoded, err := w.filterSegment(ctx, stored)
 		if encoded != nil {
 			encoded, end = object.EncodeEntry(end, object.Entry{Data: encoded})
 			_, err = w.output.Write(encoded)
@@ -157,9 +157,10 @@ func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (record
 }
 
 // filterSegment returns nil if nothing of the segment is kept.
-func (w *subsetWriter) filterSegment(stored quorum.Segment) ([]byte, error) {
+func (w *subsetWriter) filterSegment(ctx context.Context, stored quorum.Segment) ([]byte, error) {
 	var ranges []*segment.RangeEncoder
-	header, err := w.decoder.visitRanges(stored, func(summary *segment.Range) bool { return w.isKept[summary.Key.Script] },
+	header, err := w.decoder.visitRanges(ctx, stored,
+		func(summary *segment.Range) bool { return w.isKept[summary.Key.Script] },
 		func(summary *segment.Range, events []event.Event) {
 			ranges = append(ranges, w.encodeRange(summary, events))
 		})

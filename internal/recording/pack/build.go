@@ -39,6 +39,8 @@ type Stream struct {
 	SegmentCount uint64
 	// ReadSegments calls visit with each segment after from in order, and the position after it.
 	ReadSegments func(ctx context.Context, from quorum.Position, visit func(quorum.Segment, quorum.Position) error) error
+	// LoadTemplate calls that of header, unless the template is lost. No span then has the events of the segment.
+	LoadTemplate func(ctx context.Context, header *segment.Header) (isLost bool, err error)
 	// WrapError names the stream in an error.
 	WrapError func(error) error
 }

@@ -85,7 +85,13 @@ func (s *streamRepacker) addSegment(ctx context.Context, stored quorum.Segment) 
 	for _, sample := range header.ClockSamples {
 		s.samples, s.sampleLengths = append(s.samples, sample), append(s.sampleLengths, s.end.Length)
 	}
-	if len(header.Ranges) > 0 {
+	isLost := false
+	if header.HasTemplate() {
+		if isLost, err = s.stream.LoadTemplate(ctx, header); err != nil {
+			return err
+		}
+	}
+	if len(header.Ranges) > 0 && !isLost {
 		batch.segments = append(batch.segments, batchedSegment{header: header, body: body})
 	}
 	batch.memory += len(stored.Data) + header.GetBodySize() + decodedSegmentSize + header.GetEventCount()*decodedEventSize

@@ -18,6 +18,8 @@ type StreamBuilder struct {
 	Name     string
 	Segments []quorum.Segment
 	Time     time.Time // of every segment; the default is EndTime
+	// Template, if it is not nil, encodes each segment that it makes smaller. Save does not save its blob.
+	Template *segment.TemplateEncoder
 
 	chain segment.ChainEncoder
 }
@@ -34,7 +36,10 @@ func (b *StreamBuilder) AddSegment(metadata segment.Metadata, ranges ...*segment
 	}
 	// Every third segment stays as it is, as when an agent has no time to chain it.
 	var header, body []byte
-	if len(b.Segments)%3 != 0 {
+	if b.Template != nil {
+		header, body = b.Template.Encode(encoded, object.MaxMetadataSize)
+	}
+	if header == nil && len(b.Segments)%3 != 0 {
 		header, body = b.chain.Encode(encoded)
 	}
 	if header == nil {

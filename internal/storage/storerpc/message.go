@@ -148,7 +148,7 @@ type Status struct {
 	Epoch uint64 `json:"epoch"`
 	// Histories name the sequences of epochs whose data the store has copied in full. Epochs compare only within one.
 	Histories []uint64 `json:"histories,omitempty"`
-	// SegmentVersion is the latest format of segments that the store can seal. Agents of release 0.2.0 chain none without it.
+	// SegmentVersion is the latest format of segments that the store can seal. Agents use no template without it.
 	SegmentVersion int `json:"segment_version"`
 	// IsJoining is set while the store refuses data because its group has not joined the others.
 	IsJoining bool `json:"joining"`
