@@ -52,6 +52,8 @@ type Client struct {
 	AdmissionTimeout time.Duration
 	// RingDirectory is modified every second while an agent runs. If it is empty, the client waits for no restart.
 	RingDirectory string
+	// MemoryLimit is that of Request.
+	MemoryLimit uint64
 }
 
 // Admit registers the calling process as script and returns the path of its ring. It
@@ -63,8 +65,9 @@ func (c Client) Admit(script *event.Script) (ringPath string, err error) {
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
 	defer cancel()
 	abridged := abridgeScript(*script)
+	request := Request{Version: Version, Script: &abridged, MemoryLimit: c.MemoryLimit}
 	for {
-		if ringPath, err = sendRequest(ctx, c.SocketPath, Request{Version: Version, Script: &abridged}); err == nil {
+		if ringPath, err = sendRequest(ctx, c.SocketPath, request); err == nil {
 			return ringPath, nil
 		}
 		if time.Since(startTime) >= min(c.AdmissionTimeout, maxRestartWait) || !c.isRestarting(err) {

@@ -26,6 +26,8 @@ type Request struct {
 	// Script asks for a ring. The agent sets its UID, PID, Host and BootID, and its
 	// HostAddresses if there are none.
 	Script *event.Script `json:"script,omitempty"`
+	// MemoryLimit is the lowest of the script's control groups in bytes, or 0. Earlier releases ignore it.
+	MemoryLimit uint64 `json:"memory_limit,omitempty"`
 	// FlushRun is a glob, or the name, of the runs to flush.
 	FlushRun string `json:"flush_run,omitempty"`
 	// NeedsCapacity makes a flush fail if the agent would refuse a script, and NeedsHealth also if it could not save

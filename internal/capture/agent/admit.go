@@ -65,12 +65,20 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	}
 	var saved <-chan struct{}
 	var origin string
-	if !a.runTask(func() { saved, origin, err = a.registerScript(s) }) {
+	var reservedCount int
+	if !a.runTask(func() {
+		if saved, origin, err = a.registerScript(s); err == nil && s.processes != nil {
+			reservedCount = s.startReservation()
+		}
+	}) {
 		err = errStopping
 	}
 	if err != nil {
 		a.logIfFailed("cannot remove a ring", errors.Join(os.Remove(s.pathPrefix+unsavedSuffix), s.remove()))
 		return err
+	}
+	if reservedCount != 0 {
+		a.reserveChunks(s, reservedCount)
 	}
 	a.waitForLease(ctx, saved)
 	err = s.saveOrigin(origin)

@@ -37,6 +37,7 @@ func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
 		if s.processes == nil || !isFullPass && !s.isBusy {
 			continue
 		}
+		a.growReservation(s)
 		hasEvents := a.drainScript(s)
 		s.isBusy = hasEvents || s.pending != nil || s.transfer.isActive() ||
 			s.reader.GetUsedChunkCount()-len(s.processes) >= min(busyChunkCount, s.chunkLimit/4)

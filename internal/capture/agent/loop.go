@@ -154,6 +154,7 @@ func (a *Agent) trimRings(passTime time.Time) {
 	deadline := time.Now().Add(timeLimit)
 	for _, s := range a.scripts {
 		if s.processes != nil && passTime.Sub(s.trimTime) >= cleanupInterval {
+			a.shrinkReservation(s)
 			s.reader.Trim()
 			if s.trimTime = time.Now(); s.trimTime.After(deadline) {
 				return

@@ -43,12 +43,13 @@ func (a *Agent) distributeRingQuota() {
 	assignedCounts := make([]int, len(a.scripts))
 	for index, s := range a.scripts {
 		a.usedChunkCount += s.reader.GetUsedChunkCount()
-		assignedCounts[index] = max(share, s.reader.CountResidentChunks())
+		assignedCounts[index] = max(share, s.reader.CountResidentChunks(), s.reservation.chunkCount)
 		unassigned -= assignedCounts[index] - share
 	}
 	for index, s := range a.scripts {
 		limit := assignedCounts[index] + unassigned/scriptCount
 		limit = min(max(limit, minChunkLimit), int(a.options.RingQuota/ring.ChunkSize))
+		s.reservation.quotaCount, limit = limit, min(limit, s.getUsableChunkCount())
 		if s.processes != nil && limit != s.chunkLimit {
 			s.chunkLimit = limit
 			s.reader.SetChunkLimit(limit)

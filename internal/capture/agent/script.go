@@ -44,6 +44,8 @@ type registration struct {
 	HostPID uint32 `json:"host_pid,omitempty"`
 	// ClockOffset is that of the time namespace in which the script was admitted. Earlier releases omit it.
 	ClockOffset *time.Duration `json:"clock_offset,omitempty"`
+	// MemoryLimit is that of admission.Request.
+	MemoryLimit uint64 `json:"memory_limit,omitempty"`
 }
 
 // script is an admitted script.
@@ -69,6 +71,7 @@ type script struct {
 	isBusy             bool // it is visited between full passes too
 	trimTime           time.Time
 	chunkLimit         int
+	reservation        reservation
 	recordedSize       int64
 	trackers           resource.ScriptTrackers
 	stateLog           stateLog
@@ -132,7 +135,8 @@ func getBootTime() int64 {
 func createScript(directory string, description *event.Script, owner peer, siteServer *sites.Server, scanTimeout time.Duration) (*script, error) {
 	s := &script{pathPrefix: filepath.Join(directory, description.ID.String()),
 		registration: registration{Version: registrationVersion, Script: *description, Credentials: owner.credentials,
-			AdmissionTime: getBootTime(), HostPID: owner.pid, ClockOffset: new(getClockOffset())}}
+			AdmissionTime: getBootTime(), HostPID: owner.pid, ClockOffset: new(getClockOffset()),
+			MemoryLimit: owner.memoryLimit}}
 	content, err := json.Marshal(&s.registration)
 	if err != nil {
 		return nil, err

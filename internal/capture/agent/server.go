@@ -29,6 +29,8 @@ const (
 type peer struct {
 	credentials
 	pid uint32
+	// memoryLimit is not from the kernel, but from the request.
+	memoryLimit uint64
 }
 
 // listen replaces the socket of an earlier agent. The directory locks show that none is running.
@@ -94,6 +96,7 @@ func (a *Agent) serveRequest(ctx context.Context, connection *net.UnixConn, clie
 		return err
 	}
 	if request.Script != nil {
+		client.memoryLimit = request.MemoryLimit
 		return a.admitScript(ctx, request.Script, client, func(ringPath string) error { return admission.WriteResponse(connection, ringPath, nil) })
 	}
 	if request.NeedsHealth || request.NeedsCapacity {

@@ -124,6 +124,16 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	return mapping, nil
 }
 
+// AllocateChunks gives the first chunkCount chunks of a ring file their pages, at the cost of the caller's control group.
+func AllocateChunks(path string, chunkCount int) error {
+	file, err := OpenFile(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, HeaderSize, int64(chunkCount)*ChunkSize)
+}
+
 // OpenFile opens an existing ring file.
 func OpenFile(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)

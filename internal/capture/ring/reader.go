@@ -27,6 +27,8 @@ type Reader struct {
 	allocatedCount, peakCount int
 	// scanCount is the highest allocatedCount so far. While Trim holds chunks below it, the shim claims higher ones.
 	scanCount int
+	// retainedCount is the argument of RetainChunks.
+	retainedCount int
 }
 
 // Counters are the totals that the shim keeps in the Header.
@@ -180,8 +182,8 @@ func (r *Reader) StopRecording() {
 // Trim returns to the kernel the pages of the free chunks that lie above every chunk
 // that was claimed since the previous call. Pages that a steady load reuses thus stay allocated.
 func (r *Reader) Trim() {
-	const retainedCount = 8
-	first, isTrimmed := max(r.peakCount, retainedCount), true
+	const minRetainedCount = 8
+	first, isTrimmed := max(r.peakCount, r.retainedCount, minRetainedCount), true
 	for end := r.allocatedCount; end > first; {
 		start := max((end-1)/64*64, first)
 		if isTrimmed = r.trimChunks(start, end) && isTrimmed; isTrimmed {
@@ -191,6 +193,15 @@ func (r *Reader) Trim() {
 	}
 	r.peakCount = 0
 }
+
+// RetainChunks follows AllocateChunks. Trim keeps the pages of the first chunkCount chunks, until the next call.
+func (r *Reader) RetainChunks(chunkCount int) {
+	r.retainedCount, r.allocatedCount = chunkCount, max(r.allocatedCount, chunkCount)
+	r.scanCount = max(r.scanCount, chunkCount)
+}
+
+// GetPeakChunkCount returns one more than the highest index of a chunk that was claimed since the last Trim.
+func (r *Reader) GetPeakChunkCount() int { return r.peakCount }
 
 // trimChunks reports whether all chunks in [start, end), which share a word of Header.Claimed,
 // were free. It claims those that are, as the shim would, while it removes their pages. Each

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/base/cgroup"
 	"reprise/internal/capture/launch"
 	"reprise/internal/capture/ring"
 )
@@ -82,12 +81,11 @@ func ExecRecorded(image *os.File, ringPath string, restrictions Restrictions, pa
 
 // getMappedChunkCount returns how many chunks of the ring the script's processes map. The shim
 // raises RLIMIT_AS by that size, which a hard limit prevents. The script then loses at most 1/64 of it.
-// The pages that a script allocates also count against its control group's memory limit, of which they take at most half.
 func getMappedChunkCount() uint64 {
-	const limitDivisor, memoryDivisor = 64, 2
+	const limitDivisor = 64
 	limit := unix.Rlimit{Max: unix.RLIM_INFINITY}
 	_ = unix.Getrlimit(unix.RLIMIT_AS, &limit) // cannot fail for this resource
-	return min(ring.ChunkCount, limit.Max/limitDivisor/ring.ChunkSize, cgroup.ReadMemoryLimit(os.DirFS("/"))/memoryDivisor/ring.ChunkSize)
+	return min(ring.ChunkCount, limit.Max/limitDivisor/ring.ChunkSize)
 }
 
 // CheckKernel returns an error if the kernel lacks a feature that the shim needs.

@@ -1,7 +1,6 @@
 package shim_test
 
 import (
-	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -9,7 +8,6 @@ import (
 
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 )
 
 // In limitMemory, a tmpfs in a private mount namespace stands for the control groups.
@@ -18,16 +16,22 @@ mount -t tmpfs none /sys/fs/cgroup; mkdir /sys/fs/cgroup/memory
 echo $((64 << 20)) | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes
 `
 
-func TestRingTakesHalfOfMemoryLimit(t *testing.T) {
+func TestAgentGrowsTheRingBeyondTheScriptsShareOfItsMemoryLimit(t *testing.T) {
 	if memberships, _ := os.ReadFile("/proc/self/cgroup"); os.Getuid() != 0 || len(memberships) == 0 {
 		t.Skip("the test needs root and control groups")
 	}
-	cluster := testcluster.Start(t)
-	output := testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--mount", "sh", "-ec", limitMemory+`
-exec "$0" record --required awk '/ring$/ { getline; print $2 }' /proc/self/smaps`, cluster.Binary))
-	if kibibyteCount, err := strconv.Atoi(strings.TrimSpace(output)); err != nil || kibibyteCount < 32<<10 || kibibyteCount > 32<<10+4 {
-		t.Errorf("the script maps %q KiB of the ring, expected 32 MiB and the header", output)
+	cluster := testcluster.Start(t, "[agent]\nspool_quota = '1MiB'")
+	for _, name := range []string{"store1", "store2", "store3"} { // so the events stay in the ring
+		cluster.KillNode(name)
 	}
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--mount", "sh", "-ec", limitMemory+`exec "$@"`, "sh",
+		cluster.Binary, "record", "--required", python, "-ISc", `import glob, os, sys, time
+ring, null = glob.glob(sys.argv[1] + "/*.ring")[0], os.open(os.devnull, os.O_WRONLY)
+deadline = time.monotonic() + 60
+while os.stat(ring).st_blocks >> 11 < 32:
+    assert time.monotonic() < deadline, "the ring stays below 32 MiB"
+    os.write(null, os.urandom(1 << 18))
+    time.sleep(0.005)`, cluster.LoadConfig().Agent.RingDirectory))
 }
 
 // The kernel charges a page of tmpfs to the control group that allocates it, and cannot reclaim it without swap.
@@ -45,10 +49,9 @@ for _ in range(1024): os.write(null, bytes(1 << 16))
 print((os.stat(ring).st_blocks - initial_count) >> 11)
 os.kill(agent, signal.SIGCONT)`, strconv.Itoa(cluster.GetNode("agent").PID), cluster.LoadConfig().Agent.RingDirectory))
 	mebibyteCount, err := strconv.Atoi(strings.TrimSpace(output))
-	if mebibyteCount > 1 {
-		err = fmt.Errorf("the script allocated %d MiB of its limit of 64 MiB for the ring", mebibyteCount)
+	if err != nil || mebibyteCount > 1 {
+		t.Errorf("the script allocated %q MiB of its limit of 64 MiB for the ring, expected at most 1", output)
 	}
-	knownissue.ExpectFailure(t, "ring-counts-against-memory-limit", "the script allocated", err)
 }
 
 // The kernel itself executes an execveat that is relative to a directory.

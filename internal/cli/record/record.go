@@ -22,6 +22,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"reprise/internal/base/cgroup"
 	"reprise/internal/base/cmdline"
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/launch"
@@ -221,6 +222,7 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	preparation.Go(func() { restrictions, restrictionError = findRestrictions(configuration, script.Run) })
 	preparation.Go(func() { image, imageError = shim.RecordImage.Open() })
 	preparation.Go(func() { programError = f.checkPrograms(script.Argv) })
+	client.MemoryLimit = cgroup.ReadMemoryLimit(os.DirFS("/"))
 	startTime := time.Now()
 	ringPath, err := client.Admit(script)
 	elapsed := time.Since(startTime)
