@@ -31,6 +31,8 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Two million accesses a second on one core](agent-fast-path.md)
 - [Where an unsaved event lives](agent-durability.md)
 - [Making a refusal durable](agent-refusals.md)
+- [A start that needs only its host](leases.md)
+- [Templates for repeated starts](templates.md)
 - [Segment encoding](segment-encoding.md)
 - [Chained segments](chained-segments.md)
 - [Recording at scale](recording-at-scale.md)

@@ -1,18 +1,9 @@
-# Open: a full ring can cause an OOM kill of its script
+# A full ring counted against the script's memory limit
 
-**Found by** a review of the documented limits.
+The kernel charges a page of tmpfs to the control group that allocates it. [A share of one half](memory-limit-overflows-ring.md) could get a script killed, and a share of 1/16 made rings overflow with a healthy agent.
 
-**Symptom.** With a paused agent and a limit of 64 MiB, a script allocated 31 MiB of ring pages. One that needs the rest can be killed. The kill itself was not reproduced, since the tests create no control group.
+The script now allocates at most 1/16, and the agent allocates the rest with `fallocate`: 8 MiB before the start if the share is smaller, and twice the size whenever the ring is half full.
+The whole ring at the start was rejected without a build: each start in a small container would allocate 128 MiB. The price is that a stopped agent leaves such a script a smaller ring,
+and that the shim counts the agent's pages against the room for copies of deleted files. This was examined only with a mock tree of control groups, by the file's block count.
 
-**Cause.** A page of tmpfs counts against the control group that allocates it.
-
-**Options.** None was built.
-
-| Option | Objection |
-|---|---|
-| The agent allocates the ring at admission | 128 MiB took 85 ms of CPU time to allocate and free, for each start. Idle scripts would hold all of `host_ring_quota`, an eighth of the host's memory |
-| The agent allocates on demand | The ring fills when the agent is paused or dead |
-| A smaller share, or a check of the free memory | More gaps, and a script that grows later is still killed |
-| A ring on disk, whose pages can be reclaimed | A hung disk would block the script |
-
-**Test.** `TestScriptAllocatesNoRingPagesUnderMemoryLimit` is expected to fail.
+Tests: `TestScriptAllocatesNoRingPagesUnderMemoryLimit`, `TestAgentGrowsTheRingBeyondTheScriptsShareOfItsMemoryLimit`.

@@ -11,6 +11,8 @@ import (
 const (
 	// maxSendingRunCount bounds the memory for spool files, and keeps a link with 80 ms per round trip busy.
 	maxSendingRunCount = 256
+	// maxDeferredRunCount bounds the memory of the backlog, which is about 20 kB for each run.
+	maxDeferredRunCount = 1 << 15
 	// sendingTimeout is how long a run counts toward that, so that those which cannot be saved delay no other.
 	sendingTimeout = 10 * time.Second
 )

@@ -50,9 +50,12 @@ func (b *chainBudget) chargeTime(startTime time.Time, duration time.Duration) {
 	b.repaidTime = b.repaidTime.Add(min(duration, maxChainBurst/4) * chainTimeDivisor) // a longer duration was a pause
 }
 
-// addTemplate takes a batch that is encoded.
+// addTemplate takes a batch that is encoded, before noteBlobs.
 func (s *stream) addTemplate(batch *upload) {
-	if !s.mayUseTemplates.Load() {
+	isNew := func(b *blob) bool { _, isKnown := s.sources[b.hash]; return !isKnown }
+	hasImports := len(batch.blobs) >= minImportCount ||
+		len(s.sources)+len(batch.blobs) >= minImportCount && slices.ContainsFunc(batch.blobs, isNew)
+	if !hasImports || !s.mayUseTemplates.Load() {
 		return
 	}
 	if batch.template = s.templates.selectTemplate(batch, time.Now()); batch.template != nil {
@@ -65,7 +68,6 @@ func (s *stream) addTemplate(batch *upload) {
 func (s *stream) encodeEntry(encoded []byte, shared *template) (entry quorum.Segment) {
 	if shared != nil && s.isLinked[shared.blob.hash] {
 		if entry.Metadata, entry.Data = shared.encoder.Encode(encoded, object.MaxMetadataSize); entry.Metadata != nil {
-			s.metrics.templatedSegments.Inc()
 			return entry
 		}
 	}

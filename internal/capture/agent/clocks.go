@@ -72,6 +72,9 @@ func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
 	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; {
 		result := c.measureClock(ctx, stores, name, probeCount)
+		if ctx.Err() != nil { // a stopping agent that took the stores for down would not close its lease
+			return
+		}
 		stores.SetStoreDown(name, result.sample.Reference == "") // before an admission can see the result
 		isSlewed := c.publishResult(stores.GetStoreNames(), name, result, func(peer string) probeResult { return c.measureClock(ctx, stores, peer, 1) })
 		c.hasQuorum.Store(c.checkQuorum(stores.ListStoresForNewData()) == nil)

@@ -1,13 +1,17 @@
 package agent
 
 import (
+	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
 	"reprise/internal/capture/ring"
+	"reprise/internal/fleet/pki"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store/storetest"
 )
 
 func TestSlewedClockIsSavedWithTwoSamples(t *testing.T) {
@@ -52,4 +56,25 @@ func TestStatusesFromBeforeARestartDoNotDivideAGroup(t *testing.T) {
 			t.Errorf("store1 knows incarnation %d of store2, and the error is %v", knownIncarnation, err)
 		}
 	}
+}
+
+func TestProbesThatTheShutdownCancelsLeaveTheQuorum(t *testing.T) {
+	storetest.Simulate(t, func(t *testing.T) {
+		cluster := storetest.Start(t)
+		stores := cluster.NewClient(pki.RoleAgent)
+		prober := clockProber{timeout: time.Minute, results: map[string]probeResult{}}
+		ctx, cancel := context.WithCancel(t.Context())
+		var probes sync.WaitGroup
+		probes.Go(func() { prober.probeStores(ctx, stores) })
+		time.Sleep(probeInterval / 2)
+		for index := range quorum.GroupSize {
+			cluster.FreezeStore(index)
+		}
+		time.Sleep(2 * probeInterval)
+		cancel()
+		probes.Wait()
+		if err := prober.checkQuorum(stores.GetStoreNames()); err != nil || !prober.hasQuorum.Load() {
+			t.Errorf("the quorum is lost: %v", err)
+		}
+	})
 }

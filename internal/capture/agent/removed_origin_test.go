@@ -19,3 +19,18 @@ func TestSpoolOfARunThatWasPinnedAfterItsRemovalIsSent(t *testing.T) {
 	h.flushRun("run")
 	h.checkScript(h.readRun("run"), s, removedCount)
 }
+
+func TestScriptThatStartsInAnOutageAfterARemovalIsNotDiscarded(t *testing.T) {
+	h := startHarness(t)
+	h.admitScript("run")
+	h.flushRun("run")
+	resume := h.PauseNode("agent") // it does not learn of the removal
+	h.requireNoError(h.stores.Remove(t.Context(), "run"))
+	h.killStores()
+	resume()
+	later := h.admitScript("run")
+	h.spoolRequests(later, 1)
+	h.KillNode("agent")
+	h.StartNodes()
+	h.finishScript(later)
+}

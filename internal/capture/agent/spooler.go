@@ -138,7 +138,8 @@ func (s *stream) finishSpooling(file *spoolFile) {
 		merged.batchCount += spooled.batchCount
 		for _, script := range spooled.scripts {
 			if !isListed[script] {
-				isListed[script], merged.spooledScripts = true, append(merged.spooledScripts, script)
+				// The copy lets the rest of an ended script be freed.
+				isListed[script], merged.spooledScripts = true, append(merged.spooledScripts, new(*script))
 			}
 		}
 		merged.accessTimes = append(merged.accessTimes, spooled.accessTimes.mergeIntoOldest()...).mergeIntoOldest()

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// minImportCount is the number of blobs from which a segment counts as the imports of an interpreter.
+	// minImportCount is the number of distinct blobs from which a segment or a stream counts as having imports.
 	minImportCount = 16
 	// maxTemplateUserCount bounds the memory, which is about 15 MB for each.
 	maxTemplateUserCount = 3
@@ -52,9 +52,9 @@ type templateSet struct {
 	learners map[uint32]*templateLearner // by user
 }
 
-// selectTemplate returns the template for the only segment of batch, or nil. It learns from one that is new.
+// selectTemplate returns the template for the only segment of batch, which has imports, or nil. It learns new ones.
 func (t *templateSet) selectTemplate(batch *upload, now time.Time) *template {
-	if len(batch.blobs) == 0 || len(batch.segments) != 1 || len(batch.scripts) == 0 {
+	if len(batch.segments) != 1 || len(batch.scripts) == 0 {
 		return nil
 	}
 	uid := batch.scripts[0].UID
@@ -67,20 +67,20 @@ func (t *templateSet) selectTemplate(batch *upload, now time.Time) *template {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	learner := t.getLearner(uid, len(batch.blobs) >= minImportCount, now)
+	learner := t.getLearner(uid, now)
 	if learner == nil {
 		return nil
 	}
 	return learner.addBatch(batch, now)
 }
 
-func (t *templateSet) getLearner(uid uint32, mayCreate bool, now time.Time) *templateLearner {
+func (t *templateSet) getLearner(uid uint32, now time.Time) *templateLearner {
 	for other, learner := range t.learners {
 		if age := now.Sub(learner.creationTime); age > maxLearnerAge || learner.isFull && age > maxLearnerAge/24 {
 			delete(t.learners, other)
 		}
 	}
-	if t.learners[uid] == nil && mayCreate && len(t.learners) < maxTemplateUserCount {
+	if t.learners[uid] == nil && len(t.learners) < maxTemplateUserCount {
 		if t.learners == nil {
 			t.learners = map[uint32]*templateLearner{}
 		}
@@ -101,7 +101,8 @@ func (l *templateLearner) addBatch(batch *upload, now time.Time) *template {
 			coveredCount++
 		}
 	}
-	if learnedCount >= minImportCount && (l.template == nil || now.Sub(l.template.creationTime) >= minTemplateAge) {
+	isDue := l.template == nil || now.Sub(l.template.creationTime) >= minTemplateAge
+	if isDue && 2*learnedCount >= len(batch.blobs) {
 		if encoder, err := l.builder.BuildEncoder(); err == nil { // otherwise the segments stay as they are
 			content := &blob{hash: encoder.Hash, size: len(encoder.Blob), content: encoder.Blob}
 			l.template, coveredCount = &template{encoder, content, now, l.batchCount}, coveredCount+learnedCount
@@ -110,7 +111,7 @@ func (l *templateLearner) addBatch(batch *upload, now time.Time) *template {
 	if newCount > 0 && !l.isFull {
 		l.learnBatch(batch)
 	}
-	if coveredCount < minImportCount {
+	if coveredCount == 0 {
 		return nil
 	}
 	return l.template
@@ -121,7 +122,7 @@ func (l *templateLearner) learnBatch(batch *upload) {
 	const maxBlobCount, minNewShare = 1 << 14, 4
 	isKnown := func(b *blob) bool { _, isKnown := l.batchIndexes[b.hash]; return isKnown }
 	added := slices.DeleteFunc(slices.Clone(batch.blobs), isKnown)
-	if len(added)*minNewShare < len(batch.blobs) || len(batch.blobs) < minImportCount/2 {
+	if len(added)*minNewShare < len(batch.blobs) {
 		return
 	}
 	decoded, err := segment.Decode(batch.segments[0])
@@ -131,6 +132,9 @@ func (l *templateLearner) learnBatch(batch *upload) {
 	var events []event.Event
 	for _, rangeEvents := range decoded.Events {
 		events = append(events, selectLibraryEvents(rangeEvents)...)
+	}
+	if !slices.ContainsFunc(events, func(e event.Event) bool { return e.Call != unix.SYS_CLOCK_GETTIME }) {
+		return
 	}
 	if l.isFull = len(l.batchIndexes) > maxBlobCount || !l.builder.AddEvents(events); l.isFull {
 		return
@@ -184,7 +188,7 @@ func selectLibraryEvents(events []event.Event) (selected []event.Event) {
 		if e.Thread != entry.Thread {
 			clear(classes)
 		}
-		isSelected := false
+		var isSelected bool
 		switch {
 		case e.Kind == event.KindEntry:
 			entry, class = e, classifyEntry(&e, classes)

@@ -18,7 +18,7 @@ import (
 
 const privateValue = "private-4711"
 
-// importingScript has privateValue in its arguments, its environment, a library, a file's name and content, and its output.
+// importingScript has privateValue in its arguments, its environment, a library, a file and its output.
 const importingScript = `import argparse, asyncio, decimal, email.mime.text, http.server, json, os, sys, unittest
 sys.path.append(sys.argv[1])
 import settings, logging.handlers, xml.dom.minidom
@@ -47,7 +47,8 @@ func TestRepeatedStartIsStoredAgainstATemplateWithoutItsOwnData(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "site-packages")
 	dataPath := filepath.Join(t.TempDir(), privateValue)
 	h.requireNoError(os.Mkdir(directory, 0o700))
-	h.requireNoError(os.WriteFile(filepath.Join(directory, "settings.py"), fmt.Appendf(nil, "value = %q", privateValue), 0o600))
+	settings := fmt.Appendf(nil, "value = %q", privateValue)
+	h.requireNoError(os.WriteFile(filepath.Join(directory, "settings.py"), settings, 0o600))
 	h.requireNoError(os.WriteFile(dataPath, []byte(privateValue), 0o600))
 	var runs []string
 	var output string
@@ -66,7 +67,8 @@ func TestRepeatedStartIsStoredAgainstATemplateWithoutItsOwnData(t *testing.T) {
 	h.requireNoError(err)
 	defer decompressor.Close()
 	content, err := decompressor.DecodeAll(h.readBlob(templates[0][:]), nil)
-	if h.requireNoError(err); bytes.Contains(content, []byte(privateValue)) || !bytes.Contains(content, []byte("/python3")) {
+	h.requireNoError(err)
+	if bytes.Contains(content, []byte(privateValue)) || !bytes.Contains(content, []byte("/python3")) {
 		t.Errorf("the template of %d bytes has the script's own data, or no library", len(content))
 	}
 	run := runs[len(runs)-1]

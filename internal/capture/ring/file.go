@@ -124,7 +124,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	return mapping, nil
 }
 
-// AllocateChunks gives the first chunkCount chunks of a ring file their pages, at the cost of the caller's control group.
+// AllocateChunks gives the first chunkCount chunks of a ring their pages, at the cost of the caller's control group.
 func AllocateChunks(path string, chunkCount int) error {
 	file, err := OpenFile(path)
 	if err != nil {

@@ -153,7 +153,8 @@ func cacheTemplate(added cachedTemplate) *zstd.Decoder {
 	templateCache.Lock()
 	defer templateCache.Unlock()
 	templates := templateCache.templates
-	if index := slices.IndexFunc(templates, func(cached cachedTemplate) bool { return cached.hash == added.hash }); index >= 0 {
+	index := slices.IndexFunc(templates, func(cached cachedTemplate) bool { return cached.hash == added.hash })
+	if index >= 0 {
 		added = templates[index]
 		templates = slices.Delete(templates, index, index+1)
 	} else if added.decoder == nil {

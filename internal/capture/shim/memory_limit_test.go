@@ -24,7 +24,8 @@ func TestAgentGrowsTheRingBeyondTheScriptsShareOfItsMemoryLimit(t *testing.T) {
 	for _, name := range []string{"store1", "store2", "store3"} { // so the events stay in the ring
 		cluster.KillNode(name)
 	}
-	testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--mount", "sh", "-ec", limitMemory+`exec "$@"`, "sh",
+	launcher := limitMemory + `exec "$@"`
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--mount", "sh", "-ec", launcher, "sh",
 		cluster.Binary, "record", "--required", python, "-ISc", `import glob, os, sys, time
 ring, null = glob.glob(sys.argv[1] + "/*.ring")[0], os.open(os.devnull, os.O_WRONLY)
 deadline = time.monotonic() + 60

@@ -40,6 +40,8 @@ type Table struct {
 	// changeCount counts the changes that must be on the disk before a renewal is confirmed.
 	changeCount, savedCount uint64
 	isDirty                 bool
+	// unsavedCounts has, by key, the changeCount after the latest change of a lease, until that is saved.
+	unsavedCounts map[string]uint64
 
 	saveMutex     sync.Mutex // lets concurrent renewals share a write
 	nextFileIndex int
@@ -47,7 +49,7 @@ type Table struct {
 
 // OpenTable loads the table in directory, which may be nil. The other stores replace what is damaged.
 func OpenTable(directory disk.Disk) *Table {
-	t := &Table{disk: directory, changeCount: 1}
+	t := &Table{disk: directory, changeCount: 1, unsavedCounts: map[string]uint64{}}
 	t.set.Merge(Set{KnownSince: time.Now().Round(0)})
 	var latestCount uint64
 	for index, name := range fileNames {
@@ -104,6 +106,7 @@ func (t *Table) saveChanges(changeCount uint64) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.savedCount, t.nextFileIndex = saved.ChangeCount, 1-t.nextFileIndex
+	maps.DeleteFunc(t.unsavedCounts, func(_ string, count uint64) bool { return count <= t.savedCount })
 	return nil
 }
 
@@ -158,13 +161,11 @@ func (t *Table) applyRenewal(owner string, renewal Renewal) (changeCount uint64,
 	if !isKnown || renewal.compareVersion(&known.Renewal) > 0 {
 		if !isKnown || renewal.Generation != known.Generation || renewal.IsClosed != known.IsClosed || known.HasWindow() {
 			t.changeCount++
+			t.unsavedCounts[key] = t.changeCount
 		}
 		t.set.Leases[key], t.isDirty = Lease{Renewal: renewal, Owner: owner, RenewalTime: now}, true
 	}
-	if t.savedCount >= t.changeCount {
-		return 0, nil
-	}
-	return t.changeCount, nil
+	return t.unsavedCounts[key], nil
 }
 
 // endLeasesOf takes a host that opens a new lease, and so has lost what it had not saved under the earlier ones.
@@ -235,7 +236,7 @@ func (t *Table) Run(ctx context.Context, fetchLeases func(ctx context.Context, k
 		silent := t.selectLeases(SilenceTimeout/2, nil) // another store may have a later renewal
 		fetched := fetchLeases(ctx, silent.ListKeys())
 		t.mutex.Lock()
-		t.set.Merge(fetched)
+		t.set.Merge(fetched) // the next renewal of a lease with a window saves it
 		t.isDirty = t.isDirty || len(fetched.Leases) > 0
 		t.mutex.Unlock()
 	}
