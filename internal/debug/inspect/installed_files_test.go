@@ -82,6 +82,22 @@ func TestSourcedFileIsSourceWhateverItsName(t *testing.T) {
 	}
 }
 
+func TestOnlyTheStartOfALongProcessIsSearchedForItsCode(t *testing.T) {
+	for writeCount, expectedCount := range map[int]int{40_000: 2, 110_000: 1} {
+		log := eventtest.NewLog()
+		script := log.AddScript("a", "10.0.0.1").ExecProgram("python3", "main.py")
+		script.OpenFile(3, "/work/main.py", unix.O_RDONLY).ReadPayload(3, "import late")
+		for range writeCount {
+			script.WritePayload(1, "x")
+		}
+		script.OpenFile(4, "/work/late.py", unix.O_RDONLY).ReadPayload(4, "pass")
+		files := inspecttest.RequireValue(inspecttest.NewAnalyzer(t, log).LoadScriptFiles(t.Context(), 0))
+		if len(files) != expectedCount {
+			t.Errorf("after %d writes the process has %d code files, expected %d", writeCount, len(files), expectedCount)
+		}
+	}
+}
+
 func encodeMessage(messageType, body string) string {
 	return messageType + string(binary.BigEndian.AppendUint32(nil, uint32(4+len(body)))) + body
 }
