@@ -62,6 +62,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Sealing from segment headers](sealing.md)
 - [Packs: regrouping events by process](packs.md)
 - [Few round trips: what a cold command reads from the stores](round-trips.md)
+- [Sharing a recording, and what still grew with the run](shared-recordings.md)
 - [Masking secrets, and exporting part of a run](secrets.md)
 - [When in doubt, mask, and leave unrecorded](safe-masking.md)
 

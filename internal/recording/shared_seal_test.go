@@ -330,3 +330,25 @@ func FuzzDecodeOutline(f *testing.F) {
 		}
 	})
 }
+
+func TestRoundTripsToOpenASharedRecording(t *testing.T) {
+	const maxRoundCount = 6
+	run := newFailingRun(t)
+	run.advanceTime(time.Second, 0)
+	id, follower := run.maintainRun(time.Second), run.newFollower()
+	requireNoError(t, follower.publishRecording(run.ctx, id, follower.files))
+	requireNoError(t, follower.sealer.scanRuns(run.ctx, []*quorum.Run{run.getSnapshot()}))
+	requireNoError(t, follower.sealer.scanners[0].saveCheckpoint(run.ctx, 1))
+	run.advanceTime(time.Hour)
+	run.WaitUntilReplicated()
+	roundCount := run.countRounds(t, func(t *testing.T, catalog *Catalog) {
+		ctx := WithSharedSeal(t.Context(), SealRequirements{EndsAtFailure: true})
+		opened, err := catalog.OpenRecording(ctx, growingRunName)
+		requireNoError(t, err)
+		requireEqual(t, "recording", Hash(opened.ID), id)
+		requireNoError(t, opened.Close())
+	})
+	if roundCount > maxRoundCount {
+		t.Errorf("opening took %d sequential round trips, expected at most %d", roundCount, maxRoundCount)
+	}
+}
