@@ -171,11 +171,17 @@ static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, fu
                    : "m"(mutex_observer), "i"(THREAD_BREAKPOINT_SCRATCH), "i"(THREAD_STACK_TOP))
 void (*mutex_observer)(void);
 
+// The last step before a breakpoint of replay was no preemption when it was recorded. It traps, and
+// so changes neither the registers nor the stack.
 #define DEFINE_STEP_HOOK(name, ...)                                                                \
   static long hook_##name(long a, long b, long c, long d) {                                        \
     __VA_ARGS__;                                                                                   \
     bool is_requested;                                                                             \
-    __asm__ volatile("incq %%gs:%c1" : "=@ccs"(is_requested) : "i"(THREAD_STEP_COUNT));            \
+    __asm__ volatile inline("1: incq %%gs:%c1; jns 3f; cmpq $0, %%gs:%c2; je 2f; .byte %c3, %c4; " \
+                            "jmp 1b; 2: cmpq $0, %%gs:%c1; 3:"                                     \
+                            : "=@ccs"(is_requested)                                                \
+                            : "i"(THREAD_STEP_COUNT), "i"(THREAD_BREAKPOINT),                      \
+                              "i"(RECORDED_OPCODE), "i"(STEP_OPCODE));                             \
     return is_requested ? preempt_step(a, b, c, hook_##name) : original_##name(a, b, c, d);        \
   }
 

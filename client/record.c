@@ -129,7 +129,7 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
     // The call of a patched instruction could not be restarted after a handler.
     bool is_at_site = base->frame.state & FRAME_INTERRUPTED && number != CALL_RESUME;
     bool may_prepare_wait = false;
-    if (thread->process->is_handoff_requested && !is_interruption)
+    if (thread->process->yielding_thread && !is_interruption)
       yield_run_lock(thread);
     if (thread->pending_signal && !is_interruption && !is_at_site &&
         is_handler_next(&base->frame)) {
@@ -143,7 +143,7 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
       base->frame.accumulator = PSEUDO_CALL(CALL_RESUME);
       base->frame.state |= FRAME_PENDING;
     }
-    base->step_count = thread->has_overrun = 0;
+    base->step_count = thread->sample_age = thread->has_overrun = 0;
     if (may_prepare_wait && (!thread->pending_signal || skip_boundary(thread, number)))
       continue;
     for (; thread->pending_signal; is_parallel_function = false)

@@ -35,9 +35,14 @@ struct process {
   size_t transfer_quota; // the bytes of sendfile that may still be recorded in that second
   uint64_t sent_sources[SENT_SOURCE_COUNT];
 
-  uint32_t run_lock; // a futex; see record_run_lock.c
-  uint32_t acquire_count, waiter_count, is_handoff_requested;
+  uint32_t run_lock, acquire_count; // see record_run_lock.c
   struct record_thread *running_thread;
+  uint32_t queue_lock; // a futex, which protects the fields up to position_budget_time
+  uint32_t waiter_count;
+  struct record_thread *first_waiter, *yielding_thread; // the latter was asked for a handoff
+  int64_t turn_time, rotation_time; // when a waiter last took over; see enqueue_waiter
+  int64_t request_cpu_time;         // of yielding_thread, when it was asked
+  int64_t step_budget_time, position_budget_time; // see spend_budget
   struct woken_futex woken_futexes[TRACKED_FUTEX_COUNT];
   uint32_t thread_count, last_thread_number;
   int64_t vfork_time; // when the holder of the run lock began to wait for its child, or 0
@@ -111,9 +116,15 @@ struct record_thread {
   volatile bool was_call_interrupted; // by the deferred signal, in the kernel
   bool is_probing;                    // see record_probe.c
   int probed_page_count;
-  bool is_ring_refused; // see the handlers of io_uring_setup
-  bool has_prompted;    // see is_first_prompt
-  int skipped_count;    // the valid elements of skipped_boundaries
+  bool is_ring_refused;              // see the handlers of io_uring_setup
+  struct record_thread *next_waiter; // for the run lock
+  uint32_t is_asleep;                // a futex, on which it waits for that
+  bool is_interactive;               // as a waiter
+  int64_t wake_time, arrival_time;   // when its last blocking call returned, and it began to wait
+  volatile int64_t sample_age;       // if not 0, a waiter has requested an early preemption
+  int sample_timer;                  // its ID plus 1; it expires after sample_age
+  bool has_prompted;                 // see is_first_prompt
+  int skipped_count;                 // the valid elements of skipped_boundaries
 
   struct record_thread *next;
   volatile uint32_t is_in_use; // the kernel clears it when the thread no longer runs in this memory
@@ -206,7 +217,7 @@ void add_probed_writes(struct record_thread *thread);
 
 // record_position.c
 extern uint64_t program_variables; // the start of its uninitialized data
-bool sample_memory(const struct record_thread *thread, const uint64_t *registers);
+bool sample_memory(struct record_thread *thread, const uint64_t *registers);
 void add_position(struct record_thread *thread);
 
 // record_checkpoint.c

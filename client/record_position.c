@@ -2,11 +2,15 @@
 //
 // The registers of an interpreter recur in each iteration of a loop. So the memory that they lead
 // to is sampled at the first request for a preemption, and the words that have changed by the
-// second are part of the position.
+// second are part of the position. So is the top of the stack, which shows the outer loops.
 #include "record.h"
 
 static struct sample { uint64_t address, words[8]; } samples[MAX_SAMPLE_COUNT] SPARSE;
 static uint16_t sample_numbers[2 * MAX_SAMPLE_COUNT] SPARSE; // a hash table of indexes plus 1
+// Following a word that is no pointer costs a fault. After fault_budget of those, only regions in
+// which a sample has succeeded are read.
+static bool mapped_regions[REGION_COUNT] SPARSE;
+static int fault_budget;
 static size_t sample_count, declined_count;
 uint64_t program_variables;
 static int64_t sample_time;
@@ -39,19 +43,23 @@ static void add_samples(uint64_t address, int count) {
       slot++;
     if (sample_numbers[slot])
       continue;
-    if (!is_repeatable(address) ||
-        copy_checked(samples[sample_count].words, (void *)address, sizeof samples->words) < 0)
+    bool *is_mapped = &mapped_regions[GET_REGION(address) % REGION_COUNT];
+    if ((fault_budget <= 0 && !*is_mapped) || !is_repeatable(address))
       return;
+    if (copy_checked(samples[sample_count].words, (void *)address, sizeof samples->words) < 0) {
+      fault_budget--;
+      return;
+    }
+    *is_mapped = true;
     samples[sample_count].address = address;
     sample_numbers[slot] = ++sample_count;
   }
 }
 
-// Replay overwrites the instruction with a jump. If that may cover the end of a basic block, each
-// branch to the next block traps, and the search is a hundred times slower.
-static bool may_end_basic_block(uint64_t address) {
-  for (uint64_t code = read_integer(address, JUMP_SIZE - 1); code; code >>= 8)
-    if ((uint8_t)code == 0xc3 || (uint8_t)code == 0xeb || (code & 0x38ff) == 0x20ff) // ret, jmp
+// Replay overwrites the instruction with a jump; see unsuitableCode in the header package.
+static bool is_position_unsuitable(uint64_t address) {
+  for (int offset = 0; offset < JUMP_SIZE - 1; offset++)
+    if (IS_UNSUITABLE_CODE(read_integer(address + offset, 3)))
       return true;
   return false;
 }
@@ -71,22 +79,27 @@ static bool has_changed_since_sample(const uint64_t *registers) {
 // MIN_SAMPLE_AGE without executing an instruction. Its position would then match any iteration.
 // A spinning thread changes nothing either, so the age restarts only once, and only if requests
 // are frequent.
-static bool accept_preemption(const struct record_thread *thread, const uint64_t *registers) {
-  if (sample_time && read_cpu_time() - sample_time <= MIN_SAMPLE_AGE)
+static bool accept_preemption(struct record_thread *thread, const uint64_t *registers) {
+  if (sample_time && read_cpu_time() - sample_time <= (thread->sample_age ?: MIN_SAMPLE_AGE))
     return false;
+  if (IS_PROMPT_AGE(thread->sample_age) &&
+      !memcmp(registers, sampled_registers, sizeof sampled_registers)) {
+    thread->sample_age = MIN(2 * thread->sample_age, MIN_SAMPLE_AGE);
+    return false;
+  }
   if (!declined_count && (needs_early_preemption(thread) || LOAD(thread->process->waiter_count)) &&
       !has_changed_since_sample(registers)) {
     declined_count++;
     sample_time = read_cpu_time();
     return false;
   }
-  return thread->pending_signal || !may_end_basic_block(registers[REG_RIP]) ||
+  return thread->pending_signal || !is_position_unsuitable(registers[REG_RIP]) ||
          ++declined_count > MAX_DECLINED_PREEMPTION_COUNT;
 }
 
 // Runs in the handler of a request for a preemption. Returns whether the thread has run for long
 // enough since its sample.
-bool sample_memory(const struct record_thread *thread, const uint64_t *registers) {
+bool sample_memory(struct record_thread *thread, const uint64_t *registers) {
   if (!thread->base.is_in_script || thread->is_parallel) {
     if (!thread->has_overrun) // or else the thread may be recording the preemption that needs it
       __sync_bool_compare_and_swap(&sampled_thread, thread, NULL);
@@ -98,6 +111,7 @@ bool sample_memory(const struct record_thread *thread, const uint64_t *registers
   sampled_thread = thread;
   memcpy(sampled_registers, registers, sizeof sampled_registers);
   sample_count = declined_count = 0;
+  fault_budget = IS_PROMPT_AGE(thread->sample_age) ? PROMPT_FAULT_COUNT : INT32_MAX;
   memset(sample_numbers, 0, sizeof sample_numbers);
   for (size_t number = 0; number < sizeof register_indexes; number++)
     add_samples(registers[register_indexes[number]], SAMPLES_PER_REGISTER);
@@ -136,8 +150,13 @@ OUT_OF_LINE void add_position(struct record_thread *thread) {
     position.registers[number] = registers[register_indexes[number]];
   if (copy_checked(position.code, (void *)position.address, sizeof position.code) >= 0)
     write_buffer(&thread->base, ROLE_STRUCT, &position, sizeof position);
-  if (needs_early_preemption(thread))
+  if (needs_early_preemption(thread) || thread->sample_age)
     write_buffer(&thread->base, ROLE_EARLY_PREEMPTION, NULL, 0);
   if (thread->has_overrun && sampled_thread == thread)
     add_changed_words(&thread->base);
+  uint64_t stack = registers[REG_RSP], end = stack + MAX_STACK_TOP_SIZE;
+  if (copy_checked(position.code, (void *)end - 1, 1) < 0)
+    end = ROUND_DOWN(end, PAGE_SIZE);
+  if (end > stack && is_repeatable(stack) && is_repeatable(end - 1))
+    write_buffer(&thread->base, ROLE_STACK_TOP, (void *)stack, end - stack);
 }

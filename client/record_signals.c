@@ -275,7 +275,7 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   if (number == PREEMPT_SIGNAL && info->si_code < 0 && info->si_int == PREEMPT_VALUE) {
     if (thread->pending_signal)
       cancel_call(thread, context->registers);
-    else if (info->si_ptr != (void *)REQUESTED_PREEMPT_VALUE &&
+    else if (info->si_ptr != (void *)REQUESTED_PREEMPT_VALUE && !thread->sample_age &&
              !(thread->base.is_in_script && !thread->is_parallel && request_view_refresh()))
       return;
     // A slow page fault counts as CPU time too, so the thread gets until the next request to reach
@@ -285,6 +285,8 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
       REQUEST_STEP_PREEMPTION(thread);
     else if (may_preempt)
       preempt_script(thread, context);
+    if (thread->sample_age && thread->base.is_in_script)
+      start_timer(thread, &thread->sample_timer, CLOCK_MONOTONIC, thread->sample_age, 0);
   } else if ((is_forced && (is_blocked || handler <= IGNORE_ACTION)) ||
              (is_fault && !thread->base.is_in_script)) {
     terminate_by_signal(thread, number, context);

@@ -150,13 +150,17 @@ static void answer_call(struct replay_thread *thread, long result) {
   finish_call(&thread->base, &call);
 }
 
-static void switch_thread(struct frame *frame, struct context *saved,
-                          const struct context *loaded) {
+static void switch_thread(struct frame *frame, struct context *saved, const struct context *loaded,
+                          char *saved_top, char *loaded_top) {
+  if (saved_top && !(frame->state & FRAME_INTERRUPTED))
+    move_extended_state((uint64_t *)(saved_top - PAGE_SIZE), true);
   __asm__ volatile("fxsave64 %0" : "=m"(saved->floating_point));
   INVOKE(SYS_arch_prctl, ARCH_GET_FS, &saved->thread_pointer);
   saved->frame = *frame;
   *frame = loaded->frame;
   INVOKE(SYS_arch_prctl, ARCH_SET_FS, loaded->thread_pointer);
+  if (saved != loaded && !(frame->state & FRAME_INTERRUPTED))
+    move_extended_state((uint64_t *)(loaded_top - PAGE_SIZE), false);
   __asm__ volatile("fxrstor64 %0" : : "m"(loaded->floating_point));
 }
 
@@ -227,7 +231,7 @@ static void run_commands(struct replay_thread *thread) {
       break;
     case COMMAND_SWITCH:
       switch_thread(&thread->base.frame, (struct context *)arguments[0],
-                    (struct context *)arguments[1]);
+                    (struct context *)arguments[1], (char *)arguments[3], (char *)arguments[2]);
       thread->base.instruction_top = arguments[2];
       break;
     case COMMAND_CLONE:

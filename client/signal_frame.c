@@ -29,6 +29,22 @@ static uint32_t get_state_mask(size_t extended_size) {
   return extended_size == EXTENDED_STATE_SIZE ? EXTENDED_STATE_MASK : AVX_STATE_MASK;
 }
 
+// Moves the vector registers that fxsave omits between the processor and a page. A function may
+// spill them without using them, so at replay each thread must keep its own. The page may also
+// have held the frame of an interrupted thread, or come from another processor.
+void move_extended_state(uint64_t *page, bool is_saved) {
+  enum { MARKER_INDEX = 58, HEADER_INDEX = 64 };
+  if (state_components && is_saved)
+    __asm__ volatile("xsave64 (%0)"
+                     :
+                     : "r"(memset(page + HEADER_INDEX, 0, 64) - 512), "a"(EXTENDED_STATE_MASK),
+                       "d"(0)
+                     : "memory");
+  else if (state_components && page[MARKER_INDEX] == ~state_components)
+    __asm__ volatile("xrstor64 (%0)" : : "r"(page), "a"(EXTENDED_STATE_MASK), "d"(0) : "memory");
+  page[MARKER_INDEX] = is_saved ? ~state_components : 0;
+}
+
 // Returns where a frame may end: at the top of an alternate stack, or if that is 0 on the
 // interrupted stack.
 static uint64_t get_frame_end(uint64_t alternate_top, uint64_t stack_pointer) {
@@ -146,6 +162,11 @@ void interrupt_script(const struct signal_frame *context, uint64_t alternate_top
 void resume_interrupted(struct thread *thread) {
   struct signal_frame *saved = (void *)thread->frame.stack_pointer;
   set_kernel_mask(~0ul, &saved->mask);
+  // The frame differs at replay, and would become the content of uninitialized variables.
+  if (HAS_FEATURE(FEATURE_ERASED_FRAMES) && saved->alternate_top != thread->instruction_top) {
+    saved = move_frame(saved, saved->size, thread->instruction_top);
+    memset((void *)thread->frame.stack_pointer, 0, saved->size);
+  }
   saved->stack = get_shim_stack(thread);
   thread->is_in_script = true;
   __asm__ volatile("mov %0, %%rsp; jmp return_from_signal" : : "r"(saved) : "memory");

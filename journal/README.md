@@ -11,6 +11,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The call table, the descriptor model and the sandbox against the kernel](call-table-assumptions.md)
 - [One table of what each call does](call-effects.md)
 - [Threads and signals](threads.md)
+- [Fair turns, and races between threads](fair-turns.md)
 - [Instructions that make no system call, and Go programs](instructions.md)
 - [Mapped memory, chroots and the executable link](mappings.md)
 - [Containers on the host's agent](containers.md)

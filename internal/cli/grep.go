@@ -112,7 +112,7 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 		}
 		if err == nil {
 			for _, process := range opened.ListProcesses() {
-				gapCount += len(process.Gaps)
+				gapCount += len(process.Gaps) - process.CountCaveats()
 			}
 			matches, err = f.searchRun(ctx, run, opened, options)
 		}

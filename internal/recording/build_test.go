@@ -221,6 +221,17 @@ func TestManifestListsABoundedNumberOfImpliedGaps(t *testing.T) {
 	requireSameEvents(t, readEvents(t, opened, 0), script.Events)
 }
 
+func TestPreemptionsAreCaveatsAndHideNoOtherGap(t *testing.T) {
+	script := eventtest.NewLog().AddScript("script", "10.0.0.1")
+	for range 3 * maxImpliedGapCount {
+		script.AddInput(event.CallPreempt, 0, nil)
+	}
+	script.AddInput(event.CallUnsupported, 0, nil)
+	process := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", script.ExitProcess(0))).ListProcesses()[0]
+	requireEqual(t, "caveat count", process.CountCaveats(), maxImpliedGapCount)
+	requireEqual(t, "kind of the last gap", process.Gaps[maxImpliedGapCount].Kind, event.GapUnsupportedCall)
+}
+
 func TestManifestIsDeterministic(t *testing.T) {
 	log := eventtest.NewLog()
 	var processes []*eventtest.Process

@@ -137,7 +137,7 @@ func (m *eventMerger) addGap(gap event.Gap, end position) {
 }
 
 func addImpliedGaps(process *ProcessEntry, implied []segment.Gap) {
-	for index, gap := range implied[:min(len(implied), maxImpliedGapCount+1)] {
+	for index, gap := range limitImpliedGaps(implied) {
 		if index == maxImpliedGapCount {
 			gap.Detail = fmt.Sprintf("%s; after the first %d, only dump lists such gaps", gap.Detail, maxImpliedGapCount)
 		}

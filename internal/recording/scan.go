@@ -136,14 +136,27 @@ func isImplied(kind event.GapKind, eventCount uint64) bool {
 	return eventCount == 0 && (kind == event.GapUnsupportedCall || kind == event.GapConcurrentThreads)
 }
 
+// limitImpliedGaps returns the first maxImpliedGapCount+1 of gaps. Preemptions count last, to hide no other gap.
+func limitImpliedGaps(gaps []segment.Gap) []segment.Gap {
+	var others, preemptions []segment.Gap
+	for _, gap := range gaps {
+		if gap.IsPreemption() {
+			preemptions = append(preemptions, gap)
+		} else {
+			others = append(others, gap)
+		}
+	}
+	return append(others, preemptions...)[:min(len(gaps), maxImpliedGapCount+1)]
+}
+
 // addRange splits the range at its KindGap events, so that another stream that does have
 // those events can supply them.
 func (p *processScan) addRange(summary *segment.Range) {
 	first := position{summary.FirstIndex, summary.FirstAccessCount}
 	for _, gap := range summary.Gaps {
 		if isImplied(gap.Kind, gap.EventCount) {
-			if len(p.ImpliedGaps) <= maxImpliedGapCount {
-				p.ImpliedGaps = append(p.ImpliedGaps, gap)
+			if p.ImpliedGaps = append(p.ImpliedGaps, gap); len(p.ImpliedGaps) > 2*maxImpliedGapCount {
+				p.ImpliedGaps = limitImpliedGaps(p.ImpliedGaps)
 			}
 			continue
 		}

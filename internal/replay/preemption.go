@@ -25,8 +25,7 @@ const earlyPreemptionDelay = 500 * time.Microsecond
 func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err error) {
 	stepCount, isAtStep := uint64(e.Result), e.Arguments[0] != 0
 	if p.needsResume && stepCount > 0 && owner.search == nil {
-		p.setStepLimit(stepCount)
-		p.resume()
+		p.runToStep(stepCount, isAtStep)
 		owner.isCountingSteps = true
 	}
 	if owner.isCountingSteps {
@@ -56,6 +55,20 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 	}
 	owner.search = nil
 	return true, nil
+}
+
+// runToStep resumes the current thread up to the start of its step number stepCount. Unless isPreempted, the
+// recorded thread did not stop there, so the step must leave no trace in its registers or on its stack.
+func (p *process) runToStep(stepCount uint64, isPreempted bool) {
+	breakpointAddress := p.channel.GetFrameAddress() + shm.BreakpointOffset
+	p.setStepLimit(stepCount)
+	if isPreempted {
+		p.resume()
+		return
+	}
+	p.writeUint64(breakpointAddress, 1) // any value but 0; see DEFINE_STEP_HOOK
+	p.resume()
+	p.writeUint64(breakpointAddress, 0)
 }
 
 // getNextStepNumber returns the stepLimit that follows preemption, for a thread at its last step or call. That step begins again.

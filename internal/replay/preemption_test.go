@@ -114,7 +114,14 @@ func replaceChangedWords(t *testing.T, log *shimtest.Log, replaceWords func([]ev
 		if e := &log.Events[0][index]; e.Call == event.CallPreempt && e.Arguments[0] == 0 {
 			words, err := binary.Append(nil, binary.LittleEndian, replaceWords(event.ParseChangedWords(e.Buffers.Find(event.RoleChangedWords))))
 			requireNoError(t, err)
-			e.Buffers = event.Buffers(nil).Append(event.RoleStruct, e.Buffers.Find(event.RoleStruct)).Append(event.RoleChangedWords, words)
+			replaced := event.Buffers(nil)
+			for role, content, rest, ok := e.Buffers.Cut(); ok; role, content, rest, ok = rest.Cut() {
+				if role == event.RoleChangedWords {
+					content = words
+				}
+				replaced = replaced.Append(role, content)
+			}
+			e.Buffers = replaced
 		}
 	}
 }

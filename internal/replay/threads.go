@@ -21,10 +21,16 @@ func getInstructionTop(owner *thread) uint64 {
 }
 
 func (p *process) switchTo(next *thread) {
-	if p.thread != next {
-		p.channel.Send(shm.CommandSwitch, nil, getContextAddress(p.thread), getContextAddress(next), getInstructionTop(next))
-		p.thread = next
+	if p.thread == next {
+		return
 	}
+	savedTop := getInstructionTop(p.thread)
+	if int(p.thread.number) >= len(p.threads) { // the placeholder of restoreThreads has no page
+		savedTop = 0
+	}
+	p.channel.Send(shm.CommandSwitch, nil, getContextAddress(p.thread), getContextAddress(next),
+		getInstructionTop(next), savedTop)
+	p.thread = next
 }
 
 // createThread saves the creator's registers as the new thread's, which thus starts inside the same clone call.
@@ -36,8 +42,8 @@ func (p *process) createThread(creator *thread, call *event.Event, threadID uint
 	p.threads, p.hasCompetingThreads = append(p.threads, created), true
 	context := getContextAddress(created)
 	p.switchTo(creator)
-	p.channel.Send(shm.CommandSwitch, nil, context, context, getInstructionTop(creator))
 	p.mapAnonymous(call, getInstructionTop(created)-pageSize, pageSize, readWrite, unix.MAP_FIXED)
+	p.channel.Send(shm.CommandSwitch, nil, context, context, getInstructionTop(creator), getInstructionTop(created))
 	p.writeUint64(context+uint64(unsafe.Offsetof(shm.Context{}.Frame)+unsafe.Offsetof(shm.Frame{}.StackPointer)), call.Arguments[cloneStack])
 	if flags&unix.CLONE_SETTLS != 0 {
 		p.writeUint64(context+uint64(unsafe.Offsetof(shm.Context{}.ThreadPointer)), call.Arguments[cloneThreadPointer])

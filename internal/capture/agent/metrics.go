@@ -61,7 +61,9 @@ func newMetrics(registerer prometheus.Registerer, spoolQuota int64) *metrics {
 func (m *metrics) countRange(summary *segment.Range) {
 	accessCount := summary.NextAccessCount - summary.FirstAccessCount
 	for _, gap := range summary.Gaps {
-		m.gaps.WithLabelValues(gap.Kind.String()).Inc()
+		if !gap.IsPreemption() {
+			m.gaps.WithLabelValues(gap.Kind.String()).Inc()
+		}
 		if gap.AccessCount > 0 {
 			m.droppedAccesses.Add(float64(gap.AccessCount))
 			accessCount -= uint64(gap.AccessCount)

@@ -40,19 +40,19 @@ func TestProgramWithoutUserNamespacesHasItsExecutableLink(t *testing.T) {
 	knownissue.ExpectIntermittentFailure(t, "executable-link-needs-user-namespace", "reprise-shim", err)
 }
 
-// Natively the main thread wakes up after its sleep of 1 ms, on any processor.
+// Natively the main thread continues at once, on any processor.
 func TestSpinningThreadDoesNotDelayOthers(t *testing.T) {
 	const source = `
 #include <pthread.h>
+#include <sched.h>
 #include <stdio.h>
 #include <time.h>
-#include <unistd.h>
 volatile int has_started;
 void *spin(void *unused) { for (has_started = 1;;); }
 int main(void) {
   pthread_t thread;
   pthread_create(&thread, NULL, spin, NULL);
-  while (!has_started) usleep(1000);
+  while (!has_started) sched_yield();
   printf("%ldus", (long)clock());
 }`
 	program := filepath.Join(t.TempDir(), "program")

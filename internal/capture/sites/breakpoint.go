@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -34,9 +35,15 @@ type Breakpoint struct {
 	Registers map[uint8]uint32
 	// Words must have their values too.
 	Words []event.ChangedWord
+	// StackWords are compared last. They tell apart the calls of a function whose registers and Words recur.
+	StackWords []StackWord
 	// ScratchOffset locates 8 bytes from the gs register.
 	ScratchOffset uint32
 }
+
+// StackWord is a 64-bit word that must be Expected or Initial. A stack has uninitialized words, in which replay differs
+// from the recording. Those keep the value Initial that they have when the search starts.
+type StackWord struct{ Address, Expected, Initial uint64 }
 
 // GetJump returns the bytes to write at Address.
 func (b *Breakpoint) GetJump() []byte {
@@ -81,6 +88,10 @@ func (b *Breakpoint) BuildStub() ([]byte, error) {
 			compareRegister(counterRegister, uint32(b.Words[index].Value))
 		}
 	}
+	if len(b.StackWords) > 0 {
+		stub = append(appendStackComparison(stub), 0xe3, JumpSize) // jrcxz over the jump
+		mismatchJumps, stub = append(mismatchJumps, len(stub)), append(stub, make([]byte, JumpSize)...)
+	}
 	stub = appendTarget(append(append(stub, restoreCounter...), jumpOpcode), base, base+MatchOffset)
 	for _, offset := range mismatchJumps {
 		setJump(offset)
@@ -102,7 +113,42 @@ func (b *Breakpoint) BuildStub() ([]byte, error) {
 		}
 		position += size
 	}
-	return appendTarget(append(stub, jumpOpcode), base, b.Address+uint64(position)), nil
+	stub = appendTarget(append(stub, jumpOpcode), base, b.Address+uint64(position))
+	if len(b.StackWords) == 0 {
+		return stub, nil
+	}
+	stub = append(stub, make([]byte, stackTableOffset-len(stub))...)
+	return binary.Append(stub, order, append(slices.Clone(b.StackWords), StackWord{}))
+}
+
+// The data of a stub with StackWords. Stores near its code would flush the pipeline.
+const (
+	savedAccumulatorOffset = 2 * pageSize
+	savedFlagsOffset       = savedAccumulatorOffset + 8
+	stackTableOffset       = savedFlagsOffset + 8
+)
+
+// appendStackComparison adds code that zeroes rcx if each StackWord of the table matches. It changes no other register.
+func appendStackComparison(stub []byte) []byte {
+	addAccess := func(instruction string, offset uint64) { stub = appendTarget(append(stub, instruction...), 0, offset) }
+	addAccess("\x48\x89\x05", savedAccumulatorOffset)       // mov %rax, N(%rip)
+	addAccess("\x9f\x0f\x90\xc0\x89\x05", savedFlagsOffset) // lahf; seto %al; mov %eax, N(%rip)
+	addAccess("\x48\x8d\x0d", stackTableOffset-24)          // lea N(%rip), %rcx
+	stub = append(stub,
+		0x48, 0x83, 0xc1, 0x18, // 1: add $24, %rcx
+		0x48, 0x8b, 0x01, // mov (%rcx), %rax
+		0x48, 0x85, 0xc0, // test %rax, %rax
+		0x48, 0x0f, 0x44, 0xc8, // cmovz %rax, %rcx
+		0x74, 0x0f, // jz 2f
+		0x48, 0x8b, 0x00, // mov (%rax), %rax
+		0x48, 0x3b, 0x41, 0x08, // cmp 8(%rcx), %rax
+		0x74, 0xe7, // je 1b
+		0x48, 0x3b, 0x41, 0x10, // cmp 16(%rcx), %rax
+		0x74, 0xe1, // je 1b
+	)
+	addAccess("\x8b\x05", savedFlagsOffset)                       // 2: mov N(%rip), %eax
+	addAccess("\x04\x7f\x9e\x48\x8b\x05", savedAccumulatorOffset) // add $127, %al; sahf; mov N(%rip), %rax
+	return stub
 }
 
 var errImmovable = errors.New("the instruction cannot be moved")

@@ -192,6 +192,9 @@ func (s *search) addScripts(ctx context.Context, explanation *Explanation) {
 		isNeeded := index == script || s.isAncestorOrSelf(index, explanation.Failure.ID.Process)
 		isHalted[script] = isHalted[script] || isInvolved[script] && isNeeded && s.hasHaltingGap(ctx, index)
 		for _, gap := range s.Processes[index].Gaps {
+			if gap.IsPreemption() { // it hides no call
+				continue
+			}
 			if !isInvolved[script] || listedCount == maxGapCount {
 				unlistedCount++
 				continue

@@ -241,7 +241,7 @@ func getEffectTime(recorded *access.Access) int64 {
 func (r *recordReader) enqueueEvent(current *event.Event) {
 	r.monotonic = max(r.monotonic, current.Time)
 	record := Record{Process: r.processIndex, AccessNumber: r.reader.GetEnteredCount(), Event: current, monotonic: r.monotonic, reader: r}
-	if gap, isGap := event.FindGap(current, record.AccessNumber); isGap {
+	if gap, isGap := event.FindGap(current, record.AccessNumber); isGap && !gap.IsPreemption() {
 		record.Gap = new(gap)
 	}
 	if current.Kind == event.KindInput {

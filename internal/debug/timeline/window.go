@@ -204,7 +204,7 @@ func (t *Timeline) locateGaps(ctx context.Context, loaded *Lane, processIndex in
 		// Skip, without decoding, a gap that lies more than one chunk away from the window.
 		isFar := len(chunks) > 0 && gap.AccessCount != event.UnknownCount &&
 			(gap.FirstAccess > chunks[len(chunks)-1].LastAccess+accessesPerChunk || gap.FirstAccess+uint64(gap.AccessCount)+accessesPerChunk < chunks[0].FirstAccess)
-		if isFar || len(gaps) >= maxGapCount && gap.AccessCount != event.UnknownCount {
+		if isFar || gap.IsPreemption() || len(gaps) >= maxGapCount && gap.AccessCount != event.UnknownCount {
 			continue
 		}
 		before, err := loaded.FindMark(max(gap.FirstAccess, 1)-1, true)

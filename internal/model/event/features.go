@@ -65,6 +65,8 @@ const (
 	FeatureResolvedStubs
 	// FeatureHiddenFrames says that backtrace omits the frames of hooks, and that hooks zero their return addresses.
 	FeatureHiddenFrames
+	// FeatureErasedFrames says that the shim zeroes the kernel's signal frame when an interrupted thread continues.
+	FeatureErasedFrames
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

@@ -77,10 +77,18 @@ const (
 	probedCallDetail   = "may be incomplete"
 )
 
-// IsCaveat reports whether the gap lacks no event, and only says that the recording might lack a change of memory.
-// Replay goes on past it, and compares every later call.
+// IsCaveat reports whether the gap lacks no event, and only says that the recording might lack a change of memory
+// or the exact point of a preemption. Replay goes on past it, and compares every later call.
 func (g Gap) IsCaveat() bool {
-	return g.IsSharedMemory() || g.Kind == GapUnsupportedCall && strings.HasSuffix(g.Detail, ") "+probedCallDetail)
+	return g.IsSharedMemory() || g.IsPreemption() ||
+		g.Kind == GapUnsupportedCall && strings.HasSuffix(g.Detail, ") "+probedCallDetail)
+}
+
+const preemptionDetail = "was preempted between calls"
+
+// IsPreemption reports whether the gap is that of a CallPreempt between steps. A program with threads may have many.
+func (g Gap) IsPreemption() bool {
+	return g.Kind == GapConcurrentThreads && strings.Contains(g.Detail, preemptionDetail)
 }
 
 // CountCaveats returns how many of Process.Gaps are caveats.
@@ -150,7 +158,7 @@ const ReadExcludedPipe = 4097
 func classifyInput(e *Event) (GapKind, string) {
 	switch {
 	case e.Call == CallPreempt && e.Arguments[0] == 0:
-		return GapConcurrentThreads, fmt.Sprintf("thread %d was preempted between calls", e.Thread)
+		return GapConcurrentThreads, fmt.Sprintf("thread %d %s", e.Thread, preemptionDetail)
 	case e.Call == CallParallel && ParallelScope(e.Arguments[0]) == ParallelAlways:
 		return GapConcurrentThreads, "the threads ran in parallel"
 	case e.GetErrno() != 0:

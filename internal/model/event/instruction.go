@@ -107,6 +107,9 @@ type ChangedWord struct{ Address, Value uint64 }
 // MaxChangedWordCount bounds the words of one preemption, whose comparisons must fit one page of code.
 const MaxChangedWordCount = 128
 
+// MaxStackTopSize bounds RoleStackTop.
+const MaxStackTopSize = 3072
+
 // ParseChangedWords decodes RoleChangedWords.
 func ParseChangedWords(content []byte) []ChangedWord {
 	words := make([]ChangedWord, min(len(content)/binary.Size(ChangedWord{}), MaxChangedWordCount))

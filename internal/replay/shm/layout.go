@@ -89,7 +89,8 @@ const (
 	// CommandSignal enters a signal handler. Arguments: handler, restorer, top of the
 	// alternate stack to switch to or 0, saved signal mask. Payload: siginfo.
 	CommandSignal = 4
-	// CommandSwitch saves the running thread to one Context and loads another. Arguments: their addresses, the new Thread.InstructionTop.
+	// CommandSwitch saves the running thread to one Context and loads another. Arguments: their addresses, the new
+	// Thread.InstructionTop, and the end of the page that receives the extended vector registers, or 0.
 	CommandSwitch = 5
 	// CommandClone creates a process and replies with the result of clone. The child
 	// has a copy of the Frame. Arguments: clone flags, address of the child's channel.

@@ -70,11 +70,10 @@ var limits = []constant{
 	{"SQLITE_LOCK_OFFSET", 0x40000000}, // PENDING_BYTE, which SQLite locks before it reads a database
 	{"WAL_REGION_SIZE", 32 << 10},
 	{"WAL_HEADER_COPY_SIZE", 48},
-	{"WAL_HEADER_SIZE", 136},                            // two copies of the index header, and the checkpoint information
-	{"NSCD_HEADER", 120<<32 | 2},                        // the version and the header size of a database
-	{"MIN_PARALLEL_SIZE", 64 << 10},                     // of an input that takes longer to process than a thread takes to wake
-	{"RACE_TIME_SLICE", uint64(100 * time.Microsecond)}, // for each waiting thread, if the running one has data races
-	{"KEPT_DESCRIPTOR_LIMIT", 1024},                     // a higher number would enlarge the descriptor table that each fork copies
+	{"WAL_HEADER_SIZE", 136},        // two copies of the index header, and the checkpoint information
+	{"NSCD_HEADER", 120<<32 | 2},    // the version and the header size of a database
+	{"MIN_PARALLEL_SIZE", 64 << 10}, // of an input that takes longer to process than a thread takes to wake
+	{"KEPT_DESCRIPTOR_LIMIT", 1024}, // a higher number would enlarge the descriptor table that each fork copies
 
 	{"CACHED_DESCRIPTOR_COUNT", 1024},
 	{"LOW_DESCRIPTOR_COUNT", 64}, // that are described after a dropped fork, exec or close_range

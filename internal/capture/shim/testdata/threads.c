@@ -156,6 +156,48 @@ CASE(waiter_of_mutex_does_not_starve) {
   }
 }
 
+static void *sleep_repeatedly(void *unused) {
+  for (;;) usleep(20);
+}
+
+// The other thread requests preemptions, whose signal would end a write that has blocked.
+CASE(preemption_shortens_no_write) {
+  static char buffer[80 << 10];
+  int ends[2], short_count = 0;
+  pipe(ends);
+  if (!fork()) {
+    for (close(ends[1]); read(ends[0], buffer, sizeof buffer) > 0;) {}
+    _exit(0);
+  }
+  pthread_create(&(pthread_t){0}, 0, sleep_repeatedly, 0);
+  for (int round = 0; round < 100; round++) {
+    for (volatile int index = 0; index < round * 1000; index++) {}
+    short_count += write(ends[1], buffer, sizeof buffer) != sizeof buffer;
+  }
+  close(ends[1]);
+  wait(0);
+  printf("%d short writes\n", short_count);
+}
+
+static void *keep_vector_register(void *number) {
+  long input[4] = {0, 0, 0, (long)number}, output[4], call = SYS_nanosleep;
+  if (!__builtin_cpu_supports("avx")) return number;
+  asm volatile("vmovdqu %2, %%ymm8; syscall; vmovdqu %%ymm8, %1"
+               : "+a"(call), "=m"(output)
+               : "m"(input), "D"(&(struct timespec){0, 20000000}), "S"(0)
+               : "rcx", "r11", "xmm8", "memory");
+  return (void *)output[3];
+}
+
+CASE(threads_keep_their_vector_registers) {
+  pthread_t thread;
+  void *result;
+  pthread_create(&thread, 0, keep_vector_register, (void *)1);
+  printf("%p\n", keep_vector_register((void *)2));
+  pthread_join(thread, &result);
+  printf("%p\n", result);
+}
+
 static void *set_flag(void *flag) {
   usleep(1000);
   return *(void *volatile *)flag = flag;

@@ -1,0 +1,92 @@
+package header
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// turnLimits are the parameters of client/record_run_lock.c; journal/fair-turns.md has their measurements.
+//
+// A waiting thread is interactive if it has run for less than the ring's time_slice since its last blocking call.
+// While the process has a budget, such a thread is prompt: it ends the holder's turn as its turnPolicy says.
+// Any other waiter requests a handoff after one time_slice, and a preemption at a step after another.
+var turnLimits = []constant{
+	// After this time of turns of interactive threads alone, another thread gets one.
+	{"MAX_INTERACTIVE_TIME", uint64(20 * time.Millisecond)},
+	// The CPU time after which an interactive thread without a budget preempts the holder between steps.
+	{"INTERACTIVE_PREEMPTION_DELAY", uint64(15 * time.Millisecond)},
+
+	// Each budget is a token bucket of this size, which time refills.
+	{"PREEMPTION_BUDGET", uint64(200 * time.Millisecond)},
+	{"STEP_PREEMPTION_COST", uint64(200 * time.Microsecond)},
+	{"POSITION_PREEMPTION_COST", uint64(2 * time.Millisecond)},
+	// Delays are this fraction of the time for which a thread has run, so the turns of computing threads grow.
+	{"AGE_DIVISOR", 4},
+
+	{"MAX_SPIN_TIME", uint64(30 * time.Microsecond)},     // a timed wait would last for the timer slack of 50 µs
+	{"PROMPT_SAMPLE_AGE", uint64(12 * time.Microsecond)}, // the least; a shorter timer expires in its own handler
+	{"POLL_INTERVAL", uint64(200 * time.Microsecond)},
+
+	// See mapped_regions in client/record_position.c. Each fault takes about 4 µs.
+	{"PROMPT_FAULT_COUNT", 16},
+	{"REGION_COUNT", 4093},
+}
+
+// turnPolicy is the shim's struct turn_policy.
+type turnPolicy struct {
+	// timeout is how long a prompt thread waits for a handoff, and then again for a call or a step.
+	timeout time.Duration
+	// waiterTimeout, unless it is 0, limits every turn to this time for each waiting thread.
+	waiterTimeout time.Duration
+	// maxDelay bounds the CPU time after which a prompt thread preempts the holder between steps.
+	maxDelay time.Duration
+}
+
+var (
+	// Natively a thread runs as soon as its call returns, whatever the others are doing.
+	defaultTurnPolicy = turnPolicy{maxDelay: 12 * time.Millisecond}
+	// Such a thread would only wait for the interpreter's lock, for 5 ms in Python.
+	globalLockTurnPolicy = turnPolicy{timeout: 400 * time.Microsecond, maxDelay: time.Millisecond}
+	// For a thread with Thread.HasDataRaces, which has steps inside its statements.
+	dataRaceTurnPolicy = turnPolicy{timeout: 5 * time.Millisecond, waiterTimeout: 100 * time.Microsecond,
+		maxDelay: time.Second}
+
+	// globalLockPrograms are the prefixes of the file names that get globalLockTurnPolicy.
+	globalLockPrograms = []string{"python", "ruby"}
+)
+
+// unsuitableCode has masks and values for the instructions just before which a thread is not preempted between steps.
+// If the jump that replay writes there covers the end of a basic block, each branch to the next block traps, and the
+// search is a hundred times slower. A repeated string instruction can be neither moved nor stopped halfway.
+var unsuitableCode = [][2]uint32{
+	{0xff, 0xc3}, {0xff, 0xeb}, {0x38ff, 0x20ff}, // ret, and the short and indirect jmp
+	{0xf0fe, 0xa0f2}, {0xf0fffe, 0xa048f2}, // a repeat prefix, an optional REX.W, and an opcode from 0xa0 to 0xaf
+}
+
+func (p turnPolicy) format() string {
+	return fmt.Sprintf("(struct turn_policy){%d, %d, %d}", p.timeout, p.waiterTimeout, p.maxDelay)
+}
+
+func writeTurnDecisions(output *bytes.Buffer) {
+	defineMacro := func(signature, format string, arguments ...any) {
+		fmt.Fprintf(output, "#define %s (%s)\n", signature, fmt.Sprintf(format, arguments...))
+	}
+	output.WriteString("\nstruct turn_policy {\n  int64_t timeout, waiter_timeout, max_delay;\n};\n")
+	defineMacro("GET_TURN_POLICY(has_data_races, name)", `(has_data_races) ? %s : has_prefix(name, "%s") ? %s : %s`,
+		dataRaceTurnPolicy.format(), strings.Join(globalLockPrograms, `") || has_prefix(name, "`),
+		globalLockTurnPolicy.format(), defaultTurnPolicy.format())
+	defineMacro("GET_TIMEOUT(policy, is_prompt, waiter_age, waiter_count)",
+		"policy.waiter_timeout * (waiter_count) ?: (is_prompt) ? policy.timeout + (waiter_age) / AGE_DIVISOR : INT64_MAX")
+	defineMacro("GET_PREEMPTION_DELAY(policy, holder_age)",
+		"MIN(policy.timeout + (holder_age) / AGE_DIVISOR, policy.max_delay)")
+	defineMacro("IS_PROMPT_AGE(sample_age)", "(sample_age) && (sample_age) < MIN_SAMPLE_AGE")
+	// The regions are small where a word is more likely a number than a pointer.
+	defineMacro("GET_REGION(address)", "(address) >> ((address) >> 32 ? 28 : 20)")
+	var conditions []string
+	for _, pattern := range unsuitableCode {
+		conditions = append(conditions, fmt.Sprintf("((code) & %#x) == %#x", pattern[0], pattern[1]))
+	}
+	defineMacro("IS_UNSUITABLE_CODE(code)", "%s", strings.Join(conditions, " || "))
+}

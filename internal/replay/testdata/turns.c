@@ -1,0 +1,125 @@
+// The cases of turns_test.go. Each prints one number.
+#include <pthread.h>
+#include <sched.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+static volatile long turn_count, last_number, counter, update_count, sink, is_done;
+static volatile long *volatile outer_counter;
+
+static pthread_t start_thread(void *(*function)(void *), long number) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, function, (void *)number);
+  return thread;
+}
+
+static long read_cpu_time(clockid_t clock) {
+  struct timespec time;
+  clock_gettime(clock, &time);
+  return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+
+static __attribute__((noinline)) void compute_checksum(long iteration_count) {
+  unsigned long state = 1;
+  while (iteration_count--) state = state * 6364136223846793005 + 1;
+  sink = state;
+}
+
+static void *count_turns(void *number) {
+  for (;; free(malloc(1)))
+    if (last_number != (long)number) last_number = (long)number, turn_count++;
+}
+
+static int compare_numbers(const void *left, const void *right) { return *(long *)left - *(long *)right; }
+
+static long count_turns_per_sleep(void) {
+  enum { SLEEP_COUNT = 21 };
+  long counts[SLEEP_COUNT];
+  for (long number = 1; number <= 16; number++) start_thread(count_turns, number);
+  while (turn_count < 64) sched_yield(); // until the threads no longer count as interactive
+  for (int index = 0; index < SLEEP_COUNT; index++) {
+    long start = turn_count;
+    usleep(100);
+    counts[index] = turn_count - start;
+  }
+  qsort(counts, SLEEP_COUNT, sizeof *counts, compare_numbers);
+  return counts[SLEEP_COUNT / 2];
+}
+
+static void *spin(void *unused) {
+  for (;;) {}
+}
+
+// Returns the least CPU time of the other thread during a sleep in which it ran.
+static long time_spinning(void) {
+  long least = 1l << 60;
+  clockid_t clock;
+  pthread_getcpuclockid(start_thread(spin, 0), &clock);
+  for (int count = 0; count < 8;) {
+    long start = read_cpu_time(clock);
+    usleep(5000);
+    long time = read_cpu_time(clock) - start;
+    if (time > 2000000) count++, least = time < least ? time : least;
+  }
+  return least;
+}
+
+static void *make_short_calls(void *unused) {
+  for (;; compute_checksum(1000)) write(-1, "", 0);
+}
+
+static long compute_beside_calls(void) {
+  long round_count = 0;
+  for (int index = 0; index < 4; index++) start_thread(make_short_calls, 0);
+  for (; round_count < 20; round_count++)
+    for (int index = 0; index < 1000; index++) compute_checksum(1000), free(malloc(1));
+  return round_count;
+}
+
+static void *increment_counter(void *number) {
+  for (unsigned seed = (long)number; !is_done;) {
+    usleep(rand_r(&seed) % 1000);
+    long value = counter;
+    compute_checksum(500000);
+    if (counter != value) is_done = true;
+    counter = value + 1;
+    __sync_fetch_and_add(&update_count, 1);
+  }
+  return NULL;
+}
+
+static long lose_update(void) {
+  pthread_t thread = start_thread(increment_counter, 1);
+  increment_counter(0);
+  pthread_join(thread, NULL);
+  return update_count - counter;
+}
+
+static void *run_nested_loops(void *unused) {
+  volatile long count = 1;
+  outer_counter = &count;
+  sched_yield();
+  for (;;) asm volatile("mov $10000000, %%ecx; 1: .nops 5; dec %%rcx; .nops 5; jnz 1b; incq %0" : "+m"(count) : : "rcx");
+}
+
+static long observe_outer_loop(void) {
+  long sum = 0;
+  start_thread(run_nested_loops, 0);
+  while (!outer_counter) usleep(1000);
+  for (int index = 0; index < 10; index++, sum += *outer_counter) usleep(10000);
+  return sum;
+}
+
+int main(int argument_count, char **arguments) {
+  alarm(300);
+#define RUN_CASE(name) if (!strcmp(arguments[1], #name)) printf("%ld\n", name())
+  RUN_CASE(count_turns_per_sleep);
+  RUN_CASE(time_spinning);
+  RUN_CASE(compute_beside_calls);
+  RUN_CASE(lose_update);
+  RUN_CASE(observe_outer_loop);
+}

@@ -1,0 +1,58 @@
+package replay_test
+
+import (
+	"fmt"
+	"testing"
+
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/shim/shimtest"
+)
+
+// recordTurns records and replays the case name of testdata/turns.c, and returns the number that it printed.
+func recordTurns(t *testing.T, name string) (number int64) {
+	t.Helper()
+	log, outcome := shimtest.Record(t, runCompiler(t, `gcc -O1 -fno-builtin -pthread -o "$0" testdata/turns.c`), name)
+	if _, err := fmt.Sscan(outcome.Stdout, &number); err != nil || outcome.WaitStatus != 0 {
+		t.Fatalf("the outcome is %+v, expected a number and the exit status 0", outcome)
+	}
+	requireReproduced(t, log, outcome)
+	return number
+}
+
+// In the order of arrival, each of the 16 computing threads would have a turn first.
+func TestSleepingThreadOvertakesComputingThreads(t *testing.T) {
+	t.Parallel()
+	if turnCount := recordTurns(t, "count_turns_per_sleep"); turnCount >= 8 {
+		t.Errorf("the median sleep lasted for %d turns of other threads, expected fewer than 8", turnCount)
+	}
+}
+
+func TestSpinningThreadDoesNotDelaySleepingThread(t *testing.T) {
+	t.Parallel()
+	if cpuTime, limit := recordTurns(t, "time_spinning"), ring.DefaultParameters.PreemptAfter; cpuTime >= int64(limit) {
+		t.Errorf("the other thread spun for at least %d ns during each sleep, expected less than %v", cpuTime, limit)
+	}
+}
+
+func TestThreadsWithShortCallsDoNotStarveComputingThread(t *testing.T) {
+	t.Parallel()
+	if roundCount := recordTurns(t, "compute_beside_calls"); roundCount != 20 {
+		t.Errorf("the thread finished %d rounds, expected 20", roundCount)
+	}
+}
+
+// The threads make no call and reach no step between the load and the store.
+func TestLostUpdateBetweenStepsOccursAndReplays(t *testing.T) {
+	t.Parallel()
+	if lostCount := recordTurns(t, "lose_update"); lostCount < 1 {
+		t.Errorf("%d updates were lost, expected at least 1", lostCount)
+	}
+}
+
+// The registers recur in each iteration of the outer loop, whose counter rarely changes between the two samples.
+func TestPreemptionIsFoundByItsStack(t *testing.T) {
+	t.Parallel()
+	if sum := recordTurns(t, "observe_outer_loop"); sum < 1 {
+		t.Errorf("the sum of the observed counters is %d, expected a positive one", sum)
+	}
+}
