@@ -90,7 +90,7 @@ func listSpanSecrets(content []byte, spans [][2]int, isCode bool) (secrets []str
 
 // ListReplySecrets returns the values of the keys with secret names in the reply to Redis's MGET or HMGET. sent may be only the end of the request.
 func ListReplySecrets(sent, reply []byte) (secrets []string) {
-	if !bytes.HasPrefix(reply, []byte("*")) || !bytes.Contains(bytes.ToUpper(sent), []byte("MGET\r\n")) {
+	if !bytes.HasPrefix(reply, []byte("*")) || !hasLineEnding(sent, "MGET") {
 		return nil
 	}
 	listElements := func(message []byte) []string {
@@ -103,6 +103,17 @@ func ListReplySecrets(sent, reply []byte) (secrets []string) {
 		}
 	}
 	return secrets
+}
+
+// hasLineEnding reports whether a line of content ends with word, in any letter case, and then with CRLF.
+func hasLineEnding(content []byte, word string) bool {
+	for line, rest, isCut := bytes.Cut(content, []byte("\r\n")); isCut; line, rest,
+		isCut = bytes.Cut(rest, []byte("\r\n")) {
+		if bytes.EqualFold(line[max(len(line)-len(word), 0):], []byte(word)) {
+			return true
+		}
+	}
+	return false
 }
 
 // isCall recognizes code that is sent as data, such as token = redis.call( in a Lua script.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -147,9 +148,10 @@ type secretMatcher struct {
 	// expressions are compiled on first use, because most commands need few of them.
 	expressions []func() *regexp.Regexp
 	syntaxTrees []func() *syntax.Regexp
-	// hintsByPrefix is indexed by hashPrefix. hasPrefix says which of its elements are not empty, and fits the first-level cache.
-	hintsByPrefix [prefixHashCount][]secretHint
-	hasPrefix     [prefixHashCount]bool
+	// hintsByPrefix is indexed by hashPrefix modulo its length. hasPrefix has a bit for each hashPrefix of a hint, and
+	// fits the first-level cache.
+	hintsByPrefix [1 << 12][]secretHint
+	hasPrefix     [1 << 16 / 64]uint64
 }
 
 type secretHint struct {
@@ -157,15 +159,12 @@ type secretHint struct {
 	patterns patternSet
 }
 
-const (
-	prefixSize      = 3
-	prefixHashCount = 1 << 12
-)
+const prefixSize = 3
 
-// hashPrefix ignores the letter case of the first prefixSize bytes.
-func hashPrefix(content []byte) uint32 {
-	const caseBits, multiplier, shift = 0x202020, 0x9e3779b1, 20
-	return (uint32(content[0]) | uint32(content[1])<<8 | uint32(content[2])<<16 | caseBits) * multiplier >> shift
+// hashPrefix takes the last prefixSize bytes of a big-endian word, and ignores their letter case.
+func hashPrefix(word uint32) uint16 {
+	const caseBits, multiplier = 0x202020, 0x9e3779b1 << 8 & math.MaxUint32
+	return uint16((word | caseBits) * multiplier >> 16)
 }
 
 var getSecretMatcher = sync.OnceValue(func() *secretMatcher {
@@ -181,8 +180,10 @@ var getSecretMatcher = sync.OnceValue(func() *secretMatcher {
 		}
 	}
 	for hint, patterns := range patternsByHint {
-		hash := hashPrefix([]byte(hint))
-		matcher.hintsByPrefix[hash], matcher.hasPrefix[hash] = append(matcher.hintsByPrefix[hash], secretHint{[]byte(hint), patterns}), true
+		hash := hashPrefix(uint32(hint[0])<<16 | uint32(hint[1])<<8 | uint32(hint[2]))
+		hints := &matcher.hintsByPrefix[int(hash)%len(matcher.hintsByPrefix)]
+		*hints = append(*hints, secretHint{[]byte(hint), patterns})
+		matcher.hasPrefix[hash/64] |= 1 << (hash % 64)
 	}
 	return matcher
 })
@@ -190,11 +191,11 @@ var getSecretMatcher = sync.OnceValue(func() *secretMatcher {
 // findHint returns the first offset from start on at which hints begin, with their patterns, or no patterns.
 func (m *secretMatcher) findHint(content []byte, start int) (offset int, patterns patternSet) {
 	for offset = start; offset+prefixSize <= len(content); offset++ {
-		hash := hashPrefix(content[offset:])
-		if !m.hasPrefix[hash] {
-			continue
+		skippedSize, hash := m.findPrefix(content[offset:])
+		if offset += skippedSize; offset+prefixSize > len(content) {
+			break
 		}
-		for _, hint := range m.hintsByPrefix[hash] {
+		for _, hint := range m.hintsByPrefix[int(hash)%len(m.hintsByPrefix)] {
 			if end := offset + len(hint.text); end <= len(content) && bytes.EqualFold(content[offset:end], hint.text) {
 				patterns |= hint.patterns
 			}
@@ -204,6 +205,19 @@ func (m *secretMatcher) findHint(content []byte, start int) (offset int, pattern
 		}
 	}
 	return offset, patterns
+}
+
+// findPrefix returns the first offset at which a hint may begin, or else the first with fewer than prefixSize bytes.
+// content has at least that many. It is a function of its own so that the loop keeps its variables in registers.
+func (m *secretMatcher) findPrefix(content []byte) (offset int, hash uint16) {
+	word := uint32(content[0])<<8 | uint32(content[1])
+	for offset, next := range content[prefixSize-1:] {
+		word = word<<8 | uint32(next)
+		if hash := hashPrefix(word); m.hasPrefix[hash/64]>>(hash%64)&1 != 0 {
+			return offset, hash
+		}
+	}
+	return len(content) - prefixSize + 1, 0
 }
 
 // findWindowStart goes back over the lines that a pattern may have before its hint.
@@ -320,7 +334,7 @@ var getSecretNamePattern = sync.OnceValue(func() *regexp.Regexp {
 
 // IsSecretName reports whether a variable, option or key with this name holds a secret.
 func IsSecretName(name string) bool {
-	_, patterns := getSecretMatcher().findHint([]byte(name+"="), 0)
+	_, patterns := getSecretMatcher().findHint(append(append(make([]byte, 0, tailSize+1), name...), '='), 0)
 	return patterns != 0 && getSecretNamePattern().MatchString(name)
 }
 
@@ -356,7 +370,7 @@ func IsSecretPrompt(received []byte) bool {
 }
 
 // IsSecretQuery reports whether a sent message ends with the name of a secret, as in "GET sw1/password".
-func IsSecretQuery(sent []byte) bool { return IsSecretName(string(bytes.TrimSpace(GetTail(sent)))) }
+func IsSecretQuery(sent []byte) bool { return IsSecretName(viewString(bytes.TrimSpace(GetTail(sent)))) }
 
 // linkingWords continue a message after one of statusWords.
 var linkingWords = strings.Fields("for to with at by in on from after because due or and")
