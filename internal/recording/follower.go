@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -272,7 +273,8 @@ func (f *Follower) extendWindows(ctx context.Context, run *quorum.Run, now time.
 			f.lengths[stream.Name], f.growthTimes[stream.Name] = stream.Length, now
 		}
 	}
-	manifest, err := sealManifest(f.sealer.buildManifest(func(stream *Stream) bool { return now.Sub(f.growthTimes[stream.Name]) < FollowerIdleTimeout }))
+	isLive := func(stream *Stream) bool { return now.Sub(f.growthTimes[stream.Name]) < FollowerIdleTimeout }
+	manifest, err := normalizeManifest(f.sealer.buildManifest(isLive))
 	if err != nil {
 		return err
 	}
@@ -289,6 +291,26 @@ func (f *Follower) extendWindows(ctx context.Context, run *quorum.Run, now time.
 		})
 	}
 	return tasks.Wait()
+}
+
+// normalizeManifest is sealManifest for a manifest that is never saved, and whose ID and encoding nothing reads.
+// It encodes the processes only if that would change a text.
+func normalizeManifest(manifest *Manifest) (*sealedManifest, error) {
+	isInvalid := func(text string) bool { return !utf8.ValidString(text) }
+	for index := range manifest.Processes {
+		process := &manifest.Processes[index]
+		if isInvalid(process.Name) || slices.ContainsFunc(process.Argv, isInvalid) ||
+			slices.ContainsFunc(process.Gaps, func(gap GapEntry) bool { return isInvalid(gap.Detail) }) {
+			return sealManifest(manifest)
+		}
+	}
+	header := *manifest
+	header.Processes = nil
+	sealed, err := sealManifest(&header)
+	if err == nil {
+		sealed.Processes = manifest.Processes
+	}
+	return sealed, err
 }
 
 // extendPack returns the recording of manifest, which reads the follower's pack and needs no Close.

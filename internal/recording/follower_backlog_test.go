@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"os"
+	"reflect"
 	"testing"
 	"time"
 
 	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/recordingtest"
 )
 
 // slowBuilder is behind until it has had sliceCount time slices.
@@ -90,4 +93,23 @@ func TestFailedTimeSliceEndsItsRequest(t *testing.T) {
 	slow.onSlice = func() error { return expected }
 	requireEqual(t, "error", errors.Is(follower.publishRequests(run.ctx), expected), true)
 	requireEqual(t, "done record", hasRecord(run.listRun(), repackPrefix+Hash(id).String()+doneSuffix), true)
+}
+
+func TestNormalizedManifestHasTheProcessesOfTheSealedOne(t *testing.T) {
+	t.Parallel()
+	for _, argument := range []string{"valid", "in\xffvalid"} {
+		run := &growingRun{fixture: startFixture(t)}
+		script := eventtest.NewLog().AddScript("script", "10.0.0.1", "sh")
+		child := script.ForkChild().ExecProgram("echo", argument).ExitProcess(0)
+		run.SaveStream(growingRunName, recordingtest.NewStream("host", script, child))
+		follower := run.newFollower()
+		requireNoError(t, follower.scanRun(run.ctx, run.listRun()))
+		sealed, err := sealManifest(follower.sealer.buildManifest(isAlwaysLive))
+		requireNoError(t, err)
+		normalized, err := normalizeManifest(follower.sealer.buildManifest(isAlwaysLive))
+		requireNoError(t, err)
+		if actual, expected := normalized.listProcesses(), sealed.listProcesses(); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("with the argument %q the processes are %+v, expected %+v", argument, actual, expected)
+		}
+	}
 }

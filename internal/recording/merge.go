@@ -16,14 +16,22 @@ func (p *processScan) addScan(other *processScan, streamIndex int) {
 		p.Extents = append(p.Extents, candidate)
 	}
 	p.GapEvents = append(p.GapEvents, other.GapEvents...)
-	p.ImpliedGaps = append(p.ImpliedGaps, other.ImpliedGaps...)
-	p.Execs = append(p.Execs, other.Execs...)
-	p.Forks = append(p.Forks, other.Forks...)
-	p.Waits = append(p.Waits, other.Waits...)
+	p.ImpliedGaps = joinLists(p.ImpliedGaps, other.ImpliedGaps)
+	p.Execs = joinLists(p.Execs, other.Execs)
+	p.Forks = joinLists(p.Forks, other.Forks)
+	p.Waits = joinLists(p.Waits, other.Waits)
 	p.Start = cmp.Or(p.Start, other.Start)
 	if other.EndIndex > p.EndIndex {
 		p.End, p.EndIndex = other.End, other.EndIndex
 	}
+}
+
+// joinLists does not copy the only list. Most processes are in one stream.
+func joinLists[T any](first, second []T) []T {
+	if len(first) == 0 {
+		return slices.Clip(second)
+	}
+	return append(first, second...)
 }
 
 // removeDuplicates orders the lists by event index and keeps one element for each event.
@@ -41,7 +49,16 @@ func (p *processScan) removeDuplicates() {
 	p.Waits = sortUnique(p.Waits, func(wait segment.Wait) uint64 { return wait.EventIndex })
 }
 
+// sortUnique does not modify values.
 func sortUnique[T any](values []T, getKey func(T) uint64) []T {
+	isAscending := true
+	for index := 1; index < len(values) && isAscending; index++ {
+		isAscending = getKey(values[index-1]) < getKey(values[index])
+	}
+	if isAscending {
+		return values
+	}
+	values = slices.Clone(values)
 	slices.SortStableFunc(values, func(a, b T) int { return cmp.Compare(getKey(a), getKey(b)) })
 	return slices.CompactFunc(values, func(a, b T) bool { return getKey(a) == getKey(b) })
 }

@@ -158,7 +158,7 @@ func (m *Manifest) LoadTemplate(
 
 // describePack returns what the pack of the manifest is built from.
 func (m *Manifest) describePack(from archive.Source) *pack.Input {
-	input := &pack.Input{}
+	input := &pack.Input{Processes: make([]pack.Process, 0, len(m.Processes))}
 	for index, stream := range m.Streams {
 		input.Streams = append(input.Streams, pack.Stream{
 			Name: stream.Name, BootID: stream.BootID, SegmentCount: stream.SegmentCount, WrapError: stream.WrapError,

@@ -39,25 +39,22 @@ type Log struct {
 
 // Advance replaces the recording. It changes nothing if it fails. The error is ErrDeclined if next is older than what has been read.
 func (l *Log) Advance(next event.Log) error {
-	processes, indexes := next.ListProcesses(), make([]int, len(l.processes))
-	byKey := make(map[event.ProcessKey]int, len(processes))
-	for index := range processes {
-		byKey[processes[index].Key] = index
-	}
+	processes := next.ListProcesses()
+	indexes := l.findIndexes(processes)
 	numbers := slices.Repeat([]int{-1}, len(processes))
 	for number, reader := range l.readers {
 		known := &l.processes[number]
 		if reader == nil {
 			reader = &Reader{nextIndex: known.EventCount, isFinished: true}
 		}
-		index, isPresent := byKey[known.Key]
+		index := indexes[number]
 		switch {
-		case !isPresent || processes[index].EventCount < reader.nextIndex:
+		case index < 0 || processes[index].EventCount < reader.nextIndex:
 			return fmt.Errorf("%w: it lacks events of process %s", ErrDeclined, known.Name)
 		case !reader.isPrefixOf(&processes[index]) || known.ForkAccess != processes[index].ForkAccess || known.Parent != getParentNumber(numbers, &processes[index]):
 			return fmt.Errorf("process %s: %w", known.Name, ErrChanged)
 		}
-		indexes[number], numbers[index] = index, number
+		numbers[index] = number
 	}
 	l.Log, l.recorded, l.indexes, l.numbers = next, processes, indexes, numbers
 	l.Close()
@@ -65,6 +62,32 @@ func (l *Log) Advance(next event.Log) error {
 		l.processes[number] = l.convertProcess(index)
 	}
 	return nil
+}
+
+// findIndexes returns the index in processes of each known process, or -1. A later recording usually only inserts
+// processes, and then one pass finds all, without a map.
+func (l *Log) findIndexes(processes []event.Process) []int {
+	indexes, index := make([]int, len(l.processes)), 0
+	for _, number := range l.numbers {
+		if number < 0 {
+			continue
+		}
+		for index < len(processes) && processes[index].Key != l.processes[number].Key {
+			index++
+		}
+		indexes[number] = index
+	}
+	if index < len(processes) {
+		return indexes
+	}
+	byKey := make(map[event.ProcessKey]int, len(processes))
+	for index := range processes {
+		byKey[processes[index].Key] = index + 1
+	}
+	for number := range indexes {
+		indexes[number] = byKey[l.processes[number].Key] - 1
+	}
+	return indexes
 }
 
 func getParentNumber(numbers []int, process *event.Process) int {

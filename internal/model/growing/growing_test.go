@@ -2,6 +2,7 @@ package growing_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"reprise/internal/model/event"
@@ -38,5 +39,31 @@ func TestReturnedGapMustBeInTheNextRecording(t *testing.T) {
 		if err := log.Advance(createRunningLog(event.GapDataLoss, 3)); !errors.Is(err, growing.ErrChanged) {
 			t.Errorf("%v: a recording with another gap gives %v, expected ErrChanged", kind, err)
 		}
+	}
+}
+
+// reversedLog lists scripts without children in reverse order.
+type reversedLog struct{ *eventtest.Log }
+
+func (l reversedLog) ListProcesses() []event.Process {
+	processes := l.Log.ListProcesses()
+	slices.Reverse(processes)
+	return processes
+}
+
+func TestAdvanceFindsReorderedAndMissingProcesses(t *testing.T) {
+	var log growing.Log
+	recorded := createRunningLog(event.GapOverflow, 1)
+	recorded.AddScript("second", "10.0.0.1")
+	if err := log.Advance(recorded); err != nil {
+		t.Fatal(err)
+	}
+	log.AddProcess(1)
+	log.AddProcess(0)
+	if err := log.Advance(reversedLog{recorded}); err != nil || log.GetIndex(0) != 0 || log.GetIndex(1) != 1 {
+		t.Errorf("the indexes are %d and %d with the error %v, expected 0 and 1", log.GetIndex(0), log.GetIndex(1), err)
+	}
+	if err := log.Advance(createRunningLog(event.GapOverflow, 1)); !errors.Is(err, growing.ErrDeclined) {
+		t.Errorf("a recording without a process gives %v, expected ErrDeclined", err)
 	}
 }

@@ -90,10 +90,14 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 		}
 		states[index] = g.streams[stream.Name]
 	}
-	missing := &Input{Streams: input.Streams, Processes: slices.Clone(input.Processes)}
-	for index := range missing.Processes {
-		process := &missing.Processes[index]
-		process.Spans = g.listMissingSpans(process)
+	// Most processes of a long run have ended, and take only one look-up.
+	missing, index := &Input{Streams: input.Streams}, &Index{Blocks: make([][]StoredBlock, len(input.Processes))}
+	for processIndex, process := range input.Processes {
+		if blocks := g.blocks[process.Key]; isExactCover(blocks, process.Spans) {
+			index.Blocks[processIndex] = slices.Clip(blocks)
+		} else if process.Spans = g.listMissingSpans(&process); len(process.Spans) > 0 {
+			missing.Processes = append(missing.Processes, process)
+		}
 	}
 	packer := newRepacker(missing, g.file, g.coreCount, new(atomic.Uint64))
 	packer.fileSize, packer.onBlock = g.size, g.addBlockEnd
@@ -104,10 +108,32 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 		for _, writer := range writers {
 			blocks := g.blocks[writer.key]
 			position := sort.Search(len(blocks), func(index int) bool { return blocks[index].FirstIndex > writer.FirstIndex })
+			if position < len(blocks) { // an earlier Index may share them
+				blocks = slices.Clone(blocks)
+			}
 			g.blocks[writer.key] = slices.Insert(blocks, position, writer.blocks...)
 		}
 	}
-	return g.buildIndex(input, packer, states)
+	index.ClockSamples = listClockSamples(input, states)
+	if err := g.completeIndex(index, input, packer); err != nil {
+		return nil, err
+	}
+	return index, nil
+}
+
+// isExactCover reports whether spans has one element, and blocks have exactly its events.
+func isExactCover(blocks []StoredBlock, spans []Span) bool {
+	if len(spans) != 1 {
+		return false
+	}
+	nextIndex := spans[0].FirstIndex
+	for index := range blocks {
+		if blocks[index].FirstIndex != nextIndex {
+			return false
+		}
+		nextIndex = blocks[index].NextIndex
+	}
+	return nextIndex == spans[0].NextIndex
 }
 
 // listMissingSpans returns the parts of the spans of process that no block has.
@@ -145,22 +171,25 @@ func (g *Growing) selectBlocks(process event.ProcessKey, span Span) []StoredBloc
 	return blocks[:sort.Search(len(blocks), func(index int) bool { return blocks[index].FirstIndex >= span.NextIndex })]
 }
 
-func (g *Growing) buildIndex(input *Input, packer *repacker, states []*streamState) (*Index, error) {
-	index := &Index{Blocks: make([][]StoredBlock, len(input.Processes)), ClockSamples: listClockSamples(input, states)}
+// completeIndex adds the blocks of the processes that have none in index.
+func (g *Growing) completeIndex(index *Index, input *Input, packer *repacker) error {
 	for processIndex, process := range input.Processes {
+		if index.Blocks[processIndex] != nil {
+			continue
+		}
 		for _, span := range joinSpans(process.Spans) {
 			for _, block := range g.selectBlocks(process.Key, span) {
 				if block.FirstIndex < span.FirstIndex || block.NextIndex > span.NextIndex {
 					var err error
 					if block, err = g.cutBlock(packer, process.Key, &block, span); err != nil {
-						return nil, err
+						return err
 					}
 				}
 				index.Blocks[processIndex] = append(index.Blocks[processIndex], block)
 			}
 		}
 	}
-	return index, nil
+	return nil
 }
 
 // cutBlock writes a block with the events of another that lie in span.
