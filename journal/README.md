@@ -90,6 +90,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Speeding up and publishing the causal index](index-speed.md)
 - [Packing and indexing while a run goes on](following.md)
 - [One index, in periods, with saved state and a key index](one-index.md)
+- [Planning a subset without the order of the whole run](order-levels.md)
 - [Widening `why` and `races` from the failure](widening-search.md)
 
 ## Replay
