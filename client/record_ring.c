@@ -77,14 +77,15 @@ struct chunk_header *wait_for_chunk(struct process *process) {
   return chunk;
 }
 
-// Takes a full chunk. One with few events earns the script time to wait for the next, and the other
-// events keep the end of the ring. Processes that wait at the same time spend that time once.
-static struct chunk_header *pace_bulk_stream(const struct chunk_header *full) {
-  struct chunk_header *chunk;
+// A full chunk with few events earns the script time to wait for the next, unless it is at the end
+// of the ring, which is for the other events. Processes that wait together spend that time once.
+static struct chunk_header *pace_bulk_stream(const struct process *process) {
+  struct chunk_header *chunk, *full = process->chunk;
   if (full->first_record_offset != NO_RECORD &&
       full->event_count - full->first_event_index > MAX_BULK_EVENT_COUNT)
     return NULL;
-  if (LOAD(ring->pacing_credit) <= ring->max_pacing_credit - PACING_TIME_PER_CHUNK)
+  if (has_ring_room(process, 0, BULK_RING_PERCENT) &&
+      LOAD(ring->pacing_credit) <= ring->max_pacing_credit - PACING_TIME_PER_CHUNK)
     ADD(ring->pacing_credit, PACING_TIME_PER_CHUNK);
   while (!(chunk = claim_chunk(BULK_RING_PERCENT)) && get_ring_size() &&
          LOAD(ring->pacing_credit) >= PACING_SLEEP) {
@@ -125,7 +126,7 @@ OUT_OF_LINE bool extend_output(struct thread *thread) {
   if (!process->output.cursor)
     return false;
   STORE(process->chunk->committed, CHUNK_CAPACITY);
-  struct chunk_header *next = pace_bulk_stream(process->chunk) ?: wait_for_chunk(process);
+  struct chunk_header *next = pace_bulk_stream(process) ?: wait_for_chunk(process);
   if (next)
     continue_in_chunk(process, next);
   else

@@ -16,6 +16,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Mapped memory, chroots and the executable link](mappings.md)
 - [Containers on the host's agent](containers.md)
 - [Large files and transfers](large-files.md)
+- [Bulk data: pacing, and storing a pipe once](bulk-data.md)
 - [A child's gap, caveats and asynchronous I/O](answered-children.md)
 - [Calls outside the table](probed-calls.md)
 - [Replay on another processor](processor.md)
