@@ -15,6 +15,8 @@ import (
 const (
 	// maxArchivedSize is the size above which an object keeps its file, so that its bytes are written once.
 	maxArchivedSize = 4 << 20
+	// maxArchivedDerivedSize is lower, since only large runs have such objects, and most are soon replaced.
+	maxArchivedDerivedSize = 512 << 10
 	// archiveBatchSize bounds the bytes of one write and sync of a bundle.
 	archiveBatchSize = 4 << 20
 	// maxRoundSize bounds the bytes that are copied before a checkpoint, an erasure or a stop gets its turn.
@@ -44,8 +46,10 @@ func (r *repository) isClosableLocked(file *objectFile) bool {
 	}
 	_, isSmallTombstone := r.smallTombstones[file]
 	switch file.key.Kind {
-	case object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob:
+	case object.KindStream, object.KindRecord, object.KindBlob:
 		return true
+	case object.KindDerived:
+		return file.durable.Size <= maxArchivedDerivedSize || file.archived != nil
 	case object.KindLink:
 		return file.isApplied || file.archived != nil
 	case object.KindTombstone:
