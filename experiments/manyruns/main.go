@@ -172,6 +172,21 @@ func (c *cluster) describeDisk() string {
 	return fmt.Sprintf("%d files of %d MB", fileCount, size/1e6)
 }
 
+func measureFirstPage() error {
+	command, startTime := exec.Command(*binary, "ls"), time.Now()
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		return err
+	}
+	_, err = output.Read(make([]byte, 1))
+	fmt.Printf("ls: first page in %d ms\n", time.Since(startTime).Milliseconds())
+	_, _ = command.Process.Kill(), command.Wait()
+	return err
+}
+
 func (c *cluster) measure(ctx context.Context) error {
 	fmt.Printf("idle %.3f cores; %s; %s\n", c.measureCores(*idleTime), c.describeMemory(0), c.describeDisk())
 	filters := []string{"--failed", "--peer " + getDevice(deviceCount/2), "--since 2h --until 118m"}
@@ -185,6 +200,9 @@ func (c *cluster) measure(ctx context.Context) error {
 			return fmt.Errorf("ls %s: %w", arguments, err)
 		}
 		fmt.Printf("ls %s: %d runs in %d ms\n", arguments, bytes.Count(output, []byte("\n")), time.Since(startTime).Milliseconds())
+	}
+	if err := measureFirstPage(); err != nil {
+		return err
 	}
 	c.stopStore(0, syscall.SIGKILL)
 	duration, err := c.startStores(ctx, 0)

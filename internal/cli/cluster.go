@@ -26,7 +26,8 @@ func newClusterCommand() *cobra.Command {
 	}
 	command.AddCommand(newClusterUpCommand(), newClusterDownCommand(), newClusterStatusCommand())
 	command.AddCommand(newClusterInitCommand(), newClusterIssueCommand(), newClusterAddGroupCommand(), newClusterRevokeCommand())
-	command.AddCommand(newClusterBackupCommand(), newClusterQuarantineCommand(), newClusterSpoolCommand())
+	command.AddCommand(newClusterBackupCommand(), newClusterRestoreCommand())
+	command.AddCommand(newClusterQuarantineCommand(), newClusterSpoolCommand())
 	return command
 }
 

@@ -34,8 +34,7 @@ func newClusterBackupCommand() *cobra.Command {
 Recording goes on. Each copy has all that its group had saved when the command began, unless
 it is removed meanwhile. Its manifest, backup.json, is written last.
 
-To restore a group, stop its stores, empty their data directories, copy the content of
-DIRECTORY/GROUP into at least one, and start them.`,
+'cluster restore' adds its runs to running stores.`,
 		Example: "  reprise cluster backup -o /backups/reprise-monday",
 		Args: cobra.MatchAll(cobra.NoArgs, func(*cobra.Command, []string) error {
 			if outputDirectory == "" {

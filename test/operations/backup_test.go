@@ -68,6 +68,33 @@ func TestLocalClusterIsRestoredFromABackupUnderLoad(t *testing.T) {
 	}
 }
 
+func TestRestoreAddsABackupToRunningStores(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	recorded := map[string]string{}
+	recordRun := func(run string) {
+		recorded[run] = cluster.RequireSuccess("record", "--required", "--run", run, "--", "date", "+%N")
+		cluster.RequireSuccess("seal", run)
+	}
+	recordRun("earlier")
+	directory := filepath.Dir(writeBackup(t, cluster))
+	for _, name := range []string{"agent", "store1", "store2", "store3"} {
+		cluster.EraseNode(name)
+	}
+	requireNoError(t, os.RemoveAll(cluster.LoadConfig().CacheDirectory))
+	cluster.StartNodes()
+	recordRun("later")
+	if output := cluster.RequireSuccess("cluster", "restore", directory); !strings.Contains(output, "1 restored") {
+		t.Errorf("the restore printed %q, expected one restored run", output)
+	}
+	for run, expected := range recorded {
+		cluster.RequireSuccess("verify", run)
+		if actual := cluster.RequireSuccess("replay", run); actual != expected {
+			t.Errorf("the replay of %s printed %q, expected %q", run, actual, expected)
+		}
+	}
+}
+
 func TestOnlyAnAdministratorBacksUpAFleet(t *testing.T) {
 	t.Parallel()
 	admin := startFleetStores(t)

@@ -22,7 +22,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -196,24 +195,9 @@ func (c *Client) isNeverUploaded(ctx context.Context, link Object, hash Hash) bo
 }
 
 func (c *Client) copyStream(ctx context.Context, original Object, target object.Key) error {
-	const maxUnsavedBytes = 4 << 20
 	writer := c.newStreamWriter(original.group, target, Position{})
 	writer.window.isRemovalFinal = true
-	defer writer.Close()
-	waitUntilSaved := func(length uint64) error {
-		ctx, cancel := stall.WithTimeout(ctx, c.timeout)
-		defer cancel()
-		return writer.WaitUntilSaved(ctx, length)
-	}
-	var writeErr error
-	err := c.ReadStream(ctx, original.GetRange(), func(segment Segment, end Position) error {
-		if _, writeErr = writer.Append(segment); writeErr == nil && (writer.GetUnsavedBytes() > maxUnsavedBytes || end.Length == original.Length) {
-			writeErr = waitUntilSaved(end.Length)
-		}
-		return writeErr
+	return c.writeStream(ctx, writer, func(visit func(Segment, Position) error) error {
+		return c.ReadStream(ctx, original.GetRange(), visit)
 	})
-	if err != nil && writeErr == nil {
-		return sourceError{err}
-	}
-	return err
 }

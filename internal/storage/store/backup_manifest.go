@@ -184,19 +184,23 @@ func checkManifest(directory string, content []byte) error {
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return fmt.Errorf("its manifest is damaged: %w", err)
 	}
-	for path, expectedSize := range manifest.FileSizes {
+	if err := manifest.checkFiles(directory); err != nil || manifest.IsVerified {
+		return err
+	}
+	return fmt.Errorf("the backup of %s was not compared with a second store", manifest.StoreName)
+}
+
+func (m *BackupManifest) checkFiles(directory string) error {
+	for path, expectedSize := range m.FileSizes {
 		info, err := os.Stat(filepath.Join(directory, path))
 		if err != nil || info.Size() < expectedSize {
 			return fmt.Errorf("the file %q is missing or has fewer than the %d bytes in its manifest", path, expectedSize)
 		}
-		if expected, isListed := manifest.FileChecksums[path]; isListed {
+		if expected, isListed := m.FileChecksums[path]; isListed {
 			if actual, err := computeChecksum(filepath.Join(directory, path), expectedSize); err != nil || actual != expected {
 				return fmt.Errorf("the file %q is damaged: it is unreadable or lacks the checksum in its manifest", path)
 			}
 		}
-	}
-	if !manifest.IsVerified {
-		return fmt.Errorf("the backup of %s was not compared with a second store", manifest.StoreName)
 	}
 	return nil
 }
