@@ -58,6 +58,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Derived and temporary data give way to saves](derived-budget.md)
 - [What a store spends on a start and on a segment](store-cost.md)
 - [What a store holds for a long run](store-bytes.md)
+- [Many runs: expiry, listings and full stores](many-runs.md)
 
 ## Recordings
 

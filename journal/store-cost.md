@@ -47,3 +47,9 @@ and a seal for several records in turn, so those are synced at once.
 The writes are those that the kernel charges to the process, without the file system's own journal. The targets of 0.2 cores and 3 times the segments are missed narrowly.
 Half of what remains is system calls, mostly one read and one write of a socket for each segment. This load has no follower and no maintenance, so it explains only half of the 0.8 cores,
 and none of the 7 to 10 MB/s that the real store received. The follower lists its run ten times a second, which is the next thing to measure.
+
+## In a mixed run
+
+With 3 hosts and 0.5 MB/s of segments, a store used 0.12 cores without its follower, and wrote 2.7 MB/s with three copies of the derived data. Two thirds of its samples were in system calls:
+16% the runtime's sleeps, 15% syncs and 11% futexes. That load is too small to explain the 0.62 cores of the real hour, which remain unprofiled.
+Derived objects of 0.5 to 4 MiB were written twice, to their file and to a bundle. They now keep their file, and [most have two copies](store-bytes.md). Neither gain in writes was measured.

@@ -53,6 +53,8 @@ type SearchResult struct {
 	Unindexed []string
 	// Relations has an element for each other run that matches and is related to a failed or running one.
 	Relations map[string]Relations `json:",omitempty"`
+	// LacksRelations says that the store has had no time for some failures. Their neighbors then seem to expire.
+	LacksRelations bool `json:",omitempty"`
 	// IsPaged says that of the indexed runs that match, Names and Relations cover only Paged, which is sorted.
 	IsPaged bool     `json:",omitempty"`
 	Paged   []string `json:",omitempty"`

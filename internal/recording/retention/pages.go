@@ -28,12 +28,16 @@ func VisitRuns(
 func visitPages(
 	ctx context.Context, catalog *recording.Catalog, filter recording.Filter, size int, visit func([]Status) error,
 ) error {
-	isListed := map[string]bool{}
+	isListed, hasWarned := map[string]bool{}, false
 	var postponed []Status // the runs that the index lacks, until their page
 	for page := (recording.Page{Size: size}); ; {
 		statuses, search, err := listPage(ctx, catalog, filter, page, isListed)
 		if err != nil {
 			return err
+		}
+		if notify := catalog.GetOptions().Notify; search.LacksRelations && !hasWarned && notify != nil {
+			notify("runs that overlapped a failure may stay longer than is shown: the stores have not ranked them all yet")
+			hasWarned = true
 		}
 		statuses = append(postponed, statuses...)
 		slices.SortStableFunc(statuses, func(a, b Status) int { return recording.CompareRuns(&a.RunStatus, &b.RunStatus) })

@@ -19,6 +19,9 @@ const (
 	defaultMinIndexedCount = 2000
 	maxMatchShare          = 4
 	maxMatchCount          = 200_000
+	// maxRankingDuration bounds the time for which a page waits for the neighbors of failures, in an index of
+	// defaultMinIndexedCount runs or more. Each ranks all runs of two minutes, and is then cached.
+	maxRankingDuration = 200 * time.Millisecond
 )
 
 var errIndexIncomplete = errors.New("the store's index of the runs is not complete yet")
@@ -82,7 +85,12 @@ func (i *index) searchRuns(search *recording.Search, limit int) (result recordin
 		return recording.SearchResult{}, i.getError()
 	}
 	if search.NeedsRelations {
-		result.Relations = i.listRelations(matches)
+		deadline := time.Now().Add(maxRankingDuration)
+		isBounded := page.Size > 0 && i.getState().RunCount >= defaultMinIndexedCount
+		result.Relations = i.listRelations(matches, func() bool {
+			result.LacksRelations = isBounded && time.Now().After(deadline)
+			return result.LacksRelations
+		})
 		result.Names = append(result.Names, i.listFailuresBeside(result.Unindexed)...)
 	}
 	result.IsIndexed, result.Names = true, slices.Compact(slices.Sorted(slices.Values(slices.Concat(result.Names, result.Unindexed, matches))))
@@ -165,8 +173,8 @@ func findMatches(source related.Tree, search *recording.Search, limit int) (matc
 	return slices.Sorted(maps.Keys(selected)), selected != nil, err
 }
 
-// listRelations returns recording.SearchResult.Relations.
-func (i *index) listRelations(names []string) map[string]recording.Relations {
+// listRelations returns recording.SearchResult.Relations. It omits the remaining failures once isLate holds.
+func (i *index) listRelations(names []string, isLate func() bool) map[string]recording.Relations {
 	var runs []related.Entry
 	var hull recording.Interval
 	var subjectTime time.Time
@@ -185,6 +193,9 @@ func (i *index) listRelations(names []string) map[string]recording.Relations {
 	}
 	relations, matches := map[string]recording.Relations{}, related.NewMemoryIndex(runs)
 	for _, name := range i.listOverlappingFailures(hull) {
+		if isLate() {
+			break
+		}
 		for _, f := range i.loadFailures(name, subjectTime) {
 			f.addRelations(relations, matches)
 		}
