@@ -30,6 +30,16 @@ One host's stores were 30, 60 and 80 ms away and the other's 60, 80 and 80, thro
 | `touch` | 0 ÷ 42 | 178 ÷ 204 | 0.8 |
 | A builtin | 0 ÷ 18 | 24 ÷ 68 | 0.8: **missed** |
 | Unrecorded of 3,000 starts in 60 s without stores; time until all were saved | | 0; 3.9 s | 0; 2 minutes |
+| The same for 5,100 starts in 170 s | | 0; 7.6 s | |
 | Unrecorded of 540 starts during 8 restarts of the agent | | 0; the longest wait was 1.2 s | 0 |
 
 What remains of a start is the Go runtime, the ring and the shim. Their jitter exceeds the window of the builtin's race, as it does over loopback.
+The outage of 10 minutes was not run. The agent had 207 MB of RSS with 5,100 spooled starts.
+
+**Upgrades from 982a2ad5,** under 15 starts/s, one store at a time: both orders saved every admitted script. With the stores first, 1 of 330 starts was refused, by the old agent as it stopped.
+With the agent first and the old `record`, which waits for no restart, 12 were, and starts took a round trip until two stores were upgraded.
+
+## Found afterwards
+
+- The shutdown canceled the probes of the stores, which then counted as down, so a clean stop could leave its lease open.
+- The simulation lost whole tables in 8 of 150 schedules. Its disk does not make a truncation durable, so a shorter table failed its checksum. The file now needs no truncation. Reading that code showed that the table's directory was never synced.

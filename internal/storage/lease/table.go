@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -28,7 +29,8 @@ const (
 	fileDirectory = "table"
 )
 
-// fileNames are written in turn, so a torn write leaves the previous one. Each has a CRC-32C and the JSON of a Set.
+// fileNames are written in turn, so a torn write leaves the previous one. Each has a CRC-32C and the JSON of a Set,
+// which the rest of a longer predecessor may follow.
 var fileNames = [2]string{fileDirectory + "/0", fileDirectory + "/1"}
 
 // Table is the leases that one store knows. It is safe for concurrent use.
@@ -80,10 +82,13 @@ func readFile(directory disk.Disk, name string) (saved tableFile, _ error) {
 	if _, err := directory.ReadAt(name, content, 0); err != nil {
 		return saved, err
 	}
-	if size < checksumSize || binary.LittleEndian.Uint32(content) != object.Checksum(content[checksumSize:]) {
+	var document json.RawMessage
+	err = json.NewDecoder(bytes.NewReader(content[min(checksumSize, size):])).Decode(&document)
+	if err != nil || binary.LittleEndian.Uint32(content) != object.Checksum(document) {
 		return saved, fmt.Errorf("the file %s does not match its checksum", name)
 	}
-	return saved, json.Unmarshal(content[checksumSize:], &saved)
+	err = json.Unmarshal(document, &saved)
+	return saved, err
 }
 
 var errNoDisk = errors.New("the store's disk was full at its start, so it saves no lease")
@@ -121,7 +126,7 @@ func (t *Table) writeFile(saved *tableFile) error {
 	if err := cmp.Or(err, t.disk.WriteAt(name, content, 0)); err != nil {
 		return err
 	}
-	return cmp.Or(t.disk.Truncate(name, int64(len(content))), t.disk.Sync(name), t.disk.Sync(fileDirectory))
+	return cmp.Or(t.disk.Sync(name), t.disk.Sync(fileDirectory), t.disk.Sync("."))
 }
 
 // ServeRequest answers a storerpc.MethodRenewLease or storerpc.MethodListLeases of the certificate callerName.
