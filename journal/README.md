@@ -93,6 +93,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Packing and indexing while a run goes on](following.md)
 - [One index, in periods, with saved state and a key index](one-index.md)
 - [Planning a subset without the order of the whole run](order-levels.md)
+- [The limits of one follower](follower-limits.md)
 - [Widening `why` and `races` from the failure](widening-search.md)
 
 ## Replay
