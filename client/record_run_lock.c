@@ -97,7 +97,8 @@ static int64_t request_handoff(struct record_thread *waiter, int64_t now) {
     int64_t delay = GET_PREEMPTION_DELAY(policy, now - running->wake_time);
     if (overrun_time >= ring->preempt_after)
       running->sample_age = 0;
-    else if (waiter->is_interactive && overrun_time >= INTERACTIVE_PREEMPTION_DELAY)
+    else if ((waiter->is_interactive || policy.timeout) &&
+             overrun_time >= INTERACTIVE_PREEMPTION_DELAY)
       running->sample_age = MIN_SAMPLE_AGE;
     else if (is_prompt && !running->sample_age && overrun_time >= delay &&
              spend_budget(&process->position_budget_time, now, POSITION_PREEMPTION_COST))
@@ -202,7 +203,8 @@ OUT_OF_LINE void yield_to_woken_thread(struct record_thread *thread, uint64_t ad
   *futex =
       (struct woken_futex){address, now, futex->address == address ? futex->handoff_time : now};
   if (now - futex->handoff_time < ring->time_slice ||
-      !(woken_count > 0 || LOAD(process->waiter_count)))
+      !(woken_count > 0 ||
+        (LOAD(process->waiter_count) && now - process->turn_time > MIN_TURN_TIME)))
     return;
   uint32_t acquire_count = process->acquire_count;
   futex->address = 0;

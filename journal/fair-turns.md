@@ -56,6 +56,27 @@ recorded words, to find the one that did not match. Each row adds to the one bef
 
 The first guess was that all misses were early matches, and the stack alone gained nothing. Most were the opposite.
 
+## Results
+
+Two threads update one counter at random times. Native runs lasted 20 s. The second set of recordings lasted 12 s, and followed one more change: Java wakes a futex after each timed wait,
+which had returned the turn to the preempted thread before the other had loaded the counter. All 13 recordings replayed.
+
+| Lost updates, percent | Native | Recorded | After that change |
+|---|---|---|---|
+| Java 50 µs; 1 ms; 10 ms | 1.8; 4.4; 8.2 | 0.2; 0.3; 3.4 | 0.8; 2.7; 8.0 |
+| Go 50 µs; 1 ms; 10 ms | 5.9; 3.9; 7.8 | 2.9; 2.7; 5.3 | 1.9; not measured |
+| Python 50 µs; 1 ms; 10 ms | 0; 0; 6.7 | 0; 0; 7.3 | not measured |
+
+The longest delay of a 5 ms timer beside six computing threads, with three such programs on the 4 cores at once, was 48 ms with PBKDF2, 49 in Go, 115 in Java, 129 in Node and 705 with lzma.
+**The last three miss the target of 50 ms.** That of lzma includes starting the six threads, and is 150 ms natively. The likely cause in Java is that a garbage collection needs a turn of every thread; it was not isolated.
+With lzma a lease of 1 s still expired, after 1.47 s, until Python threads that compute also preempted after 10 ms. The guess is that one had been preempted while it held the interpreter's mutex. The interval is now 0.26 s.
+
+Eight Python threads of redis-py run at 163% of their native rate, against 167% before (`testbed/cmd/cost`, 5 rounds).
+
+**Still hidden:** four C threads that increment a counter for a millisecond each, with a window of two instructions, failed in 0 of 60 recordings, and always natively. While the bug above kept
+computing threads interactive, each recording had about 13 preemptions and 1 of 12 failed and replayed. That rate is not worth so many preemptions in every program. Stepping on to the next store to a
+word that was just loaded would find it with few.
+
 ## Parallel computation
 
 Six computing threads still take as long as on one core. Running them at once is exact only if replay knows that they shared nothing, or in which order they did. Page protection is the same for all threads of a process,

@@ -16,7 +16,8 @@ var turnLimits = []constant{
 	// After this time of turns of interactive threads alone, another thread gets one.
 	{"MAX_INTERACTIVE_TIME", uint64(20 * time.Millisecond)},
 	// The CPU time after which an interactive thread without a budget preempts the holder between steps.
-	{"INTERACTIVE_PREEMPTION_DELAY", uint64(15 * time.Millisecond)},
+	// So does any thread whose turnPolicy has a timeout, since it may hold the lock of the interpreter.
+	{"INTERACTIVE_PREEMPTION_DELAY", uint64(10 * time.Millisecond)},
 
 	// Each budget is a token bucket of this size, which time refills.
 	{"PREEMPTION_BUDGET", uint64(200 * time.Millisecond)},
@@ -27,6 +28,8 @@ var turnLimits = []constant{
 
 	{"MAX_SPIN_TIME", uint64(30 * time.Microsecond)},     // a timed wait would last for the timer slack of 50 µs
 	{"PROMPT_SAMPLE_AGE", uint64(12 * time.Microsecond)}, // the least; a shorter timer expires in its own handler
+	// A wake that finds no thread does not end a shorter turn. Java makes one after each timed wait.
+	{"MIN_TURN_TIME", uint64(200 * time.Microsecond)},
 	{"POLL_INTERVAL", uint64(200 * time.Microsecond)},
 
 	// See mapped_regions in client/record_position.c. Each fault takes about 4 µs.
@@ -46,7 +49,7 @@ type turnPolicy struct {
 
 var (
 	// Natively a thread runs as soon as its call returns, whatever the others are doing.
-	defaultTurnPolicy = turnPolicy{maxDelay: 12 * time.Millisecond}
+	defaultTurnPolicy = turnPolicy{maxDelay: 10 * time.Millisecond}
 	// Such a thread would only wait for the interpreter's lock, for 5 ms in Python.
 	globalLockTurnPolicy = turnPolicy{timeout: 400 * time.Microsecond, maxDelay: time.Millisecond}
 	// For a thread with Thread.HasDataRaces, which has steps inside its statements.
