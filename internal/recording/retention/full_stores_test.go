@@ -89,6 +89,7 @@ func TestOneFullStoreExpiresNothingEarly(t *testing.T) {
 		requireError(t, maintainer.client.Expire(f.ctx, run, objects), quorum.ErrNotApproved.Error())
 		maintainer.early.age.Store(0)
 	}
+	f.WaitUntilReplicated() // a full store cannot catch up
 	f.quota = 1
 	f.StopStore(0)
 	f.StartStore(0)

@@ -96,6 +96,7 @@ func TestGroupWithRoomTakesOverTheRunsOfAFullOne(t *testing.T) {
 	f := startGroups(t, 2)
 	f.saveRuns(8, 0)
 	f.runMaintenance()
+	f.WaitUntilReplicated() // a full store cannot catch up
 	f.quota = 1
 	for index := range quorum.GroupSize {
 		f.StopStore(index)
