@@ -145,11 +145,11 @@ func TestLostHostIsAGapInEachRunThatItsScriptsCouldHaveJoined(t *testing.T) {
 			} else {
 				startStores(t, home)
 			}
+			// A run is also unknown while the stores catch up, so its state does not show that the gap is due.
+			testcluster.WaitUntil(t, "the run has a gap for unknown scripts", func() bool {
+				return strings.Contains(home.RunCommand("dump", "shared", "-p", lostHostProcess).Stdout, "no store knows")
+			})
 			waitUntilRunHasState(t, home, "shared", "unknown")
-			output := home.RequireSuccess("dump", "shared", "-p", lostHostProcess)
-			if !strings.Contains(output, "no store knows") {
-				t.Errorf("the process %s has %q, expected a gap for unknown scripts", lostHostProcess, output)
-			}
 			requireReplayOutput(t, home, "shared", "before")
 			result := home.RunCommand("replay", "shared")
 			if result.ExitStatus != 3 || !strings.Contains(result.Stdout, "before") {
