@@ -39,6 +39,21 @@ func openCausalSet(
 	return combined, err
 }
 
+// openPassingStarts implements inspect.Analyzer.OpenPassingStarts for the recording own.
+func openPassingStarts(
+	ctx context.Context, own *recording.Recording, formatter display.Formatter, processIndex, maxCount int,
+) (*inspect.PassingStarts, error) {
+	finder, err := newFinder(own.GetCatalog(), own, formatter)
+	if err != nil {
+		return nil, err
+	}
+	passing, err := finder.OpenPassingStarts(ctx, processIndex, maxCount)
+	if err != nil {
+		return nil, errors.Join(err, finder.Close())
+	}
+	return passing, nil
+}
+
 // openExportedCauses only warns of an error, since the run itself can still be exported.
 func openExportedCauses(ctx context.Context, finder *crossrun.Finder, own *recording.Recording) []recording.Part {
 	finder.Own = own

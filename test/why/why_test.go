@@ -35,7 +35,7 @@ type scenario struct {
 	OtherRun bool `json:"other_run"`
 }
 
-type cause struct{ Kind, Key, Description, Confidence string }
+type cause struct{ Kind, Key, Description, Confidence, Evidence string }
 
 type explanation struct {
 	Failure  struct{ Process string }

@@ -113,7 +113,7 @@ func (f *Finder) selectStarts(
 	if err != nil {
 		return nil, err
 	}
-	options := causes.Options{DecodedRuns: slices.Clone(f.Own.Runs)}
+	options := causes.Options{DecodedRuns: slices.Clone(f.Own.Runs), SuspectPeer: subject.SuspectPeer}
 	if !subject.Until.IsZero() {
 		options.Until = activity.NewTime(subject.Until).Add(summary.ClockOffset)
 	}

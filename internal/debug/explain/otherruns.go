@@ -18,7 +18,9 @@ type otherRuns struct {
 	*inspect.CombinedRuns
 	// explainer is nil unless there is an Analyzer.
 	explainer *Explainer
-	err       error
+	// subject is nil before startCombinedSearch.
+	subject *graph.Investigation
+	err     error
 }
 
 func (s *search) openOtherRuns(ctx context.Context) *otherRuns {
@@ -26,7 +28,7 @@ func (s *search) openOtherRuns(ctx context.Context) *otherRuns {
 		return s.others
 	}
 	subject := inspect.CausalSubject{ProcessIndex: s.Failure.ID.Process, Message: s.Failure.Summary,
-		MaxEventCount: graph.MaxScanEventCount}
+		MaxEventCount: graph.MaxScanEventCount, SuspectPeer: s.suspectPeer}
 	if s.Failure.IsChosen {
 		subject.Until = s.Failure.Time
 	}
@@ -38,6 +40,17 @@ func (s *search) openOtherRuns(ctx context.Context) *otherRuns {
 		s.others.explainer.Reader = &graph.Reader{Analyzer: s.others.Analyzer.AlignClocks(), OnProgress: s.OnProgress}
 	}
 	return s.others
+}
+
+// startCombinedSearch requires s.others.explainer. It reads the requests of the combination only once.
+func (s *search) startCombinedSearch(ctx context.Context) (_ *search, err error) {
+	wider := s.others.explainer
+	if s.others.subject == nil {
+		if s.others.subject, err = wider.StartInvestigation(ctx, s.Failure.ID, wider.getWidestReach()); err != nil {
+			return nil, err
+		}
+	}
+	return wider.newSearch(s.others.subject), nil
 }
 
 func (s *search) closeOtherRuns() error {
@@ -59,7 +72,7 @@ func (s *search) confirmRaceInOtherRuns(
 	if len(s.Observations) == 0 || slices.ContainsFunc(findings, isStronger) || s.openOtherRuns(ctx).explainer == nil {
 		return nil, ctx.Err()
 	}
-	combined, err := s.others.explainer.startSearch(ctx, s.Failure.ID, s.others.explainer.getWidestReach())
+	combined, err := s.startCombinedSearch(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +191,7 @@ func isBetterExplanation(wider, own *Explanation) bool {
 func (s *search) explainInCombination(
 	ctx context.Context, wider *Explainer, own *Explanation, timeout time.Duration,
 ) (*Explanation, error) {
-	search, err := wider.startSearch(ctx, s.Failure.ID, wider.getWidestReach())
+	search, err := s.startCombinedSearch(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +212,11 @@ func (s *search) explainInCombination(
 		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) &&
 			(index < 0 || !graph.IsFaithful(found.Subject) || found.Subject.Received == nil || found.Subject.HasEmptyResult()))
 		// Among the requests of many runs, some request always has unknown effects.
-		return isIrrelevant || found.Lost != nil && search.MayWriteAnyKey(found.Lost) ||
+		isVagueFault := found.Kind == finding.UnknownOutcome &&
+			slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool {
+				return !search.IsOwn(part.ID.Process) && graph.GetMainOperation(part).HasUnknownFootprint()
+			})
+		return isIrrelevant || isVagueFault || found.Lost != nil && search.MayWriteAnyKey(found.Lost) ||
 			!s.involvesOtherRun(found) && !slices.ContainsFunc(found.ContextSteps, s.isInOtherRun)
 	})
 	if err != nil || len(findings) == 0 {

@@ -25,11 +25,17 @@ var basisTemplates = map[finding.Basis][]string{
 	finding.BasisStaleReadUnused:       {"Replayed with a fresh read, the script that made it does the same."},
 	finding.BasisTolerated: {
 		"{script} exits with 0 despite it in a replay with another input, but may have used a default in its place."},
-	finding.BasisLaterConflict:       {"The script also read a shared value after it, which no replay could test."},
-	finding.BasisChildError:          {"It is not known why that program failed."},
-	finding.BasisAlternativePasses:   {"Replayed with {change}, {script} exits with 0.", "With the recorded reply it fails as before."},
-	finding.BasisJointPasses:         {"{script} exits with 0 only in a replay in which the other suspects do not happen either."},
-	finding.BasisMutationPasses:      {"Replayed with another value in that reply, {script} exits with 0."},
+	finding.BasisLaterConflict: {"The script also read a shared value after it, which no replay could test."},
+	finding.BasisChildError:    {"It is not known why that program failed."},
+	finding.BasisAlternativePasses: {"Replayed with {change}, {script} exits with 0.",
+		"With the recorded reply it fails as before."},
+	finding.BasisJointPasses: {
+		"{script} exits with 0 only in a replay in which the other suspects do not happen either."},
+	finding.BasisMutationPasses: {"Replayed with another value in that reply, {script} exits with 0."},
+	finding.BasisPassingReply: {
+		"Replayed with the reply of a passing start, adapted to its own requests, {script} exits with 0."},
+	finding.BasisPassingReplies: {
+		"Replayed with the replies of one passing start to that and other requests, {script} exits with 0."},
 	finding.BasisDeadline:            {"That wait took more of the script's time than what followed it.", noReplay},
 	finding.BasisLateWrite:           {"The failure shows the wait, but no replay showed that the later write would have ended it."},
 	finding.BasisEndedInWait:         {"The process ended while it waited for this."},

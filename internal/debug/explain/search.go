@@ -19,6 +19,8 @@ type search struct {
 	explainer *Explainer
 	// others is nil until openOtherRuns is called.
 	others *otherRuns
+	// suspectPeer is that of inspect.CausalSubject.
+	suspectPeer string
 }
 
 func (e *Explainer) startSearch(ctx context.Context, id causal.AccessID, reach graph.Reach) (*search, error) {
@@ -26,8 +28,12 @@ func (e *Explainer) startSearch(ctx context.Context, id causal.AccessID, reach g
 	if err != nil {
 		return nil, err
 	}
+	return e.newSearch(subject), nil
+}
+
+func (e *Explainer) newSearch(subject *graph.Investigation) *search {
 	tester := experiment.NewTester(detect.NewFailureDetector(subject), e.Tools.NewTrialRunner)
-	return &search{Tester: tester, explainer: e}, nil
+	return &search{Tester: tester, explainer: e}
 }
 
 func (e *Explainer) listReaches() []graph.Reach {
@@ -77,10 +83,13 @@ func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (_ *E
 		}
 	}
 	explanation, err := search.explainFindings(ctx, findings, timeout)
-	if err != nil || e.OpenCausalSet == nil || explanation.involvesOtherActor() {
+	if err == nil && e.OpenCausalSet != nil && !explanation.involvesOtherActor() {
+		explanation, err = search.explainWithOtherRuns(ctx, explanation, timeout)
+	}
+	if err != nil || !explanation.mayGainFromContrast() {
 		return explanation, err
 	}
-	return search.explainWithOtherRuns(ctx, explanation, timeout)
+	return search.contrastWithPassingStarts(ctx, explanation, timeout)
 }
 
 // mayBeFinal reports whether no other finding can rank above found once a replay has confirmed it.

@@ -72,6 +72,8 @@ type Explanation struct {
 	// finding is that of Cause, in graph.
 	finding *finding.Finding
 	graph   *raceGraph
+	// search rendered it.
+	search *search
 	// untested is the best finding if it has a request of the failing script, and only lacks a trial to be the cause.
 	untested *finding.Finding
 	// isHaltedByGap means that a replay of the failing script halts at a gap.
@@ -160,7 +162,7 @@ func (s *search) hasOwnRequest(found *finding.Finding) bool {
 func (s *search) renderFindings(ctx context.Context, findings []*finding.Finding) (*Explanation, error) {
 	explanation := &Explanation{Failure: s.Failure, Steps: []*graph.Step{}, Suspects: []*Cause{}, OtherFailures: []*graph.Failure{},
 		Caveats:   []string{},
-		NextSteps: []NextStep{}, graph: &raceGraph{s.Detector}, hasTimedOut: s.HasTimedOut}
+		NextSteps: []NextStep{}, graph: &raceGraph{s.Detector}, hasTimedOut: s.HasTimedOut, search: s}
 	for _, found := range findings {
 		s.addAssumptions(found)
 	}
@@ -188,7 +190,11 @@ func (s *search) addAssumptions(found *finding.Finding) {
 	found.SetEvidence(finding.NamesOtherScript, s.namesOtherScript(found))
 	hasPassed := found.HasEvidence(finding.AlternativeTrial) && found.GetEffect() == finding.EffectPassed
 	if found.Kind == finding.UnexpectedValue && found.Subject != nil && !hasPassed && s.MayComeFromRecordedWrite(found.Subject) {
-		found.AddAssumption(finding.Unconfirmed,
+		limit := finding.Unconfirmed
+		if found.HasEvidence(finding.PassingReplyTrial) { // it claims no more than that the reply is unusual and matters
+			limit = finding.Consistent
+		}
+		found.AddAssumption(limit,
 			"Recorded requests may have changed that peer, so a race or a retry may have produced the value.")
 	}
 	if found.Kind == finding.ExternalWrite { // a replay shows only that the value matters

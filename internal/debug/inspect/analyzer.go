@@ -17,6 +17,9 @@ type Analyzer struct {
 	// OpenCausalSet, if not nil, opens the recording together with scripts of other runs. The caller closes the result
 	// if that has an Analyzer.
 	OpenCausalSet func(context.Context, CausalSubject) (*CombinedRuns, error)
+	// OpenPassingStarts, if not nil, opens up to maxCount starts that ran the program of the script of processIndex and
+	// exited with 0, nearest in time first. The caller closes the result.
+	OpenPassingStarts func(ctx context.Context, processIndex, maxCount int) (*PassingStarts, error)
 
 	getSharedCodePaths func() (map[string]bool, error)
 	// isKernelKeyShown is nil except in the result of IncludeKernelRequests.

@@ -12,6 +12,8 @@ type CausalSubject struct {
 	Message string
 	// MaxEventCount bounds the size of all scripts together.
 	MaxEventCount uint64
+	// SuspectPeer, unless it is empty, is the address of a peer whose last users are opened whatever keys they used.
+	SuspectPeer string
 }
 
 // CombinedRuns is a recording together with scripts of other runs. Its own processes keep their indexes.
@@ -23,4 +25,17 @@ type CombinedRuns struct {
 	// Omissions are the reasons, each a clause, for which requests of other runs may be missing.
 	Omissions []string
 	Close     func() error
+}
+
+// PassingStart is a start of a script that exited with 0. ProcessIndex is its first process in Analyzer.
+type PassingStart struct {
+	Analyzer     *Analyzer
+	Run          string
+	ProcessIndex int
+}
+
+// PassingStarts are open until Close.
+type PassingStarts struct {
+	Starts []PassingStart
+	Close  func() error
 }

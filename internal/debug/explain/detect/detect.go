@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/explain/contrast"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 )
@@ -41,6 +42,8 @@ func NewDetector(requests *graph.Graph) *Detector {
 type FailureDetector struct {
 	*graph.Investigation
 	anomalies
+	// Baseline is nil before SetPassingStarts, and without such starts.
+	Baseline *contrast.Baseline
 	// UnclearWait is the last expired wait that may have been a polling interval, or nil.
 	UnclearWait *graph.Wait
 }

@@ -313,6 +313,8 @@ func (t *Tester) answerRequest(peerAddress string, sent []byte) []byte {
 	known := t.Requests[index]
 	if recorded := t.findReply(known.ChannelID, sent); recorded != nil {
 		return recorded
+	} else if passing := t.Baseline.FindReply(sent); passing != nil {
+		return passing
 	}
 	if protocolName := known.ProtocolName; !known.IsOpaque || !known.Traits.HasAny(protocol.TraitUndecoded) {
 		return reply.FindFormat(protocolName).NewSuccess(sent, nil)

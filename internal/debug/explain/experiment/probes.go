@@ -256,11 +256,7 @@ func (t *Tester) searchDependence(ctx context.Context, read *graph.Operation) *d
 				outcome.effect = finding.EffectLine
 			}
 		}
-		// A value that makes the script end early avoids any failure.
-		if outcome.effect == finding.EffectPassed && slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
-			return slices.Contains(outcome.skipped, later.GetAccessID()) && !later.IsFile && later.ChannelID != read.ChannelID &&
-				!later.HasMutation() && (later.ReplyAccess == 0 || t.IsSubstantial(later))
-		}) {
+		if outcome.effect == finding.EffectPassed && t.hasEndedEarly(read.Request, &outcome) {
 			outcome.effect = finding.EffectUnknown
 		}
 		// A script that cannot parse a reply may wait for the rest of it, or ask again.
@@ -281,6 +277,15 @@ func (t *Tester) searchDependence(ctx context.Context, read *graph.Operation) *d
 	}
 	t.Effects[read.Request] = max(t.Effects[read.Request], best.effect)
 	return best
+}
+
+// hasEndedEarly reports whether a trial that changed the reply to changed omitted a read at another peer. A value that
+// makes the script end early avoids any failure.
+func (t *Tester) hasEndedEarly(changed *graph.Request, outcome *trialOutcome) bool {
+	return slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
+		return slices.Contains(outcome.skipped, later.GetAccessID()) && !later.IsFile &&
+			later.ChannelID != changed.ChannelID && !later.HasMutation() && (later.ReplyAccess == 0 || t.IsSubstantial(later))
+	})
 }
 
 // getLiteralPattern matches a literal, with the operator before it if that compares.

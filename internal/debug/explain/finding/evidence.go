@@ -71,6 +71,7 @@ const (
 	InventedReply                                        // the reply of the best trial does not follow from a recorded request
 	TrialSkipped                                         // it could be tested, but the timeout or the number of suspects prevented that
 	ExitStatusIgnored                                    // the script fails in the same way if the child that met the fault exits with 0
+	PassingReplyTrial                                    // the changed replies came from a passing start
 	SentInFailedRequest                                  // the value is part of the request of the symptom that it feeds
 )
 

@@ -46,6 +46,8 @@ const (
 	BasisAlternativePasses
 	BasisJointPasses
 	BasisMutationPasses
+	BasisPassingReply
+	BasisPassingReplies
 	BasisDeadline
 	BasisLateWrite
 	BasisEndedInWait
@@ -87,6 +89,9 @@ var rules = []rule{
 		grade(has(SentInFailedRequest), tierPassed, Consistent, BasisSentInFailedRequest),
 		grade(feedsFault, tierPassed, Consistent, BasisPrecedesFailedRequest),
 		grade(matchAll(), tierPassed, Consistent, BasisFeedsLaterRequests)),
+	group(has(PassingReplyTrial),
+		grade(has(JointTrial), tierDependent, Consistent, BasisPassingReplies),
+		grade(matchAll(), tierDependent, Consistent, BasisPassingReply)),
 	grade(hasKind(ScriptError), TierQuotedError, Consistent, BasisDefect),
 	group(has(ExitIndependent),
 		grade(hasEffect(EffectUnknown), tierRefuted, Refuted, BasisPassesDespite),

@@ -138,3 +138,38 @@ func (f *Finding) GetUnexplainedRequest() *graph.Request {
 	}
 	return nil
 }
+
+// GetShownRequest returns the request of the failing script in which the finding shows, or nil.
+func (f *Finding) GetShownRequest() *graph.Request {
+	switch {
+	case f.Fault != nil && f.Fault.Request != nil:
+		return f.Fault.Request
+	case f.Subject != nil:
+		return f.Subject.Request
+	case f.UnblockedWait != nil && f.UnblockedWait.Request != nil:
+		return f.UnblockedWait.Request
+	default:
+		return f.GetUnexplainedRequest()
+	}
+}
+
+// IsShownIn reports whether the finding, which may be nil, shows in request. That may be from another graph.
+func (f *Finding) IsShownIn(request *graph.Request) bool {
+	return f != nil && f.GetShownRequest() != nil && f.GetShownRequest().ID == request.ID
+}
+
+// CopyLinks takes what links known to the failure. known shows in the request of f.Subject, maybe in another graph.
+func (f *Finding) CopyLinks(known *Finding) {
+	f.Evidence = slices.DeleteFunc(slices.Clone(known.Evidence), func(own Evidence) bool { return own.Limit != "" })
+	if f.Alternatives = known.Alternatives; known.Fault != nil || known.Kind == Timeout {
+		f.Kind = known.Kind
+	}
+	if known.Fault != nil {
+		f.Fault = new(*known.Fault)
+		f.Fault.Request = f.Subject.Request
+	}
+	if known.UnblockedWait != nil && known.UnblockedWait.Request == known.GetShownRequest() {
+		f.UnblockedWait = new(*known.UnblockedWait)
+		f.UnblockedWait.Request = f.Subject.Request
+	}
+}

@@ -33,8 +33,9 @@ var (
 	GetSessionEndPattern = CompileLazily(`(?i)(^|\n)(exit|quit|logout)\s*$`)
 )
 
-// isText reports whether content is what a person could type or read on a terminal. Telnet sends NUL after a carriage return.
-func isText(content []byte) bool {
+// IsText reports whether content is what a person could type or read on a terminal. Telnet sends NUL after a carriage
+// return.
+func IsText(content []byte) bool {
 	content = bytes.ReplaceAll(content, []byte("\r\x00"), nil)
 	return utf8.Valid(content) && !bytes.ContainsFunc(content, func(character rune) bool {
 		return unicode.IsControl(character) && !strings.ContainsRune("\t\r\n\x1b", character)
@@ -43,7 +44,7 @@ func isText(content []byte) bool {
 
 // IsBinary reports whether a request is neither decoded nor text, so that nothing shows whether a reply is due or complete.
 func (r *Request) IsBinary() bool {
-	return r.IsUndecoded && (r.Sent == nil && !r.IsNotification || !isText(r.Sent))
+	return r.IsUndecoded && (r.Sent == nil && !r.IsNotification || !IsText(r.Sent))
 }
 
 // GetFirstWord returns the first run of letters that a request sent, which is the verb of a text protocol.

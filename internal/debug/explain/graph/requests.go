@@ -31,8 +31,8 @@ type Request struct {
 	// Edges name the request by access. FirstAccess and LastSendAccess sent it, and ReplyAccess completed the reply, or is 0.
 	Access, FirstAccess, LastSendAccess, ReplyAccess uint64
 	// ReplyTime is zero without a reply.
-	SendTime, ReplyTime time.Time
-	Thread, Connection  uint32
+	SendTime, LastSendTime, ReplyTime time.Time
+	Thread, Connection                uint32
 	// clientProcess is traffic.Connection.ClientProcess.
 	clientProcess *int
 	ChannelID     uint64
@@ -253,6 +253,7 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		ReplyEnd: decoded.ReplyEnd, Action: decoded.Action, errorClass: decoded.ErrorClass,
 		IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
 	kept.Summary = kept.Text.String()
+	kept.LastSendTime = kept.SendTime.Add(time.Duration(decoded.Send.Last.Time - decoded.Send.First.Time))
 	kept.isSSHChannel, kept.IsCheck = connection.IsSSH, decoded.File.IsCheck
 	kept.LacksExitStatus, kept.IsTruncated = connection.LacksExitStatus, decoded.Role == protocol.RoleTruncated
 	kept.isExitStatus, kept.ResultCount, kept.ErrorCount = decoded.IsExitStatus, decoded.ResultCount, decoded.ErrorCount

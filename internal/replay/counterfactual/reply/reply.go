@@ -321,3 +321,30 @@ func (f Format) AddValue(reply []byte, valuesByField map[string][]byte) []byte {
 		return parsed.Rows
 	})
 }
+
+// JoinValues returns the values of reply without its framing: the cells of a row joined by "|", and the rows by ", ".
+func (f Format) JoinValues(reply []byte) []byte {
+	parsed := f.codec.ParseTable(reply)
+	if parsed == nil {
+		return reply
+	}
+	rows := make([][]byte, len(parsed.Rows))
+	for index, row := range parsed.Rows {
+		rows[index] = bytes.Join(row, []byte("|"))
+	}
+	return bytes.Join(rows, []byte(", "))
+}
+
+// MapValues returns reply with the result of replace for each of its values.
+func (f Format) MapValues(reply []byte, replace func(value []byte) []byte) []byte {
+	return f.editRows(reply, func(parsed *protocol.ReplyTable) [][][]byte {
+		for _, row := range parsed.Rows {
+			for index, cell := range row {
+				if len(cell) > 0 {
+					row[index] = replace(cell)
+				}
+			}
+		}
+		return parsed.Rows
+	})
+}
