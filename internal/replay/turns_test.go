@@ -56,3 +56,11 @@ func TestPreemptionIsFoundByItsStack(t *testing.T) {
 		t.Errorf("the sum of the observed counters is %d, expected a positive one", sum)
 	}
 }
+
+// V8 generates its code between such reservations.
+func TestPreemptionIsFoundWithoutFreeAddressForStub(t *testing.T) {
+	t.Parallel()
+	if sum := recordTurns(t, "observe_loop_in_reservation"); sum < 1 {
+		t.Errorf("the sum of the observed counters is %d, expected a positive one", sum)
+	}
+}

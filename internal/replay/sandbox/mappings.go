@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/prometheus/procfs"
 
@@ -16,6 +17,19 @@ func (s *Sandbox) ListMappings(innerID int) ([]checkpoint.ListedMapping, error) 
 		return nil, fmt.Errorf("list the mappings of a replayed process: %w", err)
 	}
 	return checkpoint.ParseMappings(string(content)), nil
+}
+
+// IsRangeInaccessible reports whether the process that has hostID maps all of [start, end) anonymously with PROT_NONE.
+func IsRangeInaccessible(hostID int, start, end uint64) bool {
+	process, err := procfs.NewProc(hostID)
+	if err != nil {
+		return false
+	}
+	mappings, _ := process.ProcMaps() // there are none after an error
+	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
+		return uint64(mapping.StartAddr) <= start && end <= uint64(mapping.EndAddr) && mapping.Inode == 0 &&
+			*mapping.Perms == procfs.ProcMapPermissions{Private: true}
+	})
 }
 
 // ReadMemory calls read with a reader of the process that has innerID inside the sandbox.

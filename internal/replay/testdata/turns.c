@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -114,6 +115,25 @@ static long observe_outer_loop(void) {
   return sum;
 }
 
+static void *run_generated_loop(void *code) { return ((void *(*)(volatile long *))code)(&counter); }
+
+// The loop lies in the middle of 4 GiB of inaccessible memory, so no address in the range of a jump is free.
+static long observe_loop_in_reservation(void) {
+  static const char loop[] = "\x48\xff\x07\x0f\x1f\x44\x00\x00\x0f\x1f\x44\x00\x00\xeb\xf1"; // incq (%rdi); nop; nop; jmp
+  long size = 1l << 32, sum = 0;
+  char *start = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  char *code = memcpy(start + size / 2, loop, sizeof loop), *stub = code + 0x6d6d6d6d;
+  memset(stub, 1, 64); // which the search must restore
+  mprotect(start, size, PROT_NONE);
+  mprotect(code, sizeof loop, PROT_READ | PROT_EXEC);
+  start_thread(run_generated_loop, (long)code);
+  while (!counter) usleep(1000);
+  for (int index = 0; index < 3; index++, sum += counter) usleep(10000);
+  mprotect((void *)((long)stub & -4096l), 4096, PROT_READ);
+  for (int index = 0; index < 64; index++) sum += stub[index];
+  return sum;
+}
+
 int main(int argument_count, char **arguments) {
   alarm(300);
 #define RUN_CASE(name) if (!strcmp(arguments[1], #name)) printf("%ld\n", name())
@@ -122,4 +142,5 @@ int main(int argument_count, char **arguments) {
   RUN_CASE(compute_beside_calls);
   RUN_CASE(lose_update);
   RUN_CASE(observe_outer_loop);
+  RUN_CASE(observe_loop_in_reservation);
 }
