@@ -54,9 +54,13 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 	if err != nil {
 		return fmt.Errorf("agent.cpu_baseline and agent.cpu_identity: %w", err)
 	}
+	var leaseHost string
+	if configuration.Local != nil && settings.Host == "" { // a container or a laptop may get another name at each boot
+		leaseHost = "localhost"
+	}
 	opened, err := agent.Open(agent.Options{
 		Stores: stores, Home: configuration.Home, Host: settings.Host, Processor: identity, SocketPath: settings.SocketPath,
-		RingDirectory: settings.RingDirectory, SpoolDirectory: settings.SpoolDirectory,
+		RingDirectory: settings.RingDirectory, SpoolDirectory: settings.SpoolDirectory, LeaseHost: leaseHost,
 		SpoolQuota: int64(settings.SpoolQuota), RingQuota: int64(settings.RingQuota),
 		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),
 		AdmissionTimeout: settings.AdmissionTimeout.Duration, OnPass: node.NewProcessorGovernor().AdjustCount, Logger: host.Logger, Registerer: host.Registerer,

@@ -127,7 +127,7 @@ func getRunState(status *retention.Status) string {
 		return "lost"
 	case status.IsRunning:
 		return "running"
-	case status.HasSucceeded:
+	case status.HasSucceeded && status.LostHostDetail == "":
 		return "succeeded"
 	default:
 		return "unknown"

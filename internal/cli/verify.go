@@ -51,7 +51,7 @@ stores have lost a part of the run.`,
 		if summary.HasLostEvents {
 			return fmt.Errorf("recording %s is incomplete: no store has some of its events; see 'reprise ps'", id)
 		}
-		if summary.IsIncomplete {
+		if summary.IsIncomplete || summary.LostHostDetail != "" {
 			fmt.Fprintf(command.ErrOrStderr(), "Recording %s has %s; see 'reprise ps'.\n", id,
 				display.FormatCount(summary.GapCount-summary.CaveatCount, "gap", "gaps"))
 		}

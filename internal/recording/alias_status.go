@@ -3,6 +3,7 @@ package recording
 // The name of a combination means everything that is saved of its runs now, so its row in a listing is derived from theirs.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -64,6 +65,7 @@ func (c *Catalog) updateAlias(ctx context.Context, alias *RunStatus, members map
 	})
 	if alias.IsSealed = index >= 0; alias.IsSealed {
 		alias.Summary = sealed[index]
+		alias.LostHostDetail = merged.LostHostDetail
 		alias.HasRepeatedScript = merged.HasRepeatedScript // scripts of different runs are no repetitions
 		return
 	}
@@ -89,6 +91,7 @@ func (s *Summary) addRun(run *Summary) {
 	s.SegmentCount, s.StoredBytes, s.AccessCount = s.SegmentCount+run.SegmentCount, s.StoredBytes+run.StoredBytes, s.AccessCount+run.AccessCount
 	s.ScriptCount, s.ProcessCount = s.ScriptCount+run.ScriptCount, s.ProcessCount+run.ProcessCount
 	s.CaveatCount += run.CaveatCount
+	s.LostHostDetail = cmp.Or(s.LostHostDetail, run.LostHostDetail)
 	s.GapCount, s.UnrecordedCount = s.GapCount+run.GapCount, s.UnrecordedCount+run.UnrecordedCount
 	s.HasFailed, s.HasSucceeded, s.IsRunning = s.HasFailed || run.HasFailed, s.HasSucceeded && run.HasSucceeded, s.IsRunning || run.IsRunning
 	s.HasLostHost, s.IsIncomplete = s.HasLostHost || run.HasLostHost, s.IsIncomplete || run.IsIncomplete

@@ -107,12 +107,25 @@ func isLostHostGap(gap event.Gap) bool {
 
 // getLostHostDetail returns the Detail of the gap of the process lostHostName, or "".
 func (m *Manifest) getLostHostDetail() string {
-	if len(m.Processes) > 0 {
+	if len(m.Processes) > 0 && len(m.Scripts) > 0 {
 		if gaps := m.Processes[len(m.Processes)-1].Gaps; len(gaps) == 1 && isLostHostGap(gaps[0].Gap) {
 			return gaps[0].Detail
 		}
 	}
 	return ""
+}
+
+// summarizeWithLostHost is computeFullSummary for a manifest with the process lostHostName, which it only counts.
+// Retention must not depend on that process: it comes and goes without a change of the run, and any host adds it.
+func (m *sealedManifest) summarizeWithLostHost(detail string) Summary {
+	known := *m.Manifest
+	known.Processes, known.Scripts = m.Processes[:len(m.Processes)-1], m.Scripts[:len(m.Scripts)-1]
+	summary := (&sealedManifest{Manifest: &known, id: m.id}).computeFullSummary()
+	summary.LostHostDetail = detail
+	summary.ScriptCount++
+	summary.ProcessCount++
+	summary.GapCount++
+	return summary
 }
 
 // getJoinablePeriod returns the time in which the runs that other hosts can join were active, or the zero Interval.

@@ -121,7 +121,8 @@ func (c *Catalog) findEarlierManifest(
 		if index > 0 {
 			shared, _ = c.fetchManifest(ctx, event.Hash(id))
 		}
-		if shared != nil && shared.canReplace(current) && shared.meetsRequirements(current, requirements) {
+		if shared != nil && shared.canReplace(current) && shared.meetsRequirements(current, requirements) &&
+			!c.hasOtherLostHosts(ctx, shared.Manifest) {
 			c.notify("the run goes on; using its recording %s, which has every failure but not the last %v",
 				FormatID(shared.id), current.getLastTime().Sub(shared.getLastTime()).Round(time.Second))
 			return shared, nil

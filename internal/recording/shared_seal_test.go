@@ -23,8 +23,10 @@ type failingRun struct {
 	log *eventtest.Log
 }
 
-func newFailingRun(t *testing.T) *failingRun {
-	run := &failingRun{&growingRun{fixture: startFixture(t)}, eventtest.NewLog()}
+func newFailingRun(t *testing.T) *failingRun { return newFailingRunIn(startFixture(t)) }
+
+func newFailingRunIn(f *fixture) *failingRun {
+	run := &failingRun{&growingRun{fixture: f}, eventtest.NewLog()}
 	run.addScript("first", 1)
 	run.addScript("passing", 0)
 	run.addScript("second", 1)

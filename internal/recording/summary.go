@@ -109,6 +109,7 @@ type Summary struct {
 	// LostEnds are the ends of the saved events of the latest such scripts, at most maxFailureCount.
 	LostEnds []time.Time `json:"lost_ends,omitempty"`
 	// LostHostDetail names the hosts that may have been lost with further scripts (lost_hosts.go), or is empty.
+	// HasSucceeded and IsIncomplete ignore those scripts.
 	LostHostDetail string `json:"lost_host_detail,omitempty"`
 	// HasLostData says that the stores have lost a part of a run, so that whole scripts may be missing.
 	HasLostData bool `json:"lost_data,omitempty"`
@@ -192,13 +193,16 @@ func (m *sealedManifest) computeSummary() Summary {
 
 // computeFullSummary returns a summary with all peers and failures.
 func (m *sealedManifest) computeFullSummary() Summary {
+	if detail := m.getLostHostDetail(); detail != "" {
+		return m.summarizeWithLostHost(detail)
+	}
 	processes, peers := m.listProcesses(), m.listPeers()
 	summary := Summary{
 		Recording: Hash(m.id), Runs: m.Runs, Input: hashInput(m.Streams), ScriptCount: len(m.Scripts), ProcessCount: len(processes),
 		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, RunningCount: m.countGaps(event.GapStillRunning),
 		Peers: peers, PeerCount: len(peers), Version: summaryVersion,
 	}
-	summary.IsRunning, summary.LostHostDetail = summary.RunningCount > 0, m.getLostHostDetail()
+	summary.IsRunning = summary.RunningCount > 0
 	lastTime := int64(0)
 	for _, stream := range m.Streams {
 		summary.SegmentCount += stream.SegmentCount

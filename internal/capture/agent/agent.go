@@ -53,7 +53,9 @@ var errStopping error = admission.ErrStopping
 type Options struct {
 	Stores *quorum.Client
 	// Host is the name in recordings. Empty means the kernel's host name.
-	Host           string
+	Host string
+	// LeaseHost, unless it is empty, replaces Host in the lease. A new lease ends only those of the same host.
+	LeaseHost      string
 	SocketPath     string
 	RingDirectory  string // on tmpfs
 	SpoolDirectory string

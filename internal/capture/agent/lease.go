@@ -10,6 +10,7 @@ package agent
 // In any other case the agent opens a new lease, and the window of the previous one stays.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -134,7 +135,8 @@ func (a *Agent) openLease(previous leaseFile) {
 	a.lease.confirmationTime.Store(nil)
 	a.lease.mutex.Lock()
 	a.lease.renewal = lease.Renewal{
-		ID: previous.ID, Host: a.options.Host, Generation: previous.Generation + 1, Nonce: mathrand.Uint64(),
+		ID: previous.ID, Host: cmp.Or(a.options.LeaseHost, a.options.Host),
+		Generation: previous.Generation + 1, Nonce: mathrand.Uint64(),
 	}
 	a.lease.mutex.Unlock()
 	err := atomicfile.WriteUnsynced(filepath.Join(a.options.RingDirectory, leaseFileName), a.encodeLeaseFile(), 0o600)
