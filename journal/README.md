@@ -54,6 +54,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [One relation between runs, and holds](related-runs.md)
 - [The index of the starts, causes in other runs, and the right occurrence](start-index.md)
 - [Comparing a failure with passing starts](passing-starts.md)
+- [Grouping and reporting failures, and keeping their causes](triage.md)
 - [Noticing that a run has lost scripts](lost-groups.md)
 - [Reading and saving while a group is down](absent-groups.md)
 - [Derived and temporary data give way to saves](derived-budget.md)

@@ -204,6 +204,15 @@ func (c *cluster) measure(ctx context.Context) error {
 	if err := measureFirstPage(); err != nil {
 		return err
 	}
+	for range 4 { // the first reads the failures that no store has read
+		startTime := time.Now()
+		output, err := exec.Command(*binary, "failures", "--json").Output()
+		if err != nil {
+			return fmt.Errorf("failures: %w", err)
+		}
+		fmt.Printf("failures: %d groups, %d without a rate, in %d ms\n", bytes.Count(output, []byte("\n")),
+			bytes.Count(output, []byte(`"rate":null`)), time.Since(startTime).Milliseconds())
+	}
 	c.stopStore(0, syscall.SIGKILL)
 	duration, err := c.startStores(ctx, 0)
 	fmt.Printf("restart until caught up: %.2f s; the others: %s\n", duration.Seconds(), c.describeMemory(1))

@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
+	"reprise/internal/recording/causes"
 	"reprise/internal/recording/retention"
 )
 
@@ -38,6 +39,9 @@ column PROCESSES also counts those that ran unrecorded.
 		filter, err := filterFlags.parseFilter(ctx)
 		if err != nil {
 			return err
+		}
+		if !filter.OnlyFailed {
+			causes.Stores{Client: catalog.GetOptions().Client}.WaitForHolds(ctx)
 		}
 		output := command.OutOrStdout()
 		if *isJSON {

@@ -16,10 +16,12 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/triage"
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/recording/cache"
+	"reprise/internal/recording/causes"
 	"reprise/internal/recording/retention"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/quorum"
@@ -44,7 +46,8 @@ func newStoreCatalog(configuration *config.Config, storeName string, client *quo
 
 // newStoreMaintainer returns what seals, repacks, indexes and expires runs beside one store.
 func newStoreMaintainer(
-	configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, budget *tempspace.Budget, logger *slog.Logger,
+	configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, budget *tempspace.Budget,
+	monitor *triage.Monitor, logger *slog.Logger,
 ) *retention.Maintainer {
 	deriver := &recording.Deriver{
 		ListNames: func(runs []string) []string {
@@ -62,6 +65,7 @@ func newStoreMaintainer(
 	cache.New(catalog.GetOptions().CacheDirectory, 0).RemoveEntries() // what a crash or an earlier release has left
 	return retention.NewMaintainer(catalog, retention.Options{
 		StoreName: storeName, Logger: logger, Deriver: deriver, Disk: indexDisk, TemporaryBudget: budget,
+		ObserveRun: monitor.ObserveRun, FetchHoldTime: causes.Stores{Client: client}.FetchHoldTime,
 		RunFollower: func(ctx context.Context, runName string, task *tempspace.Task) error {
 			return runChildProcess(ctx, task, storeName, followFlag, runName, os.Stderr)
 		},

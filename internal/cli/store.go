@@ -26,7 +26,7 @@ const storeReserveFileCount = 8
 func init() { registerCommand(newStoreCommand) }
 
 func newStoreCommand() *cobra.Command {
-	var name, indexedRecording, followedRun string
+	var name, indexedRecording, followedRun, triageQuery string
 	var isSummarizer bool
 	command := &cobra.Command{
 		Use:   "store --name NAME",
@@ -44,6 +44,10 @@ group has joined the others, which it does by itself.`,
 				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return buildStoreIndex(ctx, catalog, indexedRecording) })
 			case followedRun != "":
 				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return followRun(ctx, catalog, followedRun) })
+			case triageQuery != "":
+				return runAsChildProcess(name, func(catalog *recording.Catalog) error {
+					return runTriageChild(ctx, catalog, triageQuery)
+				})
 			case isSummarizer:
 				return runAsChildProcess(name, func(catalog *recording.Catalog) error {
 					return serveSummaries(ctx, name, catalog)
@@ -60,6 +64,8 @@ group has joined the others, which it does by itself.`,
 	cobra.CheckErr(command.Flags().MarkHidden(followFlag))
 	command.Flags().BoolVar(&isSummarizer, summarizeFlag, false, "summarize the runs that standard input names")
 	cobra.CheckErr(command.Flags().MarkHidden(summarizeFlag))
+	command.Flags().StringVar(&triageQuery, triageFlag, "", "read the failures that `QUERY` names and exit")
+	cobra.CheckErr(command.Flags().MarkHidden(triageFlag))
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
 }
@@ -130,11 +136,13 @@ func runStore(command *cobra.Command, name string) error {
 		budget := tempspace.NewBudget(getStoreCacheDirectory(configuration, name), func(usedBytes uint64) uint64 {
 			return opened.GetAvailableBytes(usedBytes)
 		})
-		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, budget, running.Logger)
-		options.CheckRemoval, options.SearchRuns = maintainer.CheckRemoval, maintainer.SearchRuns
-		options.ListLostRuns, options.GetTemporaryBytes = maintainer.ListLostRuns, budget.GetUsedBytes
 		indexer, runIndexer := newStartIndexer(configuration, name, client, indexDisk, running)
 		options.SearchStarts = indexer.AnswerQuery
+		monitor := newFailureMonitor(ctx, configuration, indexer, budget, running)
+		defer monitor.Wait()
+		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, budget, monitor, running.Logger)
+		options.CheckRemoval, options.SearchRuns = maintainer.CheckRemoval, maintainer.SearchRuns
+		options.ListLostRuns, options.GetTemporaryBytes = maintainer.ListLostRuns, budget.GetUsedBytes
 		if opened, err = store.Open(options); err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ const summarizeFlag = "summarize"
 func newStartIndexer(
 	configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, running *node.Node,
 ) (*startindex.Indexer, func(context.Context)) {
-	var examiners [2]startindex.ChildExaminer
+	var examiners [3]startindex.ChildExaminer
 	for index := range examiners {
 		examiners[index].NewCommand = func() *exec.Cmd {
 			child := newChildCommand(context.Background(), "store", "--name", storeName, "--"+summarizeFlag)
@@ -33,6 +33,7 @@ func newStartIndexer(
 	options := startindex.Options{
 		Catalog: newStoreCatalog(configuration, storeName, client), StoreName: storeName, Disk: indexDisk,
 		Logger: running.Logger, Registerer: running.Registerer, Examiner: &examiners[0], SlowExaminer: &examiners[1],
+		StartExaminer: &examiners[2],
 	}
 	group, _, _ := configuration.FindStore(storeName) // the caller has found it
 	for _, member := range group.Stores {
@@ -47,7 +48,7 @@ func newStartIndexer(
 	}
 }
 
-// serveSummaries answers the requests of a startindex.ChildExaminer. It writes no file.
+// serveSummaries answers the requests of a startindex.ChildExaminer.
 func serveSummaries(ctx context.Context, storeName string, catalog *recording.Catalog) error {
 	// Its live heap is a few megabytes, so the default would collect after every few starts.
 	const gcPercent, heapLimit = 400, 256 << 20

@@ -26,21 +26,26 @@ type viewFlags struct {
 	port         uint16
 	perfettoPath string
 	from, to     time.Duration
+	runFilter    *runFilterFlags
 }
 
 func newViewCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "view RUN",
-		Short: "Show the timeline of a run in a browser",
+		Use:   "view [RUN]",
+		Short: "Show the timeline of a run, or the fleet's failures, in a browser",
 		Long: `Serve a space-time diagram of the run until interrupted, and print its address. The server listens only on
 loopback and the address holds a random token. From another machine, forward the port with ssh -L.
+
+Without a RUN, show the groups of 'reprise failures', with a link to the timeline of each failure. The
+filters of ls select them.
 
 With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 		Example: "  reprise view nightly\n  reprise view nightly -p 'push-*' --perfetto trace.json --from 10m --to 10m5s",
 		GroupID: groupReplay,
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MaximumNArgs(1),
 	}
 	flags := &viewFlags{inspection: newInspection(command).addJSONFlag(command).addProcessFlag(command)}
+	flags.runFilter = addRunFilterFlags(command)
 	command.Flags().Uint16Var(&flags.port, "port", 0, "listen on `PORT` (default: any free port)")
 	command.Flags().StringVar(&flags.perfettoPath, "perfetto", "", "write a trace to `FILE` and exit")
 	command.Flags().DurationVar(&flags.from, "from", 0, "start the trace this `DURATION` after the start of the run")
@@ -52,18 +57,34 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 		if flags.perfettoPath == "" {
 			flags.allowSharedSeal("", false)
 		}
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
-			if flags.perfettoPath != "" {
-				return flags.writeTrace(command.Context(), analyzer, run.selected)
-			}
-			page, err := web.NewServer(command.Context(), analyzer, arguments[0], run.selected)
-			if err != nil {
-				return err
-			}
-			return errors.Join(flags.servePage(command, page), page.Close())
+		if len(arguments) == 0 {
+			return flags.serveFailures(command)
+		} else if !flags.runFilter.isEmpty() {
+			return newUsageError("the filters of runs select failures, and cannot be combined with a RUN")
+		}
+		return flags.viewRun(command, arguments[0], func(page *web.Server) error {
+			return flags.servePage(command, page, page.GetPath())
 		})
 	}
 	return command
+}
+
+// viewRun calls serve with the page of a run, unless it writes a trace.
+func (f *viewFlags) viewRun(command *cobra.Command, runName string, serve func(*web.Server) error) error {
+	own := *f.inspection // the page of the failures opens runs concurrently
+	if own.sharedSeal != nil {
+		own.sharedSeal = new(*own.sharedSeal)
+	}
+	return own.analyzeRun(command, runName, func(run *inspectedRun, analyzer *inspect.Analyzer) error {
+		if f.perfettoPath != "" {
+			return f.writeTrace(command.Context(), analyzer, run.selected)
+		}
+		page, err := web.NewServer(command.Context(), analyzer, runName, run.selected)
+		if err != nil {
+			return err
+		}
+		return errors.Join(serve(page), page.Close())
+	})
 }
 
 func (f *viewFlags) writeTrace(ctx context.Context, analyzer *inspect.Analyzer, selected []int) error {
@@ -81,7 +102,7 @@ func (f *viewFlags) writeTrace(ctx context.Context, analyzer *inspect.Analyzer, 
 	return os.WriteFile(f.perfettoPath, trace.Bytes(), 0o600)
 }
 
-func (f *viewFlags) servePage(command *cobra.Command, page *web.Server) error {
+func (f *viewFlags) servePage(command *cobra.Command, page http.Handler, path string) error {
 	const readHeaderTimeout = 10 * time.Second
 	ctx, stop := newInterruptContext(command)
 	defer stop()
@@ -90,7 +111,7 @@ func (f *viewFlags) servePage(command *cobra.Command, page *web.Server) error {
 		return err
 	}
 	server := &http.Server{Handler: page, ReadHeaderTimeout: readHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
-	if url := "http://" + listener.Addr().String() + page.GetPath(); f.isJSON {
+	if url := "http://" + listener.Addr().String() + path; f.isJSON {
 		err = display.WriteJSONLines(command.OutOrStdout(), map[string]string{"url": url})
 	} else {
 		_, err = fmt.Fprintln(command.OutOrStdout(), url)

@@ -30,6 +30,9 @@ type Hold struct {
 	Intervals []Interval `json:"intervals"`
 	// IsProvisional says that the period had not ended.
 	IsProvisional bool `json:"provisional,omitempty"`
+	// IsCausal says that the run is in the failure's causal set, and that Intervals are the lifetime of that member.
+	// Such a hold does not count against the failure's limit of neighbors.
+	IsCausal bool `json:"causal,omitempty"`
 }
 
 // GetOwnerName returns Owner.

@@ -204,7 +204,8 @@ func (c *Catalog) isAliasNeeded(ctx context.Context, run *quorum.Run) (bool, err
 // selectOrphans returns the garbage of a run without streams. An agent saves a script's registration before
 // anything else, so only a writer that raced with a removal leaves such objects, or the loss of a group (lost_streams.go).
 func (c *Catalog) selectOrphans(ctx context.Context, run *quorum.Run, isAliasNeeded bool) ([]quorum.Object, error) {
-	if c.mayBeQuarantined(ctx, run.Name) { // a restore saves the pins before the streams
+	// A restore from a quarantine saves the pins before the streams.
+	if IsFailureGroup(run.Name) || c.mayBeQuarantined(ctx, run.Name) {
 		return nil, nil
 	}
 	// One store's tombstone hides a stream from a listing, so the stores have to confirm that there is none.

@@ -92,15 +92,7 @@ func (c *Catalog) markRun(ctx context.Context, found *target, name string) error
 	if err != nil {
 		return err
 	}
-	restoredTag, err := c.client.GetRestoredTag(ctx, before)
-	if err != nil {
-		return err
-	}
-	mark := object.Key{Run: name, Kind: object.KindRecord, Name: markRecord + "/" + restoredTag + rand.Text()}
-	if err := c.client.PutRecord(ctx, name, mark.Name, before.EncodeCoverage()); err != nil {
-		return err
-	}
-	if err := c.client.CopyCoverage(ctx, before, mark); err != nil {
+	if err := c.saveMark(ctx, before); err != nil {
 		return err
 	}
 	after, err := c.getVerifiedRun(ctx, name)
@@ -116,6 +108,19 @@ func (c *Catalog) markRun(ctx context.Context, found *target, name string) error
 		return err
 	}
 	return nil
+}
+
+// saveMark saves a mark that covers the streams of run.
+func (c *Catalog) saveMark(ctx context.Context, run *quorum.Run) error {
+	restoredTag, err := c.client.GetRestoredTag(ctx, run)
+	if err != nil {
+		return err
+	}
+	mark := object.Key{Run: run.Name, Kind: object.KindRecord, Name: markRecord + "/" + restoredTag + rand.Text()}
+	if err := c.client.PutRecord(ctx, run.Name, mark.Name, run.EncodeCoverage()); err != nil {
+		return err
+	}
+	return c.client.CopyCoverage(ctx, run, mark)
 }
 
 // UnpinRun withdraws all pins of a run, or those that a combination has on its runs.

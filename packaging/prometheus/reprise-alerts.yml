@@ -47,6 +47,14 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "The store {{ $labels.instance }} summarizes starts over two minutes late" }
+      - alert: RepriseNewFailureGroup
+        expr: sum by (state) (increase(reprise_store_failure_groups_total[15m])) > 0
+        labels: { severity: warning }
+        annotations: { summary: "'reprise failures' has a {{ $labels.state }} group" }
+      - alert: RepriseWebhookFails
+        expr: increase(reprise_store_webhook_errors_total[15m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "The store {{ $labels.instance }} cannot post to store.failure_webhook" }
       - alert: RepriseStoreHasQuarantine
         expr: reprise_store_quarantined_bytes > 0
         labels: { severity: warning }

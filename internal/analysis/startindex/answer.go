@@ -7,6 +7,7 @@ import (
 
 	"reprise/internal/base/retry"
 	"reprise/internal/recording/activity"
+	"reprise/internal/storage/quorum"
 )
 
 const (
@@ -36,8 +37,12 @@ func (x *Indexer) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, erro
 	if query.MaxWait > 0 {
 		x.waitUntilCurrent(ctx, neededTime, min(query.MaxWait, maxQueryWait))
 	}
+	if query.HoldWait > 0 {
+		x.waitForHolds(ctx, min(query.HoldWait, maxQueryWait))
+		return activity.EncodeMessage(&activity.Result{})
+	}
 	x.mutex.Lock()
-	indexedTime := x.getIndexedTime(x.isMissing)
+	indexedTime, holdTime := x.getIndexedTime(x.isMissing), x.getHoldTime()
 	isLagging := time.Since(x.getIndexedTime(x.isPending)) > maxLag
 	x.mutex.Unlock()
 	if isLagging {
@@ -56,7 +61,7 @@ func (x *Indexer) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, erro
 	if indexedTime.Before(neededTime) {
 		result.Omissions.Add(activity.OmissionUnindexed)
 	}
-	result.IsLagging = isLagging
+	result.IsLagging, result.HoldDelay = isLagging, max(time.Since(holdTime), 0)
 	return activity.EncodeMessage(result)
 }
 
@@ -100,7 +105,7 @@ func (x *Indexer) waitUntilCurrent(ctx context.Context, demandTime time.Time, ma
 		return
 	}
 	x.runDemandTime = getLater(x.runDemandTime, demandTime)
-	x.wakeLoops(x.wakeups[:])
+	x.wakeLoops(x.wakeups[:2])
 	for ctx.Err() == nil {
 		reachedTime := x.getIndexedTime(func(run *queuedRun) bool {
 			isAwaited := x.isMissing(run) || x.getRunState(run).Duration < maxAwaitedDuration
@@ -109,12 +114,26 @@ func (x *Indexer) waitUntilCurrent(ctx context.Context, demandTime time.Time, ma
 		if !reachedTime.Before(demandTime) || x.readErrorTime.After(demandTime) {
 			return
 		}
-		progress := x.progress
-		x.mutex.Unlock()
-		select {
-		case <-progress:
-		case <-ctx.Done():
-		}
-		x.mutex.Lock()
+		x.waitForProgress(ctx)
 	}
+}
+
+// waitForProgress needs the mutex, and releases it meanwhile.
+func (x *Indexer) waitForProgress(ctx context.Context) {
+	progress := x.progress
+	x.mutex.Unlock()
+	defer x.mutex.Lock()
+	select {
+	case <-progress:
+	case <-ctx.Done():
+	}
+}
+
+// HasPassed reports whether the index has all streams of run as they are, and each of its starts has exited with 0.
+func (x *Indexer) HasPassed(run *quorum.Run) bool {
+	groups, rest := splitGroups(run, x.loadRunState(run.Name).Groups, true)
+	return len(rest.Streams) == 0 && !slices.ContainsFunc(listStartIDs(groups), func(id activity.StartID) bool {
+		summary := x.loadSummary(id)
+		return summary == nil || summary.Outcome != activity.OutcomePassed
+	})
 }

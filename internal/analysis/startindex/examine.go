@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"reprise/internal/analysis/summarize"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/parallel"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/recording/activity"
 	"reprise/internal/storage/quorum"
@@ -32,6 +35,8 @@ type Request struct {
 	Runs []RunRequest
 	// AllowsLargeRuns is false in the queue that must not be delayed.
 	AllowsLargeRuns bool
+	// Start, unless it is nil, asks for Response.Summary instead: the exact one of a coarse start.
+	Start *activity.Start
 }
 
 // RunRequest asks for the summaries of a run that Groups lacks.
@@ -54,6 +59,7 @@ type Group struct {
 // Response is the answer to a Request.
 type Response struct {
 	Reports []Report
+	Summary *activity.Summary
 }
 
 // Report is the state of a run.
@@ -66,6 +72,7 @@ type Report struct {
 	Groups    []Group
 	Summaries []*activity.Summary
 	Duration  time.Duration
+	MarkCount int
 }
 
 // Examiner reads runs. Its calls must not overlap.
@@ -84,7 +91,10 @@ type LocalExaminer struct {
 
 // Examine implements Examiner.
 func (e *LocalExaminer) Examine(ctx context.Context, request *Request) (*Response, error) {
-	e.updateReferences(ctx)
+	if e.updateReferences(ctx); request.Start != nil {
+		summary, err := e.decodeStart(ctx, request.Start)
+		return &Response{Summary: summary}, err
+	}
 	var names []string
 	for _, run := range request.Runs {
 		names = append(names, run.Name)
@@ -159,6 +169,7 @@ func (e *LocalExaminer) examineRun(
 		return nil
 	}
 	hasSeal := recording.HasSeal(run)
+	report.MarkCount = recording.CountMarks(run)
 	var rest *quorum.Run
 	report.Groups, rest = splitGroups(run, request.Groups, hasSeal)
 	if report.IsLarge = isLarge(rest); report.IsLarge && !allowsLargeRun {
@@ -265,4 +276,28 @@ func (e *LocalExaminer) closeLostStarts(ctx context.Context, name string, summar
 		}
 	}
 	return nil
+}
+
+// decodeStart uses a cache of its own, since no removal would reach a pack that stayed in the store's.
+func (e *LocalExaminer) decodeStart(ctx context.Context, start *activity.Start) (*activity.Summary, error) {
+	options := e.Catalog.GetOptions()
+	options.CacheDirectory = filepath.Join(options.CacheDirectory, "start")
+	defer os.RemoveAll(options.CacheDirectory)
+	if err := os.MkdirAll(options.CacheDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	opening := recording.WithSharedSeal(ctx, recording.SealRequirements{EndsAtFailure: true})
+	opened, err := recording.NewCatalog(options).OpenListedRun(opening, &recording.RunStatus{Name: start.Run})
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	rootIndex := slices.IndexFunc(opened.ListProcesses(), func(process event.Process) bool {
+		return process.Key.Script == start.Script
+	})
+	if rootIndex < 0 {
+		return nil, fmt.Errorf("run %q no longer has script %s", start.Run, start.Script)
+	}
+	summaryOptions := summarize.Options{Resources: opened.GetContent().Manifest.Resources, References: e.references}
+	return summarize.New(opened, e.Services).SummarizeScript(ctx, rootIndex, summaryOptions)
 }

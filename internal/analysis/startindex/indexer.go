@@ -2,8 +2,8 @@
 //
 // It reads what the stores have already saved, so it delays no save. Runs that have changed wait in a queue (queue.go).
 // A child process (child.go) summarizes their new streams (examine.go), unless another store of the group has done so
-// (peers.go). Each answer (answer.go) says whether that work has reached the time of the query. Everything here is
-// derived, and is built again if it is lost.
+// (peers.go). Each answer (answer.go) says whether that work has reached the time of the query. A failed start then
+// gets the holds that keep its causal set (holds.go). The index is derived, and is built again if it is lost.
 package startindex
 
 import (
@@ -60,8 +60,9 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// Disk, if not nil, holds the index, which otherwise stays in memory.
 	Disk disk.Disk
-	// Examiner reads small runs, and SlowExaminer large ones.
-	Examiner, SlowExaminer Examiner
+	// Examiner reads small runs, and SlowExaminer large ones. StartExaminer, which may be nil, reads single failed
+	// starts of those.
+	Examiner, SlowExaminer, StartExaminer Examiner
 }
 
 // Indexer is safe for concurrent use.
@@ -75,7 +76,7 @@ type Indexer struct {
 	// peerErrorTimes has, by name, when each other store of the group last failed to answer.
 	peerErrorTimes sync.Map
 	// wakeups has a channel for each loop of RunPasses that a query may wait for.
-	wakeups [2]chan struct{}
+	wakeups [3]chan struct{}
 
 	// Only the loop of runPass uses these.
 	savedState []byte // nil until the tree is on the disk
@@ -87,8 +88,10 @@ type Indexer struct {
 	queue runQueue
 	// readTime is the start of the last successful read of the changes, and readErrorTime the end of the last that failed.
 	readTime, readErrorTime time.Time
-	// runDemandTime is the time of the latest query that waits for summaries.
-	runDemandTime time.Time
+	// runDemandTime is the time of the latest query that waits for summaries, and holdDemandTime for holds.
+	runDemandTime, holdDemandTime time.Time
+	// taskAttempts is by the key of the task.
+	taskAttempts map[string]taskAttempt
 	// progress is closed and replaced whenever a waiting query may be able to go on.
 	progress chan struct{}
 }
@@ -100,7 +103,7 @@ func New(options Options) *Indexer {
 		Options: options, client: catalogOptions.Client.ForGroupOfStore(options.StoreName),
 		retention: cmp.Or(catalogOptions.Retention, assumedRetention),
 		queue:     newRunQueue(), progress: make(chan struct{}), commitTime: time.Now(),
-		openTime: time.Now(),
+		openTime: time.Now(), taskAttempts: map[string]taskAttempt{},
 	}
 	for index := range x.wakeups {
 		x.wakeups[index] = make(chan struct{}, 1)
@@ -116,7 +119,7 @@ func New(options Options) *Indexer {
 // RunPasses keeps the index current until ctx ends.
 func (x *Indexer) RunPasses(ctx context.Context) {
 	var loops sync.WaitGroup
-	for index, runStep := range []func(context.Context) error{x.runPass, x.examineSlowRun} {
+	for index, runStep := range []func(context.Context) error{x.runPass, x.examineSlowRun, x.runTasks} {
 		loops.Go(func() { x.runLoop(ctx, x.wakeups[index], runStep) })
 	}
 	loops.Go(func() { x.runLoop(ctx, nil, x.mergeTables) })
@@ -315,7 +318,7 @@ func (x *Indexer) examineRuns(ctx context.Context, batch []*queuedRun, isSlow bo
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	defer x.announceProgress()
-	defer x.wakeLoops(x.wakeups[1:])
+	defer x.wakeLoops(x.wakeups[1:2])
 	var firstErr error
 	for index, run := range batch {
 		switch {
@@ -356,11 +359,14 @@ func (x *Indexer) applyReport(run *queuedRun, report *Report, copied map[activit
 	if len(previous.Groups) < len(next.Groups) { // the tree has been replaced meanwhile, and its scan will find the run
 		return
 	}
-	next.Groups = report.Groups
+	next.Groups, next.MarkCount = report.Groups, report.MarkCount
 	if len(report.Summaries) > 0 {
 		next.LookTime, next.Duration, next.IsLarge = time.Now(), report.Duration, report.IsLarge
 	}
-	x.replaceSummaries(report, previous, copied)
+	x.replaceSummaries(run, report, previous, copied)
+	if next.MarkCount > previous.MarkCount {
+		x.addMarkTasks(run, report)
+	}
 	if len(next.Groups) == 0 {
 		if len(previous.Groups) > 0 {
 			x.tree.Load().Set(runPrefix+run.name, "")
@@ -375,7 +381,9 @@ func (x *Indexer) applyReport(run *queuedRun, report *Report, copied map[activit
 	}
 }
 
-func (x *Indexer) replaceSummaries(report *Report, previous *runState, copied map[activity.StartID]*activity.Summary) {
+func (x *Indexer) replaceSummaries(
+	run *queuedRun, report *Report, previous *runState, copied map[activity.StartID]*activity.Summary,
+) {
 	isObsolete, read := map[activity.StartID]bool{}, map[activity.StartID]*activity.Summary{}
 	for _, id := range listStartIDs(previous.Groups) {
 		isObsolete[id] = true
@@ -390,6 +398,7 @@ func (x *Indexer) replaceSummaries(report *Report, previous *runState, copied ma
 				replaced = x.loadSummary(id)
 			}
 			x.getIndex().ReplaceSummary(replaced, summary)
+			x.addOutcomeTasks(run, replaced, summary)
 		}
 		delete(isObsolete, id)
 	}

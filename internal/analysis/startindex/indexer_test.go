@@ -104,6 +104,7 @@ func (f *fixture) startIndexers(storeCount int) *fixture {
 			Catalog: f.newCatalog(), StoreName: name, GroupStoreNames: names[index/3*3:][:3],
 			Logger: slog.New(slog.DiscardHandler),
 			Disk:   f.disks[index], Examiner: newExaminer(name), SlowExaminer: newExaminer(name),
+			StartExaminer: newExaminer(name),
 		})
 		indexer.savedState = append([]byte{}, indexer.savedState...) // so that a small index is saved too
 		f.indexers[index].Store(indexer)

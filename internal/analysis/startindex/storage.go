@@ -4,6 +4,7 @@ package startindex
 //
 //	r RUN                     its runState
 //	d TIME RUN                it may have expired by then, which the stores' changes need not report
+//	t TIME STAGE START_ID     that causal set is to be saved
 
 import (
 	"bytes"
@@ -23,11 +24,11 @@ import (
 )
 
 const (
-	runPrefix, duePrefix = "r", "d"
+	runPrefix, duePrefix, taskPrefix = "r", "d", "t"
 
 	treeDirectory = "starts"
 	// formatVersion changes with the keys, the encodings, or the rules of package summarize.
-	formatVersion  = 8
+	formatVersion  = 9
 	commitInterval = 30 * time.Second
 	// An index with less than minSavedSize of changes stays in memory, since building it again takes no time.
 	minSavedSize, maxChangeSize = 1 << 20, 16 << 20
@@ -157,11 +158,13 @@ type runState struct {
 	LookTime time.Time
 	Duration time.Duration
 	// IsLarge is that of the Report of that reading.
-	IsLarge bool
+	IsLarge   bool
+	MarkCount int
 }
 
 func (s *runState) encode() string {
 	var encoder object.Encoder
+	encoder.PutUint(uint64(s.MarkCount))
 	encoder.PutBool(s.IsLarge)
 	encoder.PutUint(uint64(activity.NewTime(s.LookTime)))
 	encoder.PutUint(uint64(s.Duration))
@@ -181,7 +184,7 @@ func (s *runState) encode() string {
 
 func decodeRunState(value string) (*runState, error) {
 	decoder := object.Decoder{Buffer: []byte(value)}
-	state := &runState{IsLarge: decoder.GetBool()}
+	state := &runState{MarkCount: int(decoder.GetUint()), IsLarge: decoder.GetBool()}
 	state.LookTime, state.Duration = activity.Time(decoder.GetUint()).GetWallTime(), time.Duration(decoder.GetUint())
 	for len(decoder.Buffer) > 0 && decoder.Err == nil {
 		group := Group{IsOpen: decoder.GetBool()}

@@ -12,7 +12,6 @@ package web
 import (
 	"context"
 	"crypto/rand"
-	"crypto/subtle"
 	"embed"
 	"encoding/json"
 	"errors"
@@ -123,20 +122,7 @@ func (s *Server) Close() error {
 }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	header := writer.Header()
-	header.Set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Referrer-Policy", "no-referrer")
-	header.Set("Cache-Control", "no-store")
-	token, _, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	switch {
-	case subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) != 1:
-		http.Error(writer, "Open the address that 'reprise view' printed. It contains the access token.", http.StatusForbidden)
-	case !hasSlash:
-		http.Redirect(writer, request, s.GetPath(), http.StatusFound)
-	default:
-		http.StripPrefix("/"+s.token, s.routes).ServeHTTP(writer, request)
-	}
+	serveWithToken(s.token, s.routes, writer, request)
 }
 
 // errInvalidParameter marks an error of the request rather than of the server.

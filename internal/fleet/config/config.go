@@ -79,6 +79,17 @@ type Store struct {
 	// The last running store of a group then serves nobody (journal/bugs/isolated-store-misses-revocation.md).
 	ReadsNeedPeer  bool   `toml:"reads_need_peer"`
 	MetricsAddress string `toml:"metrics_address"`
+	// FailureWebhook is a URL to which each new or reopened group of failures is posted.
+	FailureWebhook string        `toml:"failure_webhook"`
+	FailureRules   []FailureRule `toml:"failure_rules"`
+}
+
+// FailureRule makes a start of a script a failure, whatever its exit status.
+type FailureRule struct {
+	// Script is a glob of script names, or empty for all.
+	Script string `toml:"script"`
+	// Output is a regular expression that is searched in each line of the script's output and logs.
+	Output string `toml:"output"`
 }
 
 // GetMinRetention returns MinimumRetention, whose default is a third of Retention.

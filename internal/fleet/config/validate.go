@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"path"
 	"regexp/syntax"
 	"slices"
 	"strconv"
@@ -89,6 +90,7 @@ func (c *Config) validate(document *tomlfile.Document) error {
 		"store.minimum_retention", "expected at most store.retention")
 	v.require(c.Store.DiskQuota >= 0, "store.disk_quota", "expected a size of at least 0, found %d", c.Store.DiskQuota)
 	v.checkListenAddress("store.metrics_address", c.Store.MetricsAddress)
+	v.checkFailureSettings(&c.Store)
 	v.checkAgent(&c.Agent)
 	if path := c.resolvePath(cmp.Or(c.Agent.SocketPath, "/")); len(path) > maxSocketPathLength {
 		v.require(false, "agent.socket_path", "%s has %d bytes, and the kernel's limit is %d", path, len(path), maxSocketPathLength)
@@ -106,6 +108,21 @@ func (c *Config) validate(document *tomlfile.Document) error {
 		v.requireNoError(fmt.Sprintf("secrets.patterns.%d", index), err)
 	}
 	return v.err
+}
+
+// checkFailureSettings does not repeat the URL, which is often a secret.
+func (v *validator) checkFailureSettings(store *Store) {
+	scheme, rest, _ := strings.Cut(strings.ToLower(store.FailureWebhook), "//")
+	isURL := (scheme == "http:" || scheme == "https:") && rest != "" && !strings.ContainsAny(rest, " \t\n")
+	v.require(store.FailureWebhook == "" || isURL, "store.failure_webhook", "expected an http or https URL")
+	for index, rule := range store.FailureRules {
+		key := fmt.Sprintf("store.failure_rules.%d", index)
+		_, err := syntax.Parse(rule.Output, syntax.Perl)
+		v.requireNoError(key+".output", err)
+		v.require(rule.Output != "", key, "expected a regular expression in output")
+		_, err = path.Match(rule.Script, "")
+		v.requireNoError(key+".script", err)
+	}
 }
 
 func (v *validator) checkAgent(agent *Agent) {

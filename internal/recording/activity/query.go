@@ -21,6 +21,8 @@ type Query struct {
 	MaxWait, MinAge time.Duration
 	// Until is the time after which starts do not matter for Result.Omissions, or 0.
 	Until Time
+	// HoldWait is how long a store may wait for the holds of the saved failures. It then answers nothing else.
+	HoldWait time.Duration
 }
 
 // Lookup selects the rows of a term that overlap Interval.
@@ -143,6 +145,8 @@ type Result struct {
 	RunStates map[string]string
 	// IsLagging says that a store is still building its index, or is minutes behind.
 	IsLagging bool
+	// HoldDelay is the age of the oldest saved failure that may lack the holds of its causal set.
+	HoldDelay time.Duration
 }
 
 // Source answers queries.
@@ -178,6 +182,7 @@ func MergeResults(query *Query, results []*Result) *Result {
 		merged.ScannedRows, merged.ScanEnd = append(merged.ScannedRows, result.ScannedRows...),
 			max(merged.ScanEnd, result.ScanEnd)
 		merged.IsLagging = merged.IsLagging || result.IsLagging
+		merged.HoldDelay = max(merged.HoldDelay, result.HoldDelay)
 		merged.Omissions.Add(result.Omissions...)
 	}
 	for index := range merged.Matches {

@@ -29,6 +29,9 @@ func (p policy) newHeldFailure(hold *recording.Hold) *failure {
 // isRedundantHold reports whether one of active, the active holds of run, makes hold unnecessary.
 func isRedundantHold(hold *recording.Hold, active []recording.Hold, run *recording.Summary) bool {
 	return slices.ContainsFunc(active, func(saved recording.Hold) bool {
+		if saved.IsCausal { // it keeps only one start of a reused name
+			return false
+		}
 		isContained := !hold.Intervals[0].Start.Before(saved.Intervals[0].Start) && !hold.Intervals[0].End.After(saved.Intervals[0].End)
 		return saved.GetOwnerName() == hold.GetOwnerName() && (isContained || hold.IsProvisional || !run.HasRepeatedScript)
 	})

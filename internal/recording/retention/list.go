@@ -123,6 +123,9 @@ func (l *listing) addRun(status *recording.RunStatus) {
 		}
 	}
 	for _, hold := range status.Holds {
+		if hold.IsCausal {
+			continue
+		}
 		ownerName := hold.GetOwnerName()
 		if l.heldRuns[ownerName] == nil {
 			l.heldRuns[ownerName] = map[string]bool{}

@@ -50,7 +50,10 @@ type Maintainer struct {
 	client    *quorum.Client
 	publisher *recording.Publisher
 	// runFollower is Options.RunFollower.
-	runFollower     func(ctx context.Context, runName string, task *tempspace.Task) error
+	runFollower func(ctx context.Context, runName string, task *tempspace.Task) error
+	// observeRun is Options.ObserveRun.
+	observeRun      func(ctx context.Context, run *quorum.Run, isResponsible bool) bool
+	holdClock       holdClock
 	temporaryBudget *tempspace.Budget
 	derivedTasks    taskSet
 	releases        releaseLog
@@ -93,6 +96,11 @@ type Options struct {
 	Deriver *recording.Deriver
 	// RunFollower, if not nil, runs a recording.Follower of a large run that is growing, and returns when that has ended.
 	RunFollower func(ctx context.Context, runName string, task *tempspace.Task) error
+	// ObserveRun, if not nil, sees each run that a pass looks at, and again in each pass until it returns true.
+	// isResponsible is true on one store.
+	ObserveRun func(ctx context.Context, run *quorum.Run, isResponsible bool) (isFinished bool)
+	// FetchHoldTime, if not nil, returns the time before which each failure has the holds of its causal set, or zero.
+	FetchHoldTime func(ctx context.Context) time.Time
 	// TemporaryBudget, if not nil, limits the files of the followers and of the catalog's cache.
 	TemporaryBudget *tempspace.Budget
 	// Disk, if not nil, holds the index of the runs, which otherwise stays in memory.
@@ -115,7 +123,8 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 		getTime: options.GetTime, probeTimeout: time.Second, feedGraceTime: feedGraceTime, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
 		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}}, holdSemaphore: semaphore.NewWeighted(1),
 		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount), minLowSpaceCount: 2,
-		temporaryBudget: options.TemporaryBudget,
+		temporaryBudget: options.TemporaryBudget, observeRun: options.ObserveRun,
+		holdClock: holdClock{fetchTime: options.FetchHoldTime},
 	}
 	m.index.Store(openIndex(options.Disk, m.policy))
 	return m

@@ -133,7 +133,7 @@ func getRankClass(run related.Entry) int {
 // runSource is the runs among which neighbors are selected: those of a store's index, or of a listing.
 type runSource interface {
 	related.Index
-	// listHeldRuns returns the names of the runs that have a hold of the run ownerName.
+	// listHeldRuns returns the names of the runs that have a hold of the run ownerName as its neighbors.
 	listHeldRuns(ownerName string) map[string]bool
 }
 

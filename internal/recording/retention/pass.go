@@ -55,6 +55,7 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 	}
 	p := &pass{Maintainer: m, current: m.index.Load(), assignment: m.assignRuns(ctx), startTime: m.getTime()}
 	p.current.noteAssignment(&p.assignment)
+	defer m.holdClock.startUpdate(ctx)()
 	if err := p.current.readChanges(ctx, m.client, m.feedGraceTime); errors.Is(err, quorum.ErrNoQuorum) {
 		return nil, nil // doctor and the stores' own logs report that
 	} else if err != nil {
@@ -207,8 +208,13 @@ func (p *pass) visitRun(ctx context.Context, run *quorum.Run, known, next *entry
 	if p.assignment.isOwnRun(run.Name) {
 		var isFinished bool
 		look.rank = p.assignment.getRank(p.storeName, run.Name)
+		isObserved := p.observeRun == nil || p.observeRun(ctx, run, look.rank == 0)
+		if recording.IsFailureGroup(run.Name) {
+			return isObserved
+		}
 		publications, isFinished, err = p.maintainRun(ctx, p.current, look)
 		isSettled = isFinished && cmp.Or(err, indexErr) == nil && len(publications) == 0 && p.scheduleRun(run, next)
+		isSettled = isSettled && isObserved
 	} else {
 		isSettled = indexErr == nil && (next.IsCurrent || !next.HasStreams) && (!next.NeedsTimes || !next.isFailure())
 	}

@@ -101,6 +101,9 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 			deadline = coveredTime
 		}
 	}
+	if age == m.retention { // full stores may be unable to save holds
+		deadline = getEarlier(deadline, m.getTime().Add(-age-min(m.holdClock.getDelay(), age)))
+	}
 	starts, err := m.getStarts(ctx, run)
 	if err != nil {
 		return nil, err

@@ -80,7 +80,9 @@ func (e *entry) listKeys() map[string]string {
 	e.addEvictableKeys(keys)
 	e.addOrderKeys(keys)
 	for _, hold := range run.Holds {
-		keys[holdPrefix+hold.GetOwnerName()+"\x00"+name] = termValue
+		if !hold.IsCausal {
+			keys[holdPrefix+hold.GetOwnerName()+"\x00"+name] = termValue
+		}
 	}
 	return keys
 }

@@ -1,0 +1,139 @@
+package triage
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+
+	"reprise/internal/base/cmdline"
+	"reprise/internal/debug/message"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
+	"reprise/internal/recording"
+)
+
+const (
+	groupIDLength = 10
+	placeholder   = "_"
+)
+
+var getPatterns = sync.OnceValue(
+	func() (patterns struct{ token, variable, code, list, missingKey, ansible *regexp.Regexp }) {
+		patterns.token = regexp.MustCompile(`[\pL\pN_/][\pL\pN_./@+-]*`)
+		// A name with a dot and a capital is that of an exception, and one without is a host or a file.
+		patterns.variable = regexp.MustCompile(
+			`^[^A-Z]+\.[^A-Z]+$|\d|/tmp|^(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec|Mon|Tue|Wed|Thu|Fri|Sat|Sun)$`,
+		)
+		patterns.code = regexp.MustCompile(
+			`(?i)\b(?:errno|error|status|code|http|curl)[ :=(]+(\d{1,4})\b(?:[^.\d-]|\.?$)|\b(\d{3}) (?:client|server) error`,
+		)
+		patterns.list = regexp.MustCompile(`['"]?\b_\b['"]?(?:[,: ]+['"]?_\b['"]?)*`)
+		patterns.missingKey = regexp.MustCompile(`^(KeyError): .*`)
+		patterns.ansible = regexp.MustCompile(`^(?:fatal|failed): \[([^\]]+)\](?: \(item=([^)]*)\))?`)
+		return patterns
+	},
+)
+
+// computeGroupID returns a hash of what stays the same when one bug recurs on other hosts, devices and days.
+// When in doubt it separates two failures, since a new error would be hidden in an old group.
+func computeGroupID(script *event.Script, status string, messages []message.Message) string {
+	digest := sha256.New()
+	fmt.Fprintf(digest, "%q %q", getScriptPattern(script.Name), status)
+	for _, found := range messages {
+		text, location := found.Text, found.Location
+		// It identifies the line also after an edit has moved it, and the lookup whatever the key is.
+		if location.Source != "" {
+			location.Line, text = 0, getPatterns().missingKey.ReplaceAllString(text, "$1")
+		}
+		fmt.Fprintf(
+			digest,
+			" %q %q %d %q %q",
+			normalizeMessage(text, script, found.Requests),
+			path.Base(location.File),
+			location.Line,
+			location.Function,
+			location.Source,
+		)
+	}
+	return hex.EncodeToString(digest.Sum(nil))[:groupIDLength]
+}
+
+func isGroupID(text string) bool {
+	return len(text) == groupIDLength && strings.Trim(text, "0123456789abcdef") == ""
+}
+
+func getScriptPattern(name string) string { return recording.ScriptKey{Name: name}.GetPattern().Name }
+
+// normalizeMessage replaces numbers, addresses, times, the script's host, its arguments and its requested words. It
+// keeps error codes.
+func normalizeMessage(text string, script *event.Script, requests [][]byte) string {
+	patterns, parameters := getPatterns(), listParameters(script)
+	parameters = append(parameters, listRequestedWords(text, requests)...)
+	// The hosts and items of Ansible are not among the arguments.
+	if match := patterns.ansible.FindStringSubmatch(text); match != nil {
+		parameters = append(parameters, patterns.token.FindAllString(match[1]+" "+match[2], -1)...)
+	}
+	normalized := patterns.token.ReplaceAllStringFunc(text, func(token string) string {
+		token = strings.TrimRight(token, ".")
+		isException := strings.Contains(token, ".") && strings.HasPrefix(text, token+": ") && token != strings.ToLower(token)
+		if !isException && (patterns.variable.MatchString(token) || slices.Contains(parameters, token)) {
+			return placeholder
+		}
+		return token
+	})
+	normalized = patterns.list.ReplaceAllString(strings.Join(strings.Fields(normalized), " "), placeholder)
+	// Only now, or the length of a replaced word would decide the end.
+	normalized = display.Truncate(normalized, maxMessageLength)
+	for _, match := range patterns.code.FindAllStringSubmatch(text, -1) {
+		normalized += " " + match[1] + match[2]
+	}
+	return normalized
+}
+
+// listParameters returns the host and the words of the script's own arguments. Those of a wrapper, such as "timeout",
+// are words of messages.
+func listParameters(script *event.Script) []string {
+	if len(script.Argv) == 0 { // its registration was lost
+		return nil
+	}
+	parameters, found := []string{script.Host}, cmdline.FindScript(script.Argv)
+	_, arguments, _ := strings.Cut(strings.Join(script.Argv, "\x00"), found.File)
+	for argument := range strings.SplitSeq(arguments, "\x00") {
+		if !found.HasOtherCommands && !strings.ContainsAny(argument, "\n'\"") { // otherwise it is code
+			parameters = append(parameters, getPatterns().token.FindAllString(argument, -1)...)
+		}
+	}
+	return parameters
+}
+
+// listRequestedWords returns the words of text that are also in requests, such as the name of a site that the script
+// has looked up. It returns none if they are over half of the words, as when the script has sent the message itself.
+func listRequestedWords(text string, requests [][]byte) (requested []string) {
+	words := slices.DeleteFunc(getPatterns().token.FindAllString(text, -1), getPatterns().variable.MatchString)
+	isSent := map[string]bool{}
+	for _, request := range requests {
+		for word := range bytes.FieldsFuncSeq(request, isWordSeparator) {
+			isSent[string(word)] = true
+		}
+	}
+	for _, word := range words {
+		if word = strings.TrimRight(word, "."); isSent[word] {
+			requested = append(requested, word)
+		}
+	}
+	if 2*len(requested) > len(words) {
+		return nil
+	}
+	return requested
+}
+
+func isWordSeparator(character rune) bool {
+	return !unicode.IsLetter(character) && !unicode.IsDigit(character) && character != '_' && character != '-'
+}

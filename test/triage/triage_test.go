@@ -1,0 +1,213 @@
+// Package triage tests failures, its reports, its rules and its page.
+package triage
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"reprise/internal/debug/triage"
+	"reprise/internal/fleet/testcluster"
+)
+
+const password = "hunter2-hunter2"
+
+const pushScript = `import os, sys
+def push(mode, device):
+    if mode == "timeout":
+        raise TimeoutError(f"{device} gave no prompt in {os.getpid()} ms")
+    if mode == "login":
+        raise PermissionError("<b>rejected " + os.environ["DEVICE_PASSWORD"])
+push(*sys.argv[1:])
+`
+
+func recordPush(t *testing.T, fleet *testcluster.Cluster, run, mode string) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "push.py")
+	if err := os.WriteFile(path, []byte(pushScript), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	command := fleet.NewCommand(
+		"record",
+		"--required",
+		"--run",
+		run,
+		"--",
+		"sh",
+		"-c",
+		"/usr/bin/python3 "+path+" "+mode+" "+run+" >/dev/null 2>&1",
+	)
+	command.Env = append(command.Env, "DEVICE_PASSWORD="+password)
+	if result := testcluster.CaptureResult(t, command); result.ExitStatus > 1 {
+		t.Fatalf("%+v", result)
+	}
+}
+
+func listGroups(t *testing.T, fleet *testcluster.Cluster) []triage.Group {
+	t.Helper()
+	return testcluster.DecodeJSONLines[triage.Group](t, fleet.RequireSuccess("failures", "--json"))
+}
+
+func fetchText(t *testing.T, url string) (text, finalURL string) {
+	t.Helper()
+	response, err := http.Get(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(body), response.Request.URL.String()
+}
+
+func TestRareErrorHasItsOwnGroupAmongTimeouts(t *testing.T) {
+	t.Parallel()
+	fleet := testcluster.Start(t)
+	for _, start := range [][2]string{{"berlin", "timeout"}, {"oslo", "timeout"}, {"rome", "pass"}, {"lima", "login"}} {
+		recordPush(t, fleet, start[0], start[1])
+	}
+	fleet.RequireSuccess("seal", "incident", "--runs", "*")
+	groups := listGroups(t, fleet)
+	if len(groups) != 2 {
+		t.Fatalf("groups: %+v", groups)
+	}
+	if login := groups[0]; login.Message != "PermissionError: <b>rejected ***" || login.Location != "push.py:6" ||
+		login.ExampleRun != "lima" {
+		t.Errorf("newest group: %+v", login)
+	}
+	if timeouts := groups[1]; timeouts.Count != 2 || timeouts.StartCount != 4 || timeouts.FormatRate() != "50%" ||
+		timeouts.Script != "push" {
+		t.Errorf("oldest group: %+v", timeouts)
+	}
+	checkPage(t, fleet)
+}
+
+func checkPage(t *testing.T, fleet *testcluster.Cluster) {
+	t.Helper()
+	view := fleet.NewCommand("view")
+	output, _ := view.StdoutPipe()
+	if err := view.Start(); err != nil {
+		t.Fatal(err)
+	}
+	url, _ := bufio.NewReader(output).ReadString('\n')
+	url = strings.TrimSpace(url)
+	if page, _ := fetchText(
+		t,
+		url,
+	); !strings.Contains(page, "&lt;b&gt;rejected ***") ||
+		!strings.Contains(page, `href="timeline?run=berlin"`) {
+		t.Errorf("page:\n%s", page)
+	}
+	_, timelineURL := fetchText(t, url+"timeline?run=berlin")
+	if run, _ := fetchText(t, timelineURL+"api/run"); !strings.Contains(run, `"berlin"`) {
+		t.Errorf("timeline at %s: %s", timelineURL, run)
+	}
+	if page, _ := fetchText(t, strings.TrimSuffix(url, "/")+"x/"); strings.Contains(page, "berlin") {
+		t.Error("the page is served with a wrong token")
+	}
+	_ = view.Process.Signal(os.Interrupt)
+	if err := view.Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStoresReportNewAndReopenedGroups(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	var reports []triage.Report
+	isUp := false
+	receiver := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		var report triage.Report
+		if json.NewDecoder(request.Body).Decode(&report) != nil || !isUp {
+			isUp = true
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else if !slices.ContainsFunc(reports, func(earlier triage.Report) bool { return earlier.ID == report.ID }) {
+			reports = append(reports, report)
+		}
+	}))
+	defer receiver.Close()
+	waitForReport := func(count int) (last triage.Report) {
+		testcluster.WaitUntil(t, "a report", func() bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if len(reports) >= count {
+				last = reports[count-1]
+			}
+			return len(reports) >= count
+		})
+		return last
+	}
+	fleet := testcluster.Start(t, "[store]\nfailure_webhook = '"+receiver.URL+"'\n")
+	// The run goes on, so nothing seals it.
+	bystander := fleet.NewCommand("record", "--run", "change", "--", "cat")
+	input, _ := bystander.StdinPipe()
+	if err := bystander.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = input.Close(), bystander.Wait() }()
+	recordPush(t, fleet, "change", "login")
+	first := waitForReport(1)
+	if first.State != triage.StateNew || first.Run != "change" || !strings.Contains(first.Text, "rejected ***") ||
+		strings.Contains(first.Message, password) {
+		t.Errorf("first report: %+v", first)
+	}
+	recordPush(t, fleet, "known", "login")
+	fleet.RequireSuccess("failures", "resolve", first.Group)
+	if groups := listGroups(t, fleet); len(groups) != 1 || groups[0].State != triage.StateResolved {
+		t.Fatalf("groups: %+v", groups)
+	}
+	fleet.KillNode("store1")
+	recordPush(t, fleet, "recurrence", "login")
+	if second := waitForReport(
+		2,
+	); second.State != triage.StateReopened || second.Run != "recurrence" ||
+		second.Group != first.Group {
+		t.Errorf("second report: %+v", second)
+	}
+}
+
+func TestRuleMarksATracebackInAPipelineAndInAWorker(t *testing.T) {
+	t.Parallel()
+	fleet := testcluster.Start(t, "[[store.failure_rules]]\nscript = 'job-*'\noutput = '^Traceback'\n")
+	const failing = `/usr/bin/python3 -c 'import os; raise ValueError("bad " + os.environ["DEVICE_PASSWORD"])'`
+	startScript := func(run, name, commandLine string) (wait func()) {
+		command := fleet.NewCommand("record", "--required", "--run", run, "--name", name, "--", "sh", "-c", commandLine)
+		command.Env = append(command.Env, "DEVICE_PASSWORD="+password)
+		input, _ := command.StdinPipe()
+		if err := command.Start(); err != nil {
+			t.Fatal(err)
+		}
+		return func() { _, _ = input.Close(), command.Wait() }
+	}
+	startScript("other", "other", failing+" 2>&1 | tee /dev/null")()
+	startScript("clean", "job-pipeline", "echo done | tee /dev/null")()
+	startScript("pipeline", "job-pipeline", failing+" 2>&1 | tee /dev/null")()
+	defer startScript("worker", "job-worker", failing+"; cat")()
+	var runs []string
+	testcluster.WaitUntil(t, "two groups with a message", func() bool {
+		runs = nil
+		for _, group := range listGroups(t, fleet) {
+			if group.Message == "ValueError: bad ***" && group.Count == 1 {
+				runs = append(runs, group.ExampleRun)
+			}
+		}
+		return len(runs) >= 2
+	})
+	slices.Sort(runs)
+	listing := fleet.RequireSuccess("ls", "--failed", "--json")
+	if !slices.Equal(runs, []string{"pipeline", "worker"}) || strings.Count(listing, "\n") != 2 {
+		t.Errorf("the groups have the runs %q, expected pipeline and worker. The failed runs are:\n%s", runs, listing)
+	}
+}
