@@ -38,6 +38,8 @@ type RunStatus struct {
 	MarkTimes
 	// IsPartial says that a group which may have more of the run has not answered.
 	IsPartial bool `json:"-"`
+	// MayExpireEarly says that some stream has the storerpc.EarlyExpiryPrefix.
+	MayExpireEarly bool `json:"-"`
 	// IsImported says that the recording is in the import directory, not in the stores.
 	IsImported bool
 	// IsAlias says that the name stands for a combination of the runs in Summary.Runs.
@@ -295,6 +297,7 @@ func (c *Catalog) completeSummary(ctx context.Context, summary *Summary) error {
 func DescribeRun(run *quorum.Run) RunStatus {
 	status, summaries := RunStatus{Name: run.Name, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned}, listSummaries(run, summaryPrefix)
 	status.Summary, status.IsSealed = findFinalSummary(summaries, HashRun(run), hasLossEvidence(run, summaries))
+	status.MayExpireEarly = run.AllowsEarlyExpiry()
 	for _, record := range ListHoldRecords(run) {
 		status.Holds = append(status.Holds, record.Holds...)
 	}

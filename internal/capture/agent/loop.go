@@ -140,6 +140,9 @@ func (a *Agent) runTask(task func()) bool {
 func (a *Agent) cleanUp(now time.Time) {
 	a.markAlive()
 	a.uploader.mayUseTemplates.Store(a.clocks.getSegmentVersion() >= segment.TemplatedVersion)
+	if a.clocks.hasMinRetention(a.uploader.stores.GetStoreNames()) {
+		a.uploader.allowsEarlyExpiry.Store(true)
+	}
 	a.removeIdleRuns(now)
 	a.removeOldMappedFiles(now)
 	a.sources.mounts.updateIfDue(now)

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -229,7 +228,7 @@ func (u *uploader) saveWitness(ctx context.Context, writer *quorum.StreamWriter)
 
 func (s *stream) openWriter() {
 	if !isRefusalStream(s.name) {
-		s.name = rand.Text()
+		s.name = s.newStreamName()
 	}
 	openStream := s.stores.OpenUniqueStream
 	if s.isAdmissions || isRefusalStream(s.name) {

@@ -29,7 +29,9 @@ type uploader struct {
 	templates    templateSet
 	// mayUseTemplates says that every store which has answered can seal such segments.
 	mayUseTemplates atomic.Bool
-	memorySize      atomic.Int64 // the sum over all streams
+	// allowsEarlyExpiry is set once listings show the minimum retention (early_expiry.go).
+	allowsEarlyExpiry atomic.Bool
+	memorySize        atomic.Int64 // the sum over all streams
 	// volatileCount is the number of uploads that are neither saved nor spooled.
 	volatileCount atomic.Int64
 	progressCount atomic.Int64 // see progressReader

@@ -3,14 +3,19 @@ package retention
 // While every group is almost full, runs expire before the retention period has passed, the oldest first. Each pass
 // lowers the age at which they do by one step, down to the minimum retention, which is what listings show. Each store
 // does that by itself, so an early expiry needs two that have seen the lack of space, like any other two that agree.
+// That applies only to the streams whose names allow it, since release 0.4.0 has listed the full period for the others.
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/recording"
 	"reprise/internal/recording/related"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 const (
@@ -30,9 +35,25 @@ type earlyExpiry struct {
 	queuedSeconds uint64
 }
 
-// getExpiryAge returns how long ago a start must have been saved to expire now.
-func (m *Maintainer) getExpiryAge() time.Duration {
+// getExpiryAge returns how long ago a start of run must at least have been saved to expire now.
+func (m *Maintainer) getExpiryAge(run *quorum.Run) time.Duration {
+	if !run.AllowsEarlyExpiry() {
+		return m.retention
+	}
 	return cmp.Or(time.Duration(m.early.age.Load()), m.retention)
+}
+
+// getListedRetention returns the period that a listing promises for a run.
+func (p policy) getListedRetention(status *recording.RunStatus) time.Duration {
+	if !status.MayExpireEarly {
+		return p.retention
+	}
+	return p.getMinRetention()
+}
+
+// needsFullRetention reports whether a listing may have promised the whole retention period for a start.
+func needsFullRetention(next *recording.Start) bool {
+	return slices.ContainsFunc(next.StreamNames, func(name string) bool { return !storerpc.AllowsEarlyExpiry(name) })
 }
 
 // getScanInterval returns how often the old starts of a reused name are removed.

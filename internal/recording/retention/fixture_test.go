@@ -63,6 +63,8 @@ type fixture struct {
 	retentions   []time.Duration
 	minRetention time.Duration
 	quota        uint64
+	// streamPrefix starts the names of the streams of saveScript.
+	streamPrefix string
 	maintainers  []*Maintainer
 	// usesSpareSpace applies from the next start too. Without it the stores count as half full, so that only the ranking keeps a neighbor.
 	usesSpareSpace bool
@@ -189,7 +191,8 @@ func (f *fixture) saveScript(run, name string, exitCode int, clockOffset time.Du
 	for index := range script.Events { // a later script has a later monotonic time too, or it would follow a step of the wall clock
 		script.Events[index].Time += int64(max(clockOffset, 0))
 	}
-	stream := &recordingtest.StreamBuilder{Name: rand.Text(), Time: recordingtest.EndTime.Add(clockOffset)}
+	streamName := f.streamPrefix + rand.Text()
+	stream := &recordingtest.StreamBuilder{Name: streamName, Time: recordingtest.EndTime.Add(clockOffset)}
 	f.SaveStream(run, stream.AddScript(script).AddEvents(script, 0, len(script.Events), len(script.Events)))
 }
 

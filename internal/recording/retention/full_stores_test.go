@@ -9,7 +9,15 @@ import (
 
 	"reprise/internal/recording"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
+
+// startWithEarlyExpiry returns stores that have a minimum retention from their next start on.
+func startWithEarlyExpiry(t *testing.T) *fixture {
+	f := startFixture(t)
+	f.minRetention, f.streamPrefix = testRetention/3, storerpc.EarlyExpiryPrefix
+	return f
+}
 
 func (f *fixture) getStoredBytes() uint64 {
 	f.WaitUntilReplicated()
@@ -28,17 +36,16 @@ func (f *fixture) saveLargeRuns(prefix string, count int) (names []string) {
 }
 
 func TestPassingRunsMakeRoomInFullStores(t *testing.T) {
-	f := startFixture(t)
+	f := startWithEarlyExpiry(t)
 	f.saveLargeRuns("run", 12)
-	f.quota, f.minRetention = f.getStoredBytes()*3/4, testRetention/3
+	f.quota = f.getStoredBytes() * 3 / 4
 	f.advanceClocks(testRetention / 2)
 	f.runMaintenance()
 	requireNoError(t, f.client.CheckWritable(f.ctx))
 }
 
 func TestFullStoresExpireTheOldestRunsAndNoneBeforeItsListedTime(t *testing.T) {
-	f := startFixture(t)
-	f.minRetention = testRetention / 3
+	f := startWithEarlyExpiry(t)
 	f.saveScript("failed", "job", 1, 0, "10.0.0.9:22")
 	f.saveScript("neighbor", "job", 0, 0, "10.0.0.9:22")
 	f.saveScript("pinned", "job", 0, 0)
@@ -72,8 +79,7 @@ func TestFullStoresExpireTheOldestRunsAndNoneBeforeItsListedTime(t *testing.T) {
 }
 
 func TestOneFullStoreExpiresNothingEarly(t *testing.T) {
-	f := startFixture(t)
-	f.minRetention = testRetention / 3
+	f := startWithEarlyExpiry(t)
 	f.saveScript("passed", "job", 0, 0)
 	f.runMaintenance()
 	f.advanceClocks(testRetention / 2)
@@ -95,4 +101,31 @@ func TestOneFullStoreExpiresNothingEarly(t *testing.T) {
 	f.StartStore(0)
 	f.runMaintenance()
 	f.requireRuns("passed")
+}
+
+func TestFullStoresKeepTheStartsOfAnEarlierReleaseForTheFullPeriod(t *testing.T) {
+	f := startWithEarlyExpiry(t)
+	f.saveScript("new", "job", 0, 0)
+	f.saveScript("reused", "job", 0, time.Minute)
+	f.streamPrefix = ""
+	f.saveScript("old", "job", 0, 0)
+	f.saveScript("reused", "job", 0, 0)
+	f.runMaintenance()
+	statuses, err := ListRuns(f.ctx, f.newCatalog(), recording.Filter{RunPattern: "old"})
+	requireNoError(t, err)
+	if shown := time.Until(statuses[0].ExpiryTime); shown < testRetention-time.Hour || statuses[0].Extension != 0 {
+		t.Errorf("the run is listed for %v and then %v, expected %v", shown, statuses[0].Extension, testRetention)
+	}
+	f.quota = 1
+	f.advanceClocks(testRetention - time.Hour)
+	_ = f.runPasses(f.maintainers) // the rest of the reused name cannot be sealed without space
+	_ = f.runPasses(f.maintainers)
+	f.requireRuns("old", "reused")
+	run, err := f.client.GetRun(f.ctx, "reused")
+	requireNoError(t, err)
+	requireEqual(t, "the new start is left", run.AllowsEarlyExpiry(), false)
+	requireEqual(t, "queue mark of the old run", f.maintainers[0].index.Load().getMark("old"), "")
+	f.advanceClocks(time.Hour + time.Minute)
+	_ = f.runPasses(f.maintainers)
+	f.requireRuns()
 }

@@ -212,8 +212,8 @@ func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Sta
 	slices.Sort(status.KeptFor)
 	status.KeptFor = slices.Compact(status.KeptFor)
 	if len(status.KeptFor) == 0 {
-		status.ExpiryTime = cmp.Or(l.savedTimes[run.Name], run.EndTime).Add(l.getMinRetention())
-		status.Extension = l.retention - l.getMinRetention()
+		status.ExpiryTime = cmp.Or(l.savedTimes[run.Name], run.EndTime).Add(l.getListedRetention(run))
+		status.Extension = l.retention - l.getListedRetention(run)
 		status.NotKeptFor = slices.Compact(slices.Sorted(slices.Values(l.relations[run.Name].Failures)))
 	}
 	return status
@@ -324,13 +324,14 @@ func (p policy) fetchSavedTimes(ctx context.Context, catalog *recording.Catalog,
 		if len(ages.Saved) == 0 { // its host's clock was ahead by an unknown amount, so it may expire at once
 			mutex.Lock()
 			defer mutex.Unlock()
-			savedTimes[run.Name] = time.Now().Add(-p.getMinRetention())
+			savedTimes[run.Name] = time.Now().Add(-p.getListedRetention(run.RunStatus))
 			return nil
 		}
 		now, savedTime := time.Now(), run.EndTime.Add(getDelay(getMaxSavedAges(ages)))
 		// An expiry removes one copy after another, and the remaining ones then look like a run that was only just saved.
 		earliestTime := getEarlier(run.EndTime, run.EndTime.Add(getDelay(ages.Highest)))
-		if period := p.getMinRetention(); now.Sub(earliestTime) >= period && now.Sub(savedTime) < period && !run.IsKept() {
+		period := p.getListedRetention(run.RunStatus)
+		if now.Sub(earliestTime) >= period && now.Sub(savedTime) < period && !run.IsKept() {
 			isConfirmed, _ := catalog.ConfirmNoExpiry(ctx, run.Name) // false after an error
 			if !isConfirmed {
 				savedTime = earliestTime

@@ -227,7 +227,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 // expireRun sets isPending if this store has proposed an expiry in vain. It scans a run that keeps changing, as one that cron starts does, only once in each step.
 func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook) (isExpired, isPending bool, err error) {
 	run, notes, now := look.run, look.notes, m.getTime()
-	deadline := now.Add(-m.getExpiryAge() - time.Duration(look.rank)*takeoverDelay)
+	deadline := now.Add(-m.getExpiryAge(run) - time.Duration(look.rank)*takeoverDelay)
 	if look.rank != 0 && look.rank != 1 || !m.mayExpire(current, look.next, run, deadline) {
 		return false, false, nil
 	}

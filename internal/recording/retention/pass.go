@@ -256,7 +256,7 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 	case !next.RevivalTime.IsZero():
 		scheduled.DueTime = getEarlier(next.RevivalTime.Add(p.retention), p.startTime.Add(p.getScanPeriod()))
 	case p.retention == 0 || !next.HasStreams || !next.Status.HasRepeatedScript && !next.Status.IsClean():
-	case !oldestTime.Before(p.startTime.Add(-p.getExpiryAge())):
+	case !oldestTime.Before(p.startTime.Add(-p.getExpiryAge(run))):
 		scheduled.DueTime = oldestTime.Add(p.retention)
 	case p.startTime.Before(next.MinExpiryTime):
 		scheduled.DueTime = next.MinExpiryTime

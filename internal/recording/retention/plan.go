@@ -90,7 +90,7 @@ func (m *Maintainer) mayExpire(current *index, known *entry, run *quorum.Run, de
 
 // planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.
 func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
-	age := m.getExpiryAge()
+	age := m.getExpiryAge(run)
 	deadline, known := m.getTime().Add(-age), current.findEntry(run.Name)
 	if !m.mayExpire(current, known, run, deadline) {
 		return nil, nil
@@ -115,6 +115,7 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	all := make([]recording.Start, len(starts))
 	for index := range starts {
 		all[index], starts[index].isCovered = starts[index].Start, slices.ContainsFunc(starts[index].StreamNames, coverage.Includes)
+		starts[index].isPromised = needsFullRetention(&all[index]) && m.getTime().Sub(starts[index].savedTime) <= m.retention
 	}
 	if !coverage.IsEmpty() && !slices.ContainsFunc(starts, func(next start) bool { return next.isCovered }) {
 		return nil, nil // what was pinned is missing, so the listing is no basis for a removal
@@ -216,5 +217,5 @@ func (m *Maintainer) CheckRemoval(ctx context.Context, name string, removals []o
 		err = cmp.Or(err, planErr)
 	}
 	return cmp.Or(err, fmt.Errorf("it keeps the run, with a retention of %v at %s",
-		m.getExpiryAge(), m.getTime().UTC().Format(time.RFC3339)))
+		m.getExpiryAge(run), m.getTime().UTC().Format(time.RFC3339)))
 }

@@ -54,6 +54,8 @@ type start struct {
 	recording.Start
 	savedTime time.Time
 	isCovered bool // by a pin, a mark or a failed combination, which then keeps it as its own failure would
+	// isPromised says that it may not expire early, and is younger than the retention period.
+	isPromised bool
 	// savedLifetime is the result of related.ComputeSavedLifetime.
 	savedLifetime recording.Interval
 }
@@ -98,7 +100,8 @@ func (p policy) selectExpired(starts []start, deadline time.Time, failures []*fa
 	for index, next := range starts {
 		// A lost tail makes no root: it matches unrelated runs, and with a root no start with a dated name expires.
 		isRoot := !next.IsClean() || next.isCovered || slices.ContainsFunc(failures, func(f *failure) bool { return !f.isLostTail && next.isNeededBy(f) })
-		isMarked[index] = isRoot || !next.savedTime.Before(deadline) || slices.ContainsFunc(failures, next.isNeededBy)
+		isRecent := next.isPromised || !next.savedTime.Before(deadline)
+		isMarked[index] = isRoot || isRecent || slices.ContainsFunc(failures, next.isNeededBy)
 		if isRoot {
 			roots = append(roots, next)
 		}

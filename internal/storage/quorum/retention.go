@@ -355,3 +355,8 @@ func (r *Run) HasLink(name string) bool {
 	index, _ := slices.BinarySearchFunc(r.objects, key, Object.Compare)
 	return index < len(r.objects) && r.objects[index].Kind == key.Kind && r.objects[index].Name == name
 }
+
+// AllowsEarlyExpiry reports whether some stream of the run has the storerpc.EarlyExpiryPrefix.
+func (r *Run) AllowsEarlyExpiry() bool {
+	return slices.ContainsFunc(r.Streams, func(stream Object) bool { return storerpc.AllowsEarlyExpiry(stream.Name) })
+}

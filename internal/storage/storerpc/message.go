@@ -67,6 +67,15 @@ const WitnessPrefix = "witness1/"
 // RefusalStreamPrefix follows the owner's prefix in the name of the stream of a script that ran unrecorded.
 const RefusalStreamPrefix = "refusal-"
 
+// EarlyExpiryPrefix follows the owner's prefix in the name of a stream that full stores may expire after
+// Status.MinRetention. For any other stream, a listing may have promised Status.Retention.
+const EarlyExpiryPrefix = "e-"
+
+// AllowsEarlyExpiry reports whether the name of a stream has EarlyExpiryPrefix.
+func AllowsEarlyExpiry(streamName string) bool {
+	return strings.HasPrefix(streamName[strings.IndexByte(streamName, ' ')+1:], EarlyExpiryPrefix)
+}
+
 // IsWitness reports whether key is that of such a record.
 func IsWitness(key object.Key) bool {
 	return key.Kind == object.KindRecord && strings.HasPrefix(key.Name, WitnessPrefix)
