@@ -102,7 +102,7 @@ static int64_t request_handoff(struct record_thread *waiter, int64_t now) {
       running->sample_age = MIN_SAMPLE_AGE;
     else if (is_prompt && !running->sample_age && overrun_time >= delay &&
              spend_budget(&process->position_budget_time, now, POSITION_PREEMPTION_COST))
-      running->sample_age = MIN(MAX(delay / AGE_DIVISOR, PROMPT_SAMPLE_AGE), MIN_SAMPLE_AGE);
+      running->sample_age = MIN(MAX(delay / AGE_DIVISOR, policy.min_sample_age), MIN_SAMPLE_AGE);
     if (running->sample_age || overrun_time >= ring->preempt_after)
       request_preemption(running);
   }

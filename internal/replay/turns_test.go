@@ -2,10 +2,16 @@ package replay_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 )
 
 // recordTurns records and replays the case name of testdata/turns.c, and returns the number that it printed.
@@ -62,5 +68,29 @@ func TestPreemptionIsFoundWithoutFreeAddressForStub(t *testing.T) {
 	t.Parallel()
 	if sum := recordTurns(t, "observe_loop_in_reservation"); sum < 1 {
 		t.Errorf("the sum of the observed counters is %d, expected a positive one", sum)
+	}
+}
+
+// The counters of an interpreted loop are on the heap, so only the changed words can tell its iterations apart.
+func TestPreemptionOfInterpreterSamplesSlowOuterLoop(t *testing.T) {
+	t.Parallel()
+	program := runCompiler(t, `gcc -O1 -pthread -o "$0" testdata/turns.c`)
+	interpreter := filepath.Join(filepath.Dir(program), "python")
+	requireNoError(t, os.Rename(program, interpreter))
+	log, outcome := shimtest.Record(t, interpreter, "preempt_slow_outer_loop")
+	address, err := strconv.ParseUint(strings.TrimSpace(outcome.Stdout), 10, 64)
+	requireNoError(t, err)
+	isCounter := func(word event.ChangedWord) bool { return word.Address == address }
+	preemptionCount, sampledCount := 0, 0
+	for _, e := range log.Events[0] {
+		if e.Call == event.CallPreempt && e.Arguments[0] == 0 {
+			preemptionCount++
+			if slices.ContainsFunc(event.ParseChangedWords(e.Buffers.Find(event.RoleChangedWords)), isCounter) {
+				sampledCount++
+			}
+		}
+	}
+	if 3*sampledCount <= 2*preemptionCount {
+		t.Errorf("%d of %d preemptions have the counter, expected over two thirds", sampledCount, preemptionCount)
 	}
 }

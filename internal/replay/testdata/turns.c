@@ -134,6 +134,29 @@ static long observe_loop_in_reservation(void) {
   return sum;
 }
 
+static void *count_outer_iterations(void *iteration_count) {
+  for (volatile long *count = outer_counter;; ++*count) {
+    long remaining_count = (long)iteration_count;
+    asm volatile("1: .nops 5; dec %0; .nops 5; jnz 1b" : "+r"(remaining_count) : "r"(count));
+  }
+}
+
+// Returns the address of the counter of an outer loop whose iterations take about 0.7 ms.
+static long preempt_slow_outer_loop(void) {
+  long least = 1l << 60;
+  for (int index = 0; index < 20; index++) {
+    long start = read_cpu_time(CLOCK_THREAD_CPUTIME_ID), remaining_count = 1000000;
+    asm volatile("1: .nops 5; dec %0; .nops 5; jnz 1b" : "+r"(remaining_count));
+    long time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - start;
+    least = time < least ? time : least;
+  }
+  outer_counter = calloc(1, sizeof *outer_counter);
+  start_thread(count_outer_iterations, 700000l * 1000000 / least);
+  for (int index = 0; index < 40; index++)
+    for (long previous = *outer_counter; *outer_counter == previous;) usleep(1000);
+  return (long)outer_counter;
+}
+
 int main(int argument_count, char **arguments) {
   alarm(300);
 #define RUN_CASE(name) if (!strcmp(arguments[1], #name)) printf("%ld\n", name())
@@ -143,4 +166,5 @@ int main(int argument_count, char **arguments) {
   RUN_CASE(lose_update);
   RUN_CASE(observe_outer_loop);
   RUN_CASE(observe_loop_in_reservation);
+  RUN_CASE(preempt_slow_outer_loop);
 }

@@ -129,7 +129,7 @@ var limits = []constant{
 	{"MAX_DECLINED_PREEMPTION_COUNT", 4},
 	{"MIN_POINTER", 1 << 16},
 	{"MAX_POINTER", 1 << 47},
-	{"MIN_SAMPLE_AGE", uint64(2 * time.Millisecond)}, // in CPU time
+	{"MIN_SAMPLE_AGE", uint64(fullSampleAge)}, // in CPU time
 
 	{"PREEMPT_SIGNAL", uint64(preemptSignal)},
 	{"PREEMPT_VALUE", 0x52505253},                                                             // tells the shim's signal from the script's

@@ -26,8 +26,7 @@ var turnLimits = []constant{
 	// Delays are this fraction of the time for which a thread has run, so the turns of computing threads grow.
 	{"AGE_DIVISOR", 4},
 
-	{"MAX_SPIN_TIME", uint64(30 * time.Microsecond)},     // a timed wait would last for the timer slack of 50 µs
-	{"PROMPT_SAMPLE_AGE", uint64(12 * time.Microsecond)}, // the least; a shorter timer expires in its own handler
+	{"MAX_SPIN_TIME", uint64(30 * time.Microsecond)}, // a timed wait would last for the timer slack of 50 µs
 	// A wake that finds no thread does not end a shorter turn. Java makes one after each timed wait.
 	{"MIN_TURN_TIME", uint64(200 * time.Microsecond)},
 	{"POLL_INTERVAL", uint64(200 * time.Microsecond)},
@@ -37,6 +36,11 @@ var turnLimits = []constant{
 	{"REGION_COUNT", 4093},
 }
 
+const (
+	promptSampleAge = 12 * time.Microsecond // a shorter timer expires in its own handler
+	fullSampleAge   = 2 * time.Millisecond
+)
+
 // turnPolicy is the shim's struct turn_policy.
 type turnPolicy struct {
 	// timeout is how long a prompt thread waits for a handoff, and then again for a call or a step.
@@ -45,16 +49,21 @@ type turnPolicy struct {
 	waiterTimeout time.Duration
 	// maxDelay bounds the CPU time after which a prompt thread preempts the holder between steps.
 	maxDelay time.Duration
+	// minSampleAge is the least CPU time between the two samples of such a preemption. Replay tells apart the
+	// iterations of an outer loop only if its counter changes in that time, or is on the stack.
+	minSampleAge time.Duration
 }
 
 var (
 	// Natively a thread runs as soon as its call returns, whatever the others are doing.
-	defaultTurnPolicy = turnPolicy{maxDelay: 10 * time.Millisecond}
-	// Such a thread would only wait for the interpreter's lock, for 5 ms in Python.
-	globalLockTurnPolicy = turnPolicy{timeout: 400 * time.Microsecond, maxDelay: time.Millisecond}
+	defaultTurnPolicy = turnPolicy{maxDelay: 10 * time.Millisecond, minSampleAge: promptSampleAge}
+	// Such a thread would only wait for the interpreter's lock, for 5 ms in Python. The counters of an
+	// interpreted loop are on the heap.
+	globalLockTurnPolicy = turnPolicy{timeout: 400 * time.Microsecond, maxDelay: time.Millisecond,
+		minSampleAge: fullSampleAge}
 	// For a thread with Thread.HasDataRaces, which has steps inside its statements.
 	dataRaceTurnPolicy = turnPolicy{timeout: 5 * time.Millisecond, waiterTimeout: 100 * time.Microsecond,
-		maxDelay: time.Second}
+		maxDelay: time.Second, minSampleAge: fullSampleAge}
 
 	// globalLockPrograms are the prefixes of the file names that get globalLockTurnPolicy.
 	globalLockPrograms = []string{"python", "ruby"}
@@ -69,14 +78,14 @@ var unsuitableCode = [][2]uint32{
 }
 
 func (p turnPolicy) format() string {
-	return fmt.Sprintf("(struct turn_policy){%d, %d, %d}", p.timeout, p.waiterTimeout, p.maxDelay)
+	return fmt.Sprintf("(struct turn_policy){%d, %d, %d, %d}", p.timeout, p.waiterTimeout, p.maxDelay, p.minSampleAge)
 }
 
 func writeTurnDecisions(output *bytes.Buffer) {
 	defineMacro := func(signature, format string, arguments ...any) {
 		fmt.Fprintf(output, "#define %s (%s)\n", signature, fmt.Sprintf(format, arguments...))
 	}
-	output.WriteString("\nstruct turn_policy {\n  int64_t timeout, waiter_timeout, max_delay;\n};\n")
+	output.WriteString("\nstruct turn_policy {\n  int64_t timeout, waiter_timeout, max_delay, min_sample_age;\n};\n")
 	defineMacro("GET_TURN_POLICY(has_data_races, name)", `(has_data_races) ? %s : has_prefix(name, "%s") ? %s : %s`,
 		dataRaceTurnPolicy.format(), strings.Join(globalLockPrograms, `") || has_prefix(name, "`),
 		globalLockTurnPolicy.format(), defaultTurnPolicy.format())
