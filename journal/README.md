@@ -110,6 +110,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Checking a fix](fix-check.md)
 - [Parallel attempts, private servers and wrong verdicts of `check`](parallel-check.md)
 - [Live replay](live-replay.md)
+- [A live replay claims its final state only for an allowlist](live-state-allowlist.md)
 - [Live replay of a SQL database](sql-live-replay.md)
 - [Writes with an unknown outcome in a live replay](live-unknown-outcomes.md)
 - [The peer behind a proxy or a jump host](tunnels.md)

@@ -46,6 +46,7 @@ func TestIndirectChoiceOrOrderLeavesTheStateUndecided(t *testing.T) {
 	scratch := startRedis(t)
 	const members, alias = "local names = redis.call('SMEMBERS', 'pool'); ", "local invoke = redis.call; "
 	const loop = "for _, name in ipairs(redis.call('KEYS', '*')) do "
+	const list = "for _, name in ipairs(redis.call('LRANGE', 'names', 0, -1)) do "
 	for source, isUndecided := range map[string]bool{
 		alias + "invoke('RPUSH', KEYS[1], invoke('SPOP', 'pool'))":                                    true,
 		alias + "invoke('SET', KEYS[1], invoke('TIME')[1])":                                           true,
@@ -56,22 +57,29 @@ func TestIndirectChoiceOrOrderLeavesTheStateUndecided(t *testing.T) {
 		members + "for index = 1, 1 do redis.call('SADD', KEYS[1], names[index]) end":                 true,
 		members + "redis.call('SET', KEYS[1], names[1])":                                              true,
 		members + "redis.call('SET', KEYS[1], table.concat(names))":                                   true,
-		members + "redis.call('SET', KEYS[1], #names)":                                                false,
-		members + "table.sort(names); redis.call('RPUSH', KEYS[1], names[1])":                         false,
-		members + "for index = 1, #names do redis.call('SADD', KEYS[1], names[index]) end":            false,
-		members + "if next(names) ~= nil then redis.call('DEL', unpack(names)) end":                   false,
-		members + "if names[1] then redis.call('DEL', unpack(names)) end":                             false,
+		members + "redis.call('SET', KEYS[1], #names)":                                                true,
+		members + "table.sort(names); redis.call('RPUSH', KEYS[1], names[1])":                         true,
+		members + "for index = 1, #names do redis.call('SADD', KEYS[1], names[index]) end":            true,
+		members + "if next(names) ~= nil then redis.call('DEL', unpack(names)) end":                   true,
+		members + "if names[1] then redis.call('DEL', unpack(names)) end":                             true,
 		members + "if names[1] then redis.call('DEL', names[1]) end":                                  true,
-		members + "for index = 1, table.getn(names), 1 do redis.call('DEL', names[index]) end":        false,
+		members + "for index = 1, table.getn(names), 1 do redis.call('DEL', names[index]) end":        true,
 		members + "for index = 1, table.getn(names) / 2 do redis.call('DEL', names[index]) end":       true,
-		"--[[ atomically ]] " + loop + "redis.call('SET', KEYS[1], ARGV[1]) end":                      false,
-		alias + "local job = {time = 5}; " + loop + "invoke('SET', KEYS[1], job['time']) end":         false,
+		"--[[ atomically ]] " + loop + "redis.call('SET', KEYS[1], ARGV[1]) end":                      true,
+		alias + "local job = {time = 5}; " + loop + "invoke('SET', KEYS[1], job['time']) end":         true,
 		loop + "redis.call('RPUSH', KEYS[1], name) end":                                               true,
 		loop + "redis.call('DEL', name); break end":                                                   true,
-		loop + "redis.call('DEL', name) end":                                                          false,
+		loop + "redis.call('DEL', name) end":                                                          true,
 		"local cursor = '0'; while true do local step = redis.call('SCAN', cursor); cursor = step[1]; " +
-			"for _, name in ipairs(step[2]) do redis.call('DEL', name) end; if cursor == '0' then break end end": false,
+			"for _, name in ipairs(step[2]) do redis.call('DEL', name) end; if cursor == '0' then break end end": true,
 		"redis.call('SET', KEYS[1], redis.call('PEXPIRETIME', 'pool'))": true,
+		"redis.call('SET', KEYS[1], math.random(9))":                    true,
+		"redis.call('SET', KEYS[1], 1, 'EXAT', 4000000000)":             true,
+		"redis.call('EXPIREAT', 'pool', 4000000000)":                    true,
+		"redis.call('SET', KEYS[1], redis.call('SCARD', 'pool'))":       false,
+		loop + "redis.call('GET', KEYS[1]) end":                         false,
+		list + "redis.call('DEL', name) end":                            false,
+		list + "redis.call('EXPIRE', name, 9) end":                      true,
 	} {
 		arguments, expected := "1 result other", replay.StatusReproduced
 		if strings.Contains(source, "ARGV") {
@@ -87,11 +95,10 @@ func TestIndirectChoiceOrOrderLeavesTheStateUndecided(t *testing.T) {
 	}
 }
 
-// Only the text of the script is examined, and that has none of the known forms.
 func TestScriptThatNumbersMembersIsUndecided(t *testing.T) {
 	script := formatScript("for index, name in ipairs(redis.call('SMEMBERS', 'pool')) do redis.call('ZADD', KEYS[1], index, name) end; return 1", "1 result")
 	log := newCommandLog(timedCommand{1000, "SADD pool a b", ":2"}, timedCommand{1001, script, ":1"})
-	knownissue.ExpectFailure(t, "live-lua-hash-order-is-false-state", "status reproduced", checkStatus(t, startRedis(t), log, replay.StatusUndecided))
+	requireNoError(t, checkStatus(t, startRedis(t), log, replay.StatusUndecided))
 }
 
 func TestFailedOrParameterizedScriptSeesTheRecordedDeadline(t *testing.T) {
@@ -257,26 +264,23 @@ func TestScriptFindsTheKeyOfADelayedSet(t *testing.T) {
 	knownissue.ExpectFailure(t, "live-delayed-set-expires-before-script", "-> 0 (from the scratch service)", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
 }
 
-func TestScriptThatDeletesAllMembersAndPushesAConstant(t *testing.T) {
-	script := formatScript("for _, name in ipairs(redis.call('SMEMBERS', 'pool')) do redis.call('DEL', name) end; redis.call('RPUSH', KEYS[1], 'purged'); return 1", "1 log")
-	log := newCommandLog(timedCommand{1000, "SADD pool a b", ":2"}, timedCommand{1001, script, ":1"})
-	knownissue.ExpectFailure(t, "live-lua-delete-all-is-undecided", "status undecided", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
+func TestFunctionLeavesTheStateUndecided(t *testing.T) {
+	const library = "#!lua\u00a0name=jobs\nredis.register_function('take',function(keys)" +
+		"redis.call('SPOP',keys[1]);return(1)end)"
+	log := newCommandLog(timedCommand{999, "FUNCTION LOAD " + library, encodeBulk("jobs")},
+		timedCommand{1000, "SADD pool a b", ":2"}, timedCommand{1001, "FCALL take 1 pool", ":1"})
+	requireNoError(t, checkStatus(t, startRedis(t), log, replay.StatusUndecided))
 }
 
-func TestScriptThatDeletesAllMembersUpToTheirCount(t *testing.T) {
-	script := formatScript("local names = redis.call('SMEMBERS', 'pool'); local count = #names; for i = 1, count do redis.call('DEL', names[i]) end; return 1", "0")
-	log := newCommandLog(timedCommand{1000, "SADD pool a b", ":2"}, timedCommand{1001, script, ":1"})
-	knownissue.ExpectFailure(t, "live-lua-loop-to-count-is-undecided", "status undecided", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
-}
-
-func TestScriptWithAnAliasGetsTheArgumentTime(t *testing.T) {
-	script := formatScript("local invoke = redis.call; for _, name in ipairs(invoke('LRANGE', 'names', 0, -1)) do invoke('HSET', name, ARGV[1], 1) end; return 1", "0 time")
-	log := newCommandLog(timedCommand{1000, "RPUSH names a b", ":2"}, timedCommand{1001, script, ":1"})
-	knownissue.ExpectFailure(t, "live-lua-argument-time-is-undecided", "status undecided", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
-}
-
-func TestScriptPublishesToAnotherChannelThanAClosedSubscriber(t *testing.T) {
-	const source = "for _, id in ipairs(redis.call('LRANGE', KEYS[1], 0, -1)) do redis.call('INCR', id) end; local count = redis.call('PUBLISH', 'other', 1); return 1"
-	log := newPublisherLog(source, ":1", "", 1005*time.Second)
-	knownissue.ExpectFailure(t, "live-unrelated-publish-is-undecided", "status undecided", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
+func TestStateIsVerifiedOnlyForKnownEffects(t *testing.T) {
+	scratch := startRedis(t)
+	for command, expected := range map[string]bool{"SET text 1": true, "SWAPDB 2 3": false} {
+		options := newOptions(t, newCommandLog(timedCommand{1000, command, "+OK"}), string(scratch), 0)
+		standIn, err := Prepare(t.Context(), options)
+		requireNoError(t, err)
+		result, _, err := runStandIn(t, standIn, options)
+		if requireNoError(t, err); result.Status != replay.StatusReproduced || standIn.IsStateVerified() != expected {
+			t.Errorf("%s: status %v, IsStateVerified() = %v", command, result.Status, standIn.IsStateVerified())
+		}
+	}
 }

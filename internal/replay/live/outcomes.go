@@ -53,6 +53,8 @@ type unknownWrite struct {
 	hasUnknownChoice bool
 	// hasProbeEffect means that a probe has changed the scratch service, and hasLastingProbeEffect that the write does not replace that change.
 	hasProbeEffect, hasLastingProbeEffect atomic.Bool
+	// needsSearch marks a Redis write other than a flush, whose outcome no probe decides without an outcomeSearch.
+	needsSearch bool
 	// isPlanned means that an outcomeSearch has made the decision.
 	isPlanned bool
 	// isWithheld is the decision, which a sequencer makes again in each pass.
@@ -153,6 +155,7 @@ func decideUnknownWrites(effects []*effect) {
 	}
 	for _, write := range writes {
 		write.unknown.isWithheld = write.unknown.isContradicted
+		write.unknown.needsSearch = write.isRedis() && !slices.ContainsFunc(write.unknown.changes, isWideDeletion)
 		write.unknown.isUndecided = write.unknown.isUndecided && !write.unknown.isContradicted && !write.unknown.isConfirmed
 		if write.isWithheld() && write.connection.protocol.Trials == nil { // the decision is final, so it explains no reply
 			write.statement.footprints, write.writes = nil, nil
@@ -230,6 +233,23 @@ func (s *StandIn) ListUndecidedWrites() []causal.AccessID {
 	return s.listUndecidedWrites()
 }
 
+// IsStateVerified reports whether equal replies imply the recorded final state. That holds only for Redis requests
+// with known effects, and with a recorded outcome or one that an outcomeSearch has found. It is final after Finish.
+func (s *StandIn) IsStateVerified() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, client := range s.clients {
+		for _, request := range client.effects {
+			if !request.isRedis() || request.hasUnknownEffects || request.isOpaque ||
+				request.unknown != nil && !request.unknown.isPlanned ||
+				request.unknownPop != nil && !request.unknownPop.isPlanned {
+				return false
+			}
+		}
+	}
+	return len(s.listUndecidedWrites()) == 0
+}
+
 // listUndecidedWrites requires s.mutex.
 func (s *StandIn) listUndecidedWrites() []causal.AccessID {
 	sends := s.listWrites((*unknownWrite).leavesStateUndecided)
@@ -249,6 +269,7 @@ func (w *unknownWrite) leavesStateUndecided() bool {
 	switch {
 	case w.isPlanned:
 	case len(w.readers) > 0: // it is forwarded only if one of them needs it; see fitsBothOutcomesOfFlush
+		isUndecided = isUndecided || w.needsSearch && !w.isContradicted // a read may fit both outcomes
 		isUndecided = isUndecided && w.isWithheld && (w.previous == nil || !w.previous.isWithheld)
 	default:
 		isUndecided = isUndecided && !w.isWithheld

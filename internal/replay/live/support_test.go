@@ -96,6 +96,11 @@ func simulateReplay(t *testing.T, options Options) (*replay.Result, int, error) 
 	t.Helper()
 	standIn, err := Prepare(t.Context(), options)
 	requireNoError(t, err)
+	return runStandIn(t, standIn, options)
+}
+
+func runStandIn(t *testing.T, standIn *StandIn, options Options) (*replay.Result, int, error) {
+	t.Helper()
 	ctx, cancel := context.WithCancelCause(t.Context())
 	defer cancel(nil)
 	var wakeups []chan struct{}

@@ -223,7 +223,7 @@ func TestUninformativeReadDecidesNoWriteWithoutASearch(t *testing.T) {
 	if result.Status == replay.StatusReproduced && !isStateEqual {
 		err = fmt.Errorf("%s with a false state", result.Status)
 	}
-	knownissue.ExpectFailure(t, "live-uninformative-read-decides-write", "false state", err)
+	requireNoError(t, err)
 }
 
 func TestCountOrdersTheWritesThatItOverlaps(t *testing.T) {

@@ -55,3 +55,9 @@ func (s *Summary) writeOutputLimits(text *strings.Builder) {
 		fmt.Fprintf(text, "reprise: %d more limits of the output; see 'reprise replay --json'\n", count-maxListedCount)
 	}
 }
+
+func (s *Summary) writeUnverifiedState(text *strings.Builder) {
+	if s.Status == replay.StatusReproduced && s.IsLiveStateVerified != nil && !*s.IsLiveStateVerified {
+		text.WriteString("reprise: the replies matched; data in the scratch service that no reply shows is not verified\n")
+	}
+}

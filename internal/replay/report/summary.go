@@ -62,6 +62,8 @@ type Summary struct {
 	LiveUnconfirmedWrites []string `json:"live_unconfirmed_writes,omitempty"`
 	// LiveUndecidedWrites has those of both lists for which another outcome fits the replies too, and leaves another state.
 	LiveUndecidedWrites []string `json:"live_undecided_writes,omitempty"`
+	// IsLiveStateVerified is that of live.StandIn.IsStateVerified, and nil without a live replay.
+	IsLiveStateVerified *bool `json:"live_state_verified,omitempty"`
 }
 
 // ProcessSummary is the state in which the replay left one process.
@@ -319,6 +321,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 	writeUnknownOutcomes(&text, s.LiveWithheldWrites, "not forwarded, since later replies show no effect")
 	writeUnknownOutcomes(&text, s.LiveUnconfirmedWrites, "forwarded, but no recorded value confirms the effect")
 	writeUnknownOutcomes(&text, s.LiveUndecidedWrites, "not decided by any reply, so the scratch service's state may differ from the recorded one")
+	s.writeUnverifiedState(&text)
 	if divergence := s.Divergence; divergence != nil {
 		headline := map[replay.Status]string{replay.StatusDiverged: "diverged", replay.StatusGap: "halted: after a gap, the replay differs"}[s.Status]
 		fmt.Fprintf(&text, "reprise: %s at %s:%d\n  expected: %s\n  actual:   %s\n", headline, display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
