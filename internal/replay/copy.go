@@ -42,7 +42,7 @@ func (p *process) copyState(source *process) {
 	p.needsResume, p.isLoading, p.rawClockRead, p.hasCompetingThreads = source.needsResume, source.isLoading, source.rawClockRead, source.hasCompetingThreads
 	p.isVforkChild, p.isAwaitingVfork, p.hasParallelThreads = source.isVforkChild, source.isAwaitingVfork, source.hasParallelThreads
 	p.memory, p.passedGaps, p.streamWrites = source.memory, slices.Clone(source.passedGaps), slices.Clone(source.streamWrites)
-	p.files, p.openAccesses = source.files.clone(), slices.Clone(source.openAccesses)
+	p.openAccesses = slices.Clone(source.openAccesses)
 	p.hasLeftImage.Store(source.hasLeftImage.Load())
 	p.outputTime.Store(source.outputTime.Load())
 	if p.table = nil; source.table != nil {

@@ -98,7 +98,6 @@ func (s *Session) ListStatuses() (statuses []ProcessStatus) {
 	for _, index := range s.options.Selected {
 		statuses = append(statuses, s.processes[index].getStatus())
 	}
-	s.markOverwrittenSources(statuses)
 	return statuses
 }
 

@@ -88,7 +88,7 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 	if exit.Result <= 0 {
 		return failedWriteOutcome
 	}
-	if exit.HasChangedSource() || entry.Call == unix.SYS_VMSPLICE { // the pipe refers to memory that any store may change
+	if exit.HasChangedSource() || p.queuesSourcePages(entry) {
 		p.outputLimits.HasChangedSource = true
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
@@ -149,4 +149,15 @@ func (p *process) setOutputTime(time int64) {
 	if p.output.hasPending.Load() {
 		_ = p.output.flush() // addChunk and removeProcess return the error
 	}
+}
+
+// queuesSourcePages reports whether the write of entry leaves a pipe or socket with references to its source's pages.
+// Any process, also an unrecorded one, can change those until the reader takes them.
+func (p *process) queuesSourcePages(entry *event.Event) bool {
+	if !entry.Call.IsKernelTransfer() {
+		return entry.Call == unix.SYS_VMSPLICE
+	}
+	source, target := p.table.Get(entry.GetSourceDescriptor()), p.table.Get(entry.GetTargetDescriptor())
+	return source != nil && (source.Kind == descriptor.KindFile || source.Kind == descriptor.KindOther) &&
+		target != nil && target.Kind != descriptor.KindFile
 }

@@ -64,21 +64,3 @@ int main(void) {
 	}
 	knownissue.ExpectIntermittentFailure(t, "spinning-thread-delays-others", "the other spun", err)
 }
-
-func TestUnrecordedOverwriteAfterSendfileIsReported(t *testing.T) {
-	const lateReader = `
-import subprocess, sys
-open(sys.argv[-1], "w").write("old")
-child = subprocess.Popen(sys.argv[1:], stdout=subprocess.PIPE)
-child.wait()
-open(sys.argv[-1], "r+").write("new")
-sys.stdout.buffer.write(child.stdout.read())`
-	cluster := testcluster.Start(t)
-	received := testcluster.RequireOutput(t, cluster.NewProgramCommand(python, "-c", lateReader, cluster.Binary, "record", "--required", "--run", "job",
-		python, "-c", "import os, sys; os.sendfile(1, os.open(sys.argv[1], 0), 0, 3)", t.TempDir()+"/source"))
-	var err error
-	if replayed := cluster.RunCommand("replay", "job"); strings.TrimSpace(replayed.Stdout) != received && !strings.Contains(replayed.Stderr, "other bytes") {
-		err = fmt.Errorf("the reader got %q, and the replay has no notice: %+v", received, replayed)
-	}
-	knownissue.ExpectIntermittentFailure(t, "unrecorded-overwrite-after-sendfile", "no notice", err)
-}

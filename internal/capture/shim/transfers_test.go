@@ -34,7 +34,7 @@ func TestFileChangedAfterSendfileIsReported(t *testing.T) {
 		recorded := testcluster.RequireOutput(t, cluster.NewProgramCommand(python, "-c", lateReader,
 			cluster.Binary, "record", "--required", "--run", run, python, "-c", fmt.Sprintf(script, steps[0], steps[1]), t.TempDir()+"/source"))
 		replayed := cluster.RunCommand("replay", run)
-		if replayed.ExitStatus != 0 || (strings.TrimSpace(replayed.Stdout) != recorded) != strings.Contains(replayed.Stderr, "may have received other bytes") {
+		if replayed.ExitStatus != 0 || !strings.Contains(replayed.Stderr, "may have received other bytes") {
 			t.Errorf("after %s the reader got %q, and the replay is %+v", steps[1], recorded, replayed)
 		}
 	}
@@ -55,23 +55,6 @@ sys.stdout.buffer.write(child.stdout.read())`
 	replayed := cluster.RunCommand("replay", "job")
 	if replayed.ExitStatus != 0 || !strings.Contains(replayed.Stderr, "may have received other bytes") {
 		t.Errorf("the reader got %q, and the replay has no notice: %+v", recorded, replayed)
-	}
-}
-
-func TestFileChangedAfterSendfileByOmittedProcessIsReported(t *testing.T) {
-	cluster := testcluster.Start(t)
-	for mode, isOverwritten := range map[string]bool{"r+": true, "a": false} {
-		run, path := fmt.Sprint("job-", isOverwritten), t.TempDir()+"/source"
-		recordScript := func(name, code string) {
-			testcluster.RequireOutput(t, cluster.NewProgramCommand(cluster.Binary, "record", "--required", "--run", run, "--name", name,
-				python, "-c", "import os, sys; path = sys.argv[1]; "+code, path))
-		}
-		recordScript("sender", `open(path, "w").write("old"); os.sendfile(1, os.open(path, os.O_RDONLY), 0, 3)`)
-		recordScript("writer", fmt.Sprintf(`open(path, %q).write("new")`, mode))
-		replayed := cluster.RunCommand("replay", run, "-p", "sender")
-		if replayed.ExitStatus != 0 || strings.Contains(replayed.Stderr, "may have received other bytes") != isOverwritten {
-			t.Errorf("after a write with mode %s the replay is %+v", mode, replayed)
-		}
 	}
 }
 
@@ -139,5 +122,34 @@ try: os.splice(source, 1, 99)
 except OSError: os.write(1, os.read(source, 99))`
 	if _, outcome := shimtest.Record(t, python, "-c", filterWrapper, fmt.Sprint(unix.SYS_TEE), python, "-c", script); outcome.Stdout != "line" {
 		t.Errorf("the outcome is %+v, expected the output line", outcome)
+	}
+}
+
+func TestUnrecordedOverwriteAfterSendfileIsReported(t *testing.T) {
+	const lateReader = `
+import subprocess, sys
+open(sys.argv[-1], "w").write("old")
+child = subprocess.Popen(sys.argv[1:], stdout=subprocess.PIPE)
+child.wait()
+open(sys.argv[-1], "r+").write("new")
+sys.stdout.buffer.write(child.stdout.read())`
+	cluster := testcluster.Start(t)
+	received := testcluster.RequireOutput(t, cluster.NewProgramCommand(python, "-c", lateReader,
+		cluster.Binary, "record", "--required", "--run", "job",
+		python, "-c", "import os, sys; os.sendfile(1, os.open(sys.argv[1], 0), 0, 3)", t.TempDir()+"/source"))
+	replayed := cluster.RunCommand("replay", "job")
+	if replayed.ExitStatus != 0 || !strings.Contains(replayed.Stderr, "may have received other bytes") {
+		t.Errorf("the reader got %q, and the replay has no notice: %+v", received, replayed)
+	}
+}
+
+func TestSendfileToARegularFileIsExact(t *testing.T) {
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", `echo old >"$0/in"; exec "$@" <"$0/in" >"$0/out"`,
+		directory, cluster.Binary, "record", "--required", "--run", "job",
+		python, "-c", "import os; os.sendfile(1, 0, 0, 4)"))
+	if replayed := cluster.RunCommand("replay", "job"); replayed.Stdout != "old\n" ||
+		strings.Contains(replayed.Stderr, "other bytes") {
+		t.Errorf("the replay is %+v, expected exact output", replayed)
 	}
 }
