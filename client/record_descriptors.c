@@ -65,7 +65,7 @@ OUT_OF_LINE void check_shared_streams(struct record_thread *thread, const struct
                 (call->number == SYS_fcntl && (second == F_DUPFD || second == F_DUPFD_CLOEXEC));
   bool closes_range = call->number == SYS_close_range && !(uint32_t)call->arguments[2];
   if (((replaces || copies || call->number == SYS_close) && is_stream(process, first)) ||
-      (replaces && is_stream(process, second)) || (closes_range && first <= 2)) {
+      (replaces && is_stream(process, second)) || closes_range) {
     ADD(ring->shared_stream_change_count, 1);
     process->stream_change_count++;
   }
@@ -73,6 +73,12 @@ OUT_OF_LINE void check_shared_streams(struct record_thread *thread, const struct
 
 // Follows each call of such a process. A change that it has not yet seen still needs its gap.
 OUT_OF_LINE void check_unshared_descriptors(struct process *process, const struct call *call) {
+  bool opens = call->number == SYS_open || call->number == SYS_openat ||
+               call->number == SYS_openat2 || call->number == SYS_creat;
+  if (opens && call->result >= 0 && is_stream(process, call->result)) { // as for /dev/stdout
+    ADD(ring->shared_stream_change_count, 1);
+    process->stream_change_count++;
+  }
   if (unshares_descriptors(call) && !call->result && process->thread_count == 1 &&
       process->stream_change_count == LOAD(ring->shared_stream_change_count))
     process->shares_descriptors = false;
