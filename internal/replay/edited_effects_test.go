@@ -292,11 +292,10 @@ func TestSecondRenameByAnUnselectedScriptIsNotIgnored(t *testing.T) {
 	if replayed := cluster.RunCommand(arguments...); !strings.Contains(replayed.Stderr, "has renamed or linked") {
 		t.Errorf("the replay of only the reader is %+v, expected a refusal", replayed)
 	}
-	var err error
-	if replayed := cluster.RunCommand(append(arguments, "-p", "first")...); replayed.ExitStatus == 0 && !strings.Contains(replayed.Stdout, "edited") {
-		err = fmt.Errorf("reproduced with the output %q", replayed.Stdout)
+	replayed := cluster.RunCommand(append(arguments, "-p", "first")...)
+	if !strings.Contains(replayed.Stderr, "has renamed or linked") {
+		t.Errorf("the replay of the reader and the first rename is %+v, expected a refusal", replayed)
 	}
-	knownissue.ExpectFailure(t, "source-ignores-second-rename-by-unselected-script", "original", err)
 }
 
 func TestEditOfFileThatAnUnselectedScriptRenamedIsNotIgnored(t *testing.T) {

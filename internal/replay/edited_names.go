@@ -37,6 +37,7 @@ func (s *Session) addUnselectedRenames() {
 		}
 		if isVisited[index] = true; editors[script] == nil {
 			editors[script] = s.options.Sources.NewProcess(summaries[index].PID, script.BootID)
+			editors[script].KeepAllNames()
 		}
 		s.visitAccesses(source, index, func(exited *access.Access, table *descriptor.Table) bool {
 			entry := exited.Entry

@@ -6,5 +6,5 @@
 - **Fix:** a script also keeps the rename of a file that others have moved out, and the lookup follows the names of all scripts of the host back to a served directory.
   A rename is now applied at its Entry, since the reader's gate waits for no more. Before, the reader could pass first.
 - **Limit:** a rename whose Exit is in the next block of events is still applied at that Exit.
-- **Open:** `source-ignores-second-rename-by-unselected-script`. The scripts that are not replayed are read first, so their rename is dropped if a replayed script made the one before. Keeping every rename was not tried.
-- **Tests:** `TestEditOfFileThatSeveralScriptsRenamedIsRefused`. `TestSecondRenameByAnUnselectedScriptIsNotIgnored` is expected to fail.
+- **Second fix:** the scripts that are not replayed are read first, so their rename was dropped if a replayed script made the one before. They now keep every rename of a file that they did not write.
+- **Tests:** `TestEditOfFileThatSeveralScriptsRenamedIsRefused` and `TestSecondRenameByAnUnselectedScriptIsNotIgnored`.

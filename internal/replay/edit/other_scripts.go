@@ -12,6 +12,9 @@ import (
 // ChangesName reports whether call is a rename or a link.
 func ChangesName(call event.Call) bool { return call.GetEffects().Paths[1].ChangesName() }
 
+// KeepAllNames makes the script keep the renames of files that no served directory is yet known to have held.
+func (p *Process) KeepAllNames() { p.files.keepsAllNames = true }
+
 // ApplyNameChange is ApplyFileCall at the Entry of a call for which ChangesName holds. The gates of other scripts wait only for the Entry.
 func (p *Process) ApplyNameChange(entry, exit *event.Event, table *descriptor.Table) {
 	_ = p.ApplyFileCall(entry, exit, table) // only an open can fail

@@ -17,8 +17,10 @@ import (
 
 // scriptFiles is the state of the served files that the processes of a script share.
 type scriptFiles struct {
-	bootID  string
-	offsets sync.Map // descriptor.ID to int64
+	bootID string
+	// keepsAllNames marks a script whose renames are applied before those on which they may depend.
+	keepsAllNames bool
+	offsets       sync.Map // descriptor.ID to int64
 	// These sets have the keys of the files whose whole content the script has replaced, and of those in which it has changed a part.
 	writtenFiles, modifiedFiles sync.Map
 	names                       fileNames
@@ -185,7 +187,8 @@ func (p *Process) addName(path string, tree map[string]nameEntry, isRename bool)
 	entry := tree[""]
 	isRelated := p.isRelated(entry.path) || entry.isSymbolic && p.isRelated(p.files.names.findEntry(entry.path, true).path)
 	isRelated = isRelated || p.findRenamedFile(entry.path).source != nil && entry.generation == 0 && !hasKey(&p.files.writtenFiles, servedFile{key: entry.origin})
-	if !isRelated && !p.isRelated(path) && len(tree) == 1 {
+	isWrittenHere := hasKey(&p.files.writtenFiles, servedFile{key: entry.origin})
+	if !isRelated && !p.isRelated(path) && len(tree) == 1 && (!p.files.keepsAllNames || isWrittenHere) {
 		if _, isWritten := p.files.writtenFiles.Load(entry.origin); isWritten {
 			p.files.writtenFiles.Store(origin{path: path}, true)
 		}
