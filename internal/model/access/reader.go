@@ -181,7 +181,7 @@ func hasDescriptorArgument(call event.Call) bool {
 }
 
 // ReadItem returns the next access or gap in order of access number, or io.EOF.
-// It reads ahead, and buffers what it passes, until that access exits.
+// It reads ahead, and buffers what it passes, until that access exits. A preemption lacks no event, and is skipped.
 func (r *Reader) ReadItem() (Item, error) {
 	for !r.isAtEnd && (len(r.queue) == 0 || r.queue[0].Access != nil && r.isAwaited(r.queue[0].Access)) {
 		current, entered, err := r.ReadEvent()
@@ -193,7 +193,7 @@ func (r *Reader) ReadItem() (Item, error) {
 		case current.Kind == event.KindEntry:
 			r.queue = append(r.queue, Item{Access: entered})
 		default:
-			if gap, isGap := event.FindGap(current, r.GetEnteredCount()); isGap {
+			if gap, isGap := event.FindGap(current, r.GetEnteredCount()); isGap && !gap.IsPreemption() {
 				r.queue = append(r.queue, Item{Gap: new(gap)})
 			}
 		}

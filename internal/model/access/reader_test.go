@@ -85,3 +85,14 @@ func TestGrandchildInheritsTheTableAtTheFork(t *testing.T) {
 		t.Errorf("the peer is %q", peer)
 	}
 }
+
+func TestPreemptionIsNoItem(t *testing.T) {
+	log := eventtest.NewLog()
+	script := log.AddScript("a", "10.0.0.1")
+	script.AddInput(event.CallPreempt, 0, nil)
+	script.AddInput(event.CallUnsupported, 0, nil)
+	items := listItems(t, log, 0)[1:] // after the exec
+	if len(items) != 1 || items[0].Gap == nil || items[0].Gap.Kind != event.GapUnsupportedCall {
+		t.Errorf("the items are %+v, expected only the gap of the unsupported call", items)
+	}
+}
