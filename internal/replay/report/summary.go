@@ -100,6 +100,8 @@ type Divergence struct {
 	WasPreempted    bool   `json:"after_concurrent_threads,omitempty"`
 	// HasSharedMemory is true if the process or an ancestor had mapped shared memory, which replay makes private.
 	HasSharedMemory bool `json:"after_shared_memory,omitempty"`
+	// HasPreemption is true if a preemption between steps precedes the access, and no such gap is named as the cause.
+	HasPreemption bool `json:"after_preemption,omitempty"`
 	// TouchedFile is a library whose modification time changed while the process had it loaded.
 	TouchedFile string `json:"touched_file,omitempty"`
 }
@@ -175,16 +177,19 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	}
 	if divergence := result.Divergence; divergence != nil {
 		summary.Divergence = describeDivergence(processes[divergence.Process].Name, divergence, formatter)
-		summary.Divergence.HasSharedMemory = hasMappedSharedMemory(processes, divergence.Process, divergence.Access)
+		hasPassed := func(isKind func(event.Gap) bool) bool {
+			return hasGapBefore(processes, divergence.Process, divergence.Access, isKind)
+		}
+		summary.Divergence.HasSharedMemory = hasPassed(event.Gap.IsSharedMemory)
+		summary.Divergence.HasPreemption = !summary.Divergence.WasPreempted && hasPassed(event.Gap.IsPreemption)
 	}
 	return summary
 }
 
-// hasMappedSharedMemory reports whether such a gap precedes the access, or the forks that lead to its process.
-// Shared memory is the only one of them past which a process is replayed.
-func hasMappedSharedMemory(processes []event.Process, index int, access uint64) bool {
+// hasGapBefore reports whether a gap that satisfies isKind precedes the access, or the forks that lead to its process.
+func hasGapBefore(processes []event.Process, index int, access uint64, isKind func(event.Gap) bool) bool {
 	for ; index != event.NoParent; index, access = processes[index].Parent, processes[index].ForkAccess {
-		isPassed := func(gap event.Gap) bool { return gap.IsSharedMemory() && gap.FirstAccess <= access }
+		isPassed := func(gap event.Gap) bool { return isKind(gap) && gap.FirstAccess <= access }
 		if slices.ContainsFunc(processes[index].Gaps, isPassed) {
 			return true
 		}
@@ -332,6 +337,10 @@ func (s *Summary) WriteText(output io.Writer) error {
 		}
 		if divergence.HasSharedMemory {
 			text.WriteString("  The process had shared memory. What the kernel or another process wrote there is not recorded, and may be the cause.\n")
+		}
+		if divergence.HasPreemption {
+			text.WriteString("  A thread was preempted between calls. If other threads read what it was computing, that may " +
+				"be the cause: replay can miss the exact point, and does not search for it with --source.\n")
 		}
 	} else {
 		s.writeHeadline(&text, accessCount)

@@ -42,6 +42,21 @@ func TestDivergenceNamesEarlierSharedMemory(t *testing.T) {
 	}
 }
 
+// A replay with an edited source names no gap, although it only approximates a preemption.
+func TestDivergenceNamesEarlierPreemption(t *testing.T) {
+	gap, _ := event.FindGap(&event.Event{Kind: event.KindInput, Call: event.CallPreempt}, 4)
+	log := processLog{processes: []event.Process{{Parent: event.NoParent, Gaps: []event.Gap{gap}}}}
+	for access, expected := range map[uint64]bool{4: false, 5: true} {
+		result := &replay.Result{Status: replay.StatusDiverged, Divergence: &replay.Divergence{Access: access}}
+		summary := report.NewSummary(log, &replay.Options{Plan: &plan.Plan{}}, result, &display.Formatter{})
+		var text strings.Builder
+		if err := summary.WriteText(&text); err != nil || strings.Contains(text.String(), "was preempted") != expected {
+			t.Errorf("access %d has the report %q and the error %v; a preemption is expected: %v",
+				access, text.String(), err, expected)
+		}
+	}
+}
+
 func TestOutputIsExactOnlyIfNothingLimitsIt(t *testing.T) {
 	log := processLog{processes: []event.Process{{Name: "script", Parent: event.NoParent, Recorded: true}}}
 	for name, testCase := range map[string]struct {
