@@ -81,3 +81,17 @@ word that was just loaded would find it with few.
 
 Six computing threads still take as long as on one core. Running them at once is exact only if replay knows that they shared nothing, or in which order they did. Page protection is the same for all threads of a process,
 these machines have no protection keys, and a list of safe functions does not reach generated code. `lzma_code` and PBKDF2 allocate, which decides addresses. Nothing was built.
+
+## An independent test
+
+Four threads computed for 45 s beside a timer that printed their progress, and a thread with file I/O. Each figure is one recording, on 4 shared cores.
+
+| Finding | Change |
+|---|---|
+| Node halted, where the earlier build replayed: no address was free for the search's stub | The stub borrows reserved pages |
+| Python with an outer loop of about 1 ms halted, where the earlier build replayed: its counter did not change in a sample of 0.25 ms | Interpreters are sampled for 2 ms. With 8 ms that program replayed too, but the preemption would follow a race window of 10 ms |
+| Python whose only outer counter is an element of a list did not replay in 9 of 9 attempts, with samples of 2 or 8 ms and also without early preemptions. The earlier build replayed 2 of 5 | None: the samples do not reach that word. All failures but one were replays of 10 to 12 s that were stopped after 12 to 30 s. Steps in CPython's backward jumps would be exact |
+| `dump --json` listed preemptions as gaps, which failed three fault scenarios under load | It omits them, as the text does |
+| Of 550 searches in Java, 4 took half of the time, all at one instruction, where the first round timed out. In Python that happened at an indirect call, whose return address the jump covered | None. Declining to preempt before an indirect call, and ending a search at the round that matches, left Java at 44 s against 42, and were dropped |
+
+The earlier build replayed that Java program in 36 s.
