@@ -36,3 +36,28 @@ Each failure cost a child process, a pack and a search of its code for secrets. 
 | Report of the new group, s | 17.7, 8.3, 8.7 | 8.9, 9.2, 17.2 |
 
 The remainder has not been profiled. The command still scans each unsealed run, and reads and saves each failure that no store has read.
+
+## Bringing it back
+
+The sections above describe the code of 37dadcc8. These changed with the port:
+
+| Problem | Options | Choice |
+|---|---|---|
+| A name without a digit splits a group | Drop the text wherever a traceback has a location, which merges "conflict" with "timeout" from one `raise`. Join similar messages when listing, which gives no stable ID to report | A word that is also in one of the script's last 16 requests is data. If that is over half of the words, the script has sent its message, and none is dropped |
+| The cron fleet's six bugs gave seven groups (1,622 runs, 23 failures). A job runner's `ssh` had failed with the remote job's message, which would give each bug a second group | Ignore such an `ssh`, which hides a job whose recording was refused | It joins the group of the remote script, and counts only while that has no other failure |
+| Scanning a followed run in the store would repeat the follower's work | | The monitor waits for the follower's seal of the failure |
+| The monitor scanned every short run once | | It skips a run that the index of the starts has as passed |
+| A store could not mark a run: a mark holds a pin, and no store may remove one | | A store saves the mark alone, and pins only a run that is being expired |
+| The cause in a report | Experiments would run recorded code on a store | `why` without them, for at most 4 s |
+
+Not ported: the message in `ls --failed`, `rm --group`, and the sharing of the search for secrets in code between runs, so the figures of the outage do not hold.
+
+## Keeping the causal set
+
+The holds of 37dadcc8 replaced those of the neighbors. Now they are added to them, with a flag: without it they would use up a failure's limit of neighbors, and runs that stay today would expire.
+
+That commit also saved each set in the failed run, so that only one store selected it. Now all three select, 10 s apart, and save only the holds that are missing. It costs three times the queries for a failure, needs no new record, and the later selections see runs that were saved late.
+
+It stopped all expiry while a store was behind. Now the delay is bounded by one retention period and ignored by full stores, which cannot save a hold until something has expired.
+
+`ls` first waited only for the tasks of failures that were already indexed. Right after `why` it then showed the writer as expiring in 4 of 4 trials, probably because a store that had not indexed the failure answered first. It now also waits for a queue of up to 128 runs, and showed the hold in 3 of 3.

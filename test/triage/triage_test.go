@@ -77,7 +77,11 @@ func TestRareErrorHasItsOwnGroupAmongTimeouts(t *testing.T) {
 		recordPush(t, fleet, start[0], start[1])
 	}
 	fleet.RequireSuccess("seal", "incident", "--runs", "*")
-	groups := listGroups(t, fleet)
+	var groups []triage.Group
+	testcluster.WaitUntil(t, "the starts are indexed", func() bool {
+		groups = listGroups(t, fleet)
+		return !slices.ContainsFunc(groups, func(group triage.Group) bool { return group.Rate == nil })
+	})
 	if len(groups) != 2 {
 		t.Fatalf("groups: %+v", groups)
 	}

@@ -116,10 +116,13 @@ func (m *Monitor) ObserveRun(ctx context.Context, run *quorum.Run, isResponsible
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if isFinished || !isResponsible {
-		delete(m.watches, run.Name)
-	} else {
+	switch state := m.watches[run.Name]; {
+	case isResponsible && !isFinished:
 		m.startTask(run, &status, taskLimit)
+	case isResponsible && state != nil && !state.isBusy && len(m.options.Rules) > 0:
+		state.lookTime, state.scripts = time.Now(), nil // the next look needs its searchedInput
+	default:
+		delete(m.watches, run.Name)
 	}
 	if time.Since(m.sweepTime) > idleWatchAge {
 		m.sweepTime = time.Now()

@@ -98,6 +98,7 @@ const (
 	OmissionNoStores   Omission = "this host has no access to the stores"
 	OmissionNoAnswer   Omission = "a group of stores has not answered"
 	OmissionUnindexed  Omission = "the stores have not indexed every run yet"
+	OmissionLagging    Omission = "a store is still building its index"
 	OmissionExpired    Omission = "runs of that time may have expired"
 	OmissionUnrecorded Omission = "another start has calls that are not recorded"
 	OmissionUnreadable Omission = "another run could not be read"

@@ -38,11 +38,12 @@ func (s Stores) RunQuery(ctx context.Context, query *activity.Query) (*activity.
 }
 
 // CountStarts returns the number of retained starts of each named script that were active during each of intervals,
-// which have the same end. The counts of one name are adjacent.
+// of which the first ends last. The counts of one name are adjacent. Its cost is linear in their sum.
 func CountStarts(
 	ctx context.Context, source activity.Source, names []string, intervals ...activity.Interval,
 ) ([]int, activity.Omissions, error) {
-	query := activity.Query{MaxWait: time.Second, Until: intervals[0].End}
+	const maxWait = 250 * time.Millisecond
+	query := activity.Query{MaxWait: maxWait, Until: intervals[0].End}
 	for _, name := range names {
 		for _, interval := range intervals {
 			for _, hasPassed := range []bool{false, true} {
@@ -58,6 +59,9 @@ func CountStarts(
 	counts := make([]int, len(names)*len(intervals))
 	for index, matches := range result.Matches {
 		counts[index/2] += matches.Count
+	}
+	if result.IsLagging {
+		result.Omissions.Add(activity.OmissionLagging)
 	}
 	return counts, result.Omissions, nil
 }
