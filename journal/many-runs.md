@@ -63,6 +63,16 @@ The ranking now stops after 200 ms. That can only show a kept run as expiring, w
 | Add up the sizes of the oldest runs | Blobs are shared, and a reused name frees only a part |
 | **Lower the age of expiry in steps while the stores are full** | Chosen. It needs no sizes, and two stores still decide each removal |
 
+**The first version broke the promise of release 0.4.0,** whose `ls` showed the full period. Three stores with a quota of 20 MB and a retention of 72 s were upgraded one at a time, then the reader and the agent, under 3 starts/s and a listing each second.
+Of 76 expired runs of the old agent, 28 went before the time that a listing had shown, the first after 31 s.
+
+| Option | Result |
+|---|---|
+| Each store saves the time of its upgrade | Not built. A catch-up or a restore gives an old run a new age, and an old reader goes on showing the full period |
+| **The agent names a stream `e-` once two stores of a group report a minimum** | 0 of 75 old runs went early, and 155 of 181 new ones did, none before its listed time. Agents are upgraded after readers, and a name lasts through any copy |
+
+One run that failed to expire in every pass also stopped the steps for good, so the pause now ends after three passes.
+
 A run of under about 3 kB frees nothing at first, since its tombstone has two certificates. A real start has at least 13 kB.
 
 ## Restore

@@ -23,6 +23,8 @@ const (
 	earlyStepCount = 128
 	// earlyScanDivisor shortens the interval at which the old starts of a reused name are removed.
 	earlyScanDivisor = 12
+	// maxPausedPassCount bounds the wait for refused proposals, since one run may fail to expire in every pass.
+	maxPausedPassCount = 3
 )
 
 // earlyExpiry is zero while some group has room.
@@ -33,6 +35,8 @@ type earlyExpiry struct {
 	expiredCount, refusedCount atomic.Int64
 	// queuedSeconds is the due time before which all runs have been queued. Only the running pass uses it.
 	queuedSeconds uint64
+	// pausedPassCount is the number of passes since the last step. Only the running pass uses it.
+	pausedPassCount int
 }
 
 // getExpiryAge returns how long ago a start of run must at least have been saved to expire now.
@@ -64,7 +68,8 @@ func (m *Maintainer) getScanInterval() time.Duration {
 	return m.getStep()
 }
 
-// queueEarlyRuns takes the next step if the stores are full, and have agreed on most of the last one.
+// queueEarlyRuns takes the next step if the stores are full, and have agreed on most of the last one or had
+// maxPausedPassCount passes for that.
 func (p *pass) queueEarlyRuns() {
 	early, maxAdvance := &p.early, p.retention-p.getMinRetention()
 	isRefused := early.refusedCount.Swap(0) > early.expiredCount.Swap(0)
@@ -73,9 +78,11 @@ func (p *pass) queueEarlyRuns() {
 		early.queuedSeconds = 0
 		return
 	}
-	if isRefused || !p.current.isUsable() {
+	if isRefused && early.pausedPassCount < maxPausedPassCount || !p.current.isUsable() {
+		early.pausedPassCount++
 		return
 	}
+	early.pausedPassCount = 0
 	if early.age.Load() == 0 {
 		p.logger.Warn("every group is 95% full, so runs that succeeded expire early",
 			"minimum_retention", p.getMinRetention())

@@ -129,3 +129,21 @@ func TestFullStoresKeepTheStartsOfAnEarlierReleaseForTheFullPeriod(t *testing.T)
 	_ = f.runPasses(f.maintainers)
 	f.requireRuns()
 }
+
+func TestRunThatCannotExpireDoesNotStopEarlyExpiry(t *testing.T) {
+	f := startWithEarlyExpiry(t)
+	f.saveScript("broken", "job", 0, 0)
+	f.runMaintenance()
+	f.advanceClocks(testRetention / 3)
+	f.saveScript("later", "job", 0, 0)
+	f.runMaintenance()
+	f.isRequestDropped.Store(new(func(_ string, request *storerpc.Request) bool {
+		return request.Method == storerpc.MethodApproveRemoval && request.Run == "broken"
+	}))
+	f.quota = 1
+	f.advanceClocks(testRetention / 2)
+	for range 2 {
+		_ = f.runPasses(f.maintainers) // each proposal for the first run fails
+	}
+	f.requireRuns("broken")
+}
