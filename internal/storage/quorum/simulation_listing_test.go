@@ -3,6 +3,7 @@ package quorum_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,7 +36,8 @@ func (s *retentionSimulation) recordListing(a actor, catalog *recording.Catalog)
 	defer s.mutex.Unlock()
 	for _, status := range statuses {
 		deadline := status.ExpiryTime.Add(-tolerance)
-		if len(status.KeptFor) > 0 {
+		isReleased := s.isFull && slices.Equal(status.KeptFor, []string{removedRun}) // by the rm of that run
+		if len(status.KeptFor) > 0 && !isReleased {
 			deadline, keptCount = time.Now().AddDate(1, 0, 0), keptCount+1
 		}
 		if status.Name != removedRun && deadline.After(s.listedDeadlines[status.Name]) {

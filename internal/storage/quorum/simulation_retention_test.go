@@ -87,7 +87,9 @@ type retentionSimulation struct {
 	jumpTime    time.Time
 	racingWrite string
 	sequel      sequel
-	oldDisk     *storetest.MemoryDisk // of the first store, before rm
+	// isFull makes each store report that it is 95% full. simulatedRetention is then the minimum retention.
+	isFull  bool
+	oldDisk *storetest.MemoryDisk // of the first store, before rm
 	// writeStarted is closed by the racing write, which then waits for removalEnded.
 	writeStarted, removalEnded chan struct{}
 	markWriteStarted           func()
@@ -135,6 +137,8 @@ func (c faultyConnection) Send(request *storerpc.Request, onResponse func(*store
 			}
 			onResponse(response, err)
 		})
+	case request.Method == storerpc.MethodGetStatus && s.isFull:
+		c.Connection.Send(request, reportLackOfSpace(onResponse))
 	default:
 		c.Connection.Send(request, onResponse)
 	}
@@ -146,7 +150,11 @@ func (s *retentionSimulation) newCatalog(caller pki.Principal, retentionPeriod t
 		return faultyConnection{dialer(endpoint), s, endpoint.Name}
 	}, simulatedSigner(caller))
 	directory, _ := os.MkdirTemp(s.directory, "") // the cache reports a failure
-	return recording.NewCatalog(recording.Options{Client: client, CacheDirectory: directory, Retention: retentionPeriod, LargeRunSize: 1})
+	options := recording.Options{Client: client, CacheDirectory: directory, Retention: retentionPeriod, LargeRunSize: 1}
+	if s.isFull && retentionPeriod == simulatedRetention {
+		options.Retention, options.MinRetention = fullRetention, simulatedRetention
+	}
+	return recording.NewCatalog(options)
 }
 
 func (s *retentionSimulation) startMaintainer(ctx context.Context, options *store.Options) {
@@ -210,7 +218,7 @@ func saveEvents(a actor, run string, stream *recordingtest.StreamBuilder, script
 
 // saveRun saves one script. The clock of its host is days behind for passedRun, and otherwise years ahead.
 func (s *retentionSimulation) saveRun(a actor, name string, exitCode int, peer string) bool {
-	script, stream, startTime := newSimulatedScript(name, exitCode, peer), &recordingtest.StreamBuilder{Name: "first"}, time.Now()
+	script, stream, startTime := newSimulatedScript(name, exitCode, peer), s.newFirstStream(), time.Now()
 	if name == passedRun {
 		script.Script.StartTime, stream.Time = startTime.Add(-clockJump), startTime.Add(-clockJump)
 	}
@@ -226,7 +234,8 @@ func (s *retentionSimulation) saveKeptRuns(a actor) {
 		return
 	}
 	// Only an administrator's connection can put a tombstone without signatures on one store.
-	data := object.AppendRemoval(nil, object.NewRemoval(object.Info{Key: object.Key{Run: neighborRun, Kind: object.KindStream, Name: "first"}, Position: quorum.Position{Length: 100}}))
+	key := object.Key{Run: neighborRun, Kind: object.KindStream, Name: s.newFirstStream().Name}
+	data := object.AppendRemoval(nil, object.NewRemoval(object.Info{Key: key, Position: quorum.Position{Length: 100}}))
 	entry, _ := object.EncodeEntry(quorum.Position{}, object.Entry{Data: data, IsFinal: true})
 	connection := s.newDialer(pki.Principal{Name: "bug", Role: pki.RoleAdmin})(quorum.Endpoint{Name: s.faulty.name})
 	a.retry(func() error {
@@ -307,7 +316,7 @@ func (s *retentionSimulation) checkSafety() error {
 		}
 		hasFirstStream := func(name string) bool {
 			return slices.ContainsFunc(runs, func(run *quorum.Run) bool {
-				return run.Name == name && len(run.Streams) > 0 && run.Streams[0].Name == "first"
+				return run.Name == name && len(run.Streams) > 0 && strings.HasSuffix(run.Streams[0].Name, "first")
 			})
 		}
 		if isRemoved && hasFirstStream(removedRun) {
@@ -386,6 +395,7 @@ func runRetentionSchedule(seed int, directory string, lastActor func(*retentionS
 		jumpTime: time.Now().Add(time.Duration(base.random.Int64N(int64(simulatedRetention / 2)))), racingWrite: racingWrites[(seed+seed/int(storeFaultCount))%len(racingWrites)],
 		sequel: sequel(base.random.IntN(int(sequelCount))), writeStarted: make(chan struct{}), removalEnded: make(chan struct{}), startTimes: map[string]time.Time{},
 	}
+	s.isFull = seed >= firstFullSeed && seed < firstArchivingSeed
 	s.markWriteStarted, s.configureStore, s.isIsolating = sync.OnceFunc(func() { close(s.writeStarted) }), s.startMaintainer, false
 	if s.fault == faultHasWrongTombstone { // it has lost a copy, so no other store may
 		s.lossyStore, s.isCorrupted = s.faulty, true
