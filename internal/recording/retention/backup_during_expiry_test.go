@@ -5,10 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"reprise/internal/recording"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
-	"reprise/testbed/knownissue"
 )
 
 // writeGroupBackup does what 'cluster backup' does for one group, and returns the directory once for each of its stores.
@@ -23,8 +21,8 @@ func (f *fixture) writeGroupBackup(groupIndex int) []string {
 	return slices.Repeat([]string{options.Directory}, quorum.GroupSize)
 }
 
-func TestRunThatExpiresDuringABackupIsRestoredWholeOrNotAtAll(t *testing.T) {
-	f := startGroups(t, 2, disableArchive)
+// backUpDuringExpiry returns the directories of a backup, during which all runs have expired.
+func (f *fixture) backUpDuringExpiry() []string {
 	for index := range lossRunCount {
 		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 0, 0, true)
 	}
@@ -32,17 +30,23 @@ func TestRunThatExpiresDuringABackupIsRestoredWholeOrNotAtAll(t *testing.T) {
 	firstBackups := f.writeGroupBackup(0)
 	f.expireRuns()
 	f.requireRuns()
-	f.restoreStores(0, slices.Concat(firstBackups, f.writeGroupBackup(1)))
-	f.expireRuns()
-	statuses, err := f.newCatalog().ListRuns(f.ctx, recording.Filter{})
+	return slices.Concat(firstBackups, f.writeGroupBackup(1))
+}
+
+func TestRunThatExpiresDuringABackupIsRestoredWholeOrNotAtAll(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	directories := slices.Compact(f.backUpDuringExpiry())
+	f.eraseStores(2 * quorum.GroupSize)
+	_, err := f.importBackups(f.client, directories...)
 	requireNoError(t, err)
-	var checkErr error
-	for _, status := range statuses {
-		if status.HasLostHost || status.HasLostData {
-			checkErr = fmt.Errorf("run %s is lost", status.Name)
-		}
-	}
+	f.requireRuns()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
+func TestRunThatExpiredBetweenTwoDataDirectoriesExpiresAgain(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	f.restoreStores(0, f.backUpDuringExpiry())
+	f.expireRuns()
 	f.expireRevivedStarts()
 	f.requireRuns()
-	knownissue.ExpectFailure(t, "backup-during-expiry-restores-lost-run", "is lost", checkErr)
 }

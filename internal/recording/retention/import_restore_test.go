@@ -2,6 +2,7 @@ package retention
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -142,4 +143,26 @@ func TestRestoreRefusesABackupThatIsDamagedOrUnfinished(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(directory, "backup.json")))
 	_, err = restore.OpenBackups([]string{directory})
 	requireError(t, err, "has no backup.json")
+}
+
+func TestRestoreOfOneGroupRevivesNoExpiredRunThatWasCombinedOrHeld(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	hold := recording.Hold{Owner: []byte("removed"), Intervals: []recording.Interval{{}}}
+	for index := range lossRunCount {
+		for _, prefix := range []string{"combined", "held"} {
+			f.saveStartAsAgent(f.client, fmt.Sprint(prefix, index), "first", 0, 0, true)
+		}
+		_, err := f.newCatalog().SaveHolds(f.ctx, fmt.Sprint("held", index), []recording.Hold{hold})
+		requireNoError(t, err)
+	}
+	f.runMaintenance()
+	f.combineRuns("incident", "combined*")
+	directory := f.writeGroupBackup(1)[0]
+	f.expireRuns()
+	f.expireRuns()
+	f.requireRuns()
+	f.replaceSecondGroup(nil)
+	_, err := f.importBackups(f.client, directory)
+	requireNoError(t, err)
+	f.requireRuns()
 }
