@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -76,6 +77,8 @@ func (f *runFilterFlags) parseFilter(ctx context.Context) (filter recording.Filt
 	if f.peer != "" {
 		if filter.Peers, err = resolvePeer(ctx, f.peer); err != nil {
 			return filter, newUsageError("--peer %q: %w", f.peer, err)
+		} else if !slices.Contains(filter.Peers, f.peer) {
+			filter.Peers = append(filter.Peers, f.peer) // a client of a ControlMaster has only the name
 		}
 	}
 	return filter, nil

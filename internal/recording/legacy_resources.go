@@ -32,7 +32,7 @@ func (m *Manifest) listLegacyStreams() (indexes []int) {
 
 // MayLackResources reports whether CompleteStatus may add resources that ResourceCount does not count.
 func (s *Summary) MayLackResources() bool {
-	return s.HasLegacyStreams || s.Version < minCompleteVersion || s.Version < summaryVersion && s.GapCount > 0
+	return s.HasLegacyStreams || s.Version < minCompleteVersion || s.Version < minGapVersion && s.GapCount > 0
 }
 
 // addLegacyResources adds the resources of the legacy streams of manifest to its full summary.

@@ -441,7 +441,7 @@ func matchSocketPath(pattern, peer string) bool {
 func MatchPeer(pattern, peer string) bool {
 	address, err := netip.ParseAddrPort(peer)
 	if err != nil || pattern == peer {
-		return pattern == peer || matchSocketPath(pattern, peer)
+		return pattern == peer || matchSocketPath(pattern, peer) || matchHostName(pattern, peer)
 	}
 	if prefix, err := netip.ParsePrefix(pattern); err == nil {
 		return prefix.Contains(address.Addr())

@@ -46,7 +46,10 @@ const (
 	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps, NearbyStarts and UseSpan.
 	// Version 4 has HasLegacyStreams. Version 5 has inherited peers, and resource.Unknown after a gap.
 	// Version 6 has LostEnds, the aliases of loopback peers, and inherited data files under /usr.
-	summaryVersion = 6
+	// Version 7 has the servers behind ControlMasters.
+	summaryVersion = 7
+	// minGapVersion is the first summaryVersion that has all resources of a run with a gap.
+	minGapVersion = 6
 	// minCompleteVersion is the first summaryVersion with all fields.
 	minCompleteVersion = 4
 	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
@@ -283,9 +286,10 @@ func (m *Manifest) listLostEnds(processes []event.Process) (endTimes []time.Time
 	return endTimes[max(len(endTimes)-maxFailureCount, 0):]
 }
 
-// listPeers returns Peers and those of the connections that the scripts have inherited, sorted.
+// listPeers returns, sorted, Peers, those of the connections that the scripts have inherited, and the servers behind
+// the ControlMasters that they have used.
 func (m *Manifest) listPeers() []string {
-	peers := slices.Clone(m.Peers)
+	peers := append(m.listSharedSSHServers(), m.Peers...)
 	for _, script := range m.Scripts {
 		for _, inherited := range script.Descriptors {
 			if address := descriptor.ParseAddress(inherited.RemoteAddress); !address.IsZero() {
