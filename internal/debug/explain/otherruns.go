@@ -54,6 +54,9 @@ func (s *search) startCombinedSearch(ctx context.Context) (_ *search, err error)
 }
 
 func (s *search) closeOtherRuns() error {
+	if s.cancelPrefetch != nil {
+		defer s.cancelPrefetch()
+	}
 	if s.others == nil || s.others.explainer == nil {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -19,6 +20,8 @@ type search struct {
 	explainer *Explainer
 	// others is nil until openOtherRuns is called.
 	others *otherRuns
+	// cancelPrefetch, if not nil, ends the context in which others was opened.
+	cancelPrefetch context.CancelFunc
 	// suspectPeer is that of inspect.CausalSubject.
 	suspectPeer string
 }
@@ -64,6 +67,10 @@ func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (_ *E
 	reaches, timeout := e.listReaches(), e.getExperimentTimeout(id.Process)
 	runsTrials := e.Tools.NewTrialRunner != nil && e.IsFailedExit(id)
 	if runsTrials {
+		pool := &runnerPool{own: e.Analyzer, newRunner: e.Tools.NewTrialRunner}
+		defer pool.closeRunners()
+		e = new(*e)
+		e.Tools.NewTrialRunner = pool.takeRunner
 		if explanation, err := e.explainNearby(ctx, id, reaches[:len(reaches)-1], &timeout); explanation != nil || err != nil {
 			return explanation, err
 		}
@@ -82,7 +89,9 @@ func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (_ *E
 			return explanation, err
 		}
 	}
+	stopPrefetch := search.prefetchOtherRuns(ctx, findings)
 	explanation, err := search.explainFindings(ctx, findings, timeout)
+	stopPrefetch(err == nil && !explanation.involvesOtherActor())
 	if err == nil && e.OpenCausalSet != nil && !explanation.involvesOtherActor() {
 		explanation, err = search.explainWithOtherRuns(ctx, explanation, timeout)
 	}
@@ -90,6 +99,33 @@ func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (_ *E
 		return explanation, err
 	}
 	return search.contrastWithPassingStarts(ctx, explanation, timeout)
+}
+
+// prefetchOtherRuns reads the causal set during the experiments, unless one of findings has another actor. The caller
+// calls stop once, which waits for the result if isNeeded and otherwise discards it.
+func (s *search) prefetchOtherRuns(ctx context.Context, findings []*finding.Finding) (stop func(isNeeded bool)) {
+	if s.OpenCausalSet == nil || s.others != nil || len(s.Observations) == 0 ||
+		slices.ContainsFunc(findings, mayBeFinal) || slices.ContainsFunc(findings, s.namesOtherScript) {
+		return func(bool) {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	background := &search{Tester: s.Tester, explainer: s.explainer}
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		if background.openOtherRuns(ctx).explainer != nil {
+			_, _ = background.startCombinedSearch(ctx) // the next call meets the error again
+		}
+	})
+	return func(isNeeded bool) {
+		if isNeeded {
+			reading.Wait()
+			s.others, s.cancelPrefetch = background.others, cancel
+			return
+		}
+		cancel()
+		reading.Wait()
+		_ = background.closeOtherRuns() // nothing has used it
+	}
 }
 
 // mayBeFinal reports whether no other finding can rank above found once a replay has confirmed it.

@@ -23,15 +23,16 @@ type TrialRunner interface {
 	Close() error
 }
 
-// trialPreparer is a TrialRunner that can replay several processes at once, each up to the access at which its next trial starts.
-type trialPreparer interface {
+// TrialPreparer is a TrialRunner that can replay several processes at once, each up to the access at which its next
+// trial starts.
+type TrialPreparer interface {
 	PrepareTrials(ctx context.Context, startAccesses map[int]uint64)
 }
 
 // prepareTrials replays the writer of a cycle and the reader of its result in parallel. Their trials then run in turn.
 func (t *Tester) prepareTrials(ctx context.Context, found *finding.Finding) {
 	const minEventCount = 20_000 // a shorter replay is too quick to wait for
-	preparer, isPreparer := ctx.Value(runnerKey{}).(trialPreparer)
+	preparer, isPreparer := ctx.Value(runnerKey{}).(TrialPreparer)
 	if !isPreparer || found.Final == nil || found.Stale == nil || found.Fault != nil ||
 		t.Processes[found.Stale.ID.Process].EventCount < minEventCount {
 		return
