@@ -90,6 +90,15 @@ func (c *Catalog) listLostHosts(ctx context.Context, period Interval) (hosts []s
 	return hosts, len(hosts) > 0 || !knownSince.IsZero() && !period.End.Before(knownSince)
 }
 
+// FormatLostHosts names the first hosts that may have run scripts in period which no store knows, or returns "".
+func (c *Catalog) FormatLostHosts(ctx context.Context, period Interval) string {
+	if c.client == nil {
+		return ""
+	}
+	hosts, _ := c.listLostHosts(ctx, period)
+	return strings.TrimPrefix(describeLostHosts(hosts), lostHostDetailPrefix)
+}
+
 func describeLostHosts(hosts []string) string {
 	if len(hosts) == 0 {
 		return ""

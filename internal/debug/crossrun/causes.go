@@ -150,7 +150,19 @@ func (f *Finder) selectStarts(
 			starts = append(starts, member.Start)
 		}
 	}
+	f.noteLostHosts(ctx, summary.Lifetime, starts)
 	return starts, nil
+}
+
+// noteLostHosts adds an omission if a host may have had unknown starts during lifetime, or since the first of members.
+func (f *Finder) noteLostHosts(ctx context.Context, lifetime activity.Interval, members []activity.Start) {
+	for _, member := range members {
+		lifetime.Start = min(lifetime.Start, member.Lifetime.Start)
+	}
+	period := recording.Interval{Start: lifetime.Start.GetWallTime(), End: lifetime.End.GetWallTime()}
+	if hosts := f.Catalog.FormatLostHosts(ctx, period); hosts != "" {
+		f.addOmissions(activity.Omission("these hosts stopped reporting, and may have run unknown scripts: " + hosts))
+	}
 }
 
 // selectForScripts returns the results of selectStarts for rootIndexes, which are not empty, each start once.

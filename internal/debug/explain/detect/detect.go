@@ -147,6 +147,8 @@ func (d *FailureDetector) listValueFindings(ctx context.Context, faults []*findi
 			!observed.IsFailed() && !observed.IsFile {
 			if found := d.findIgnoredError(ctx, read); found != nil {
 				own = append([]*finding.Finding{found}, own...)
+			} else if found := d.findRefusedWrite(ctx, observed); found != nil {
+				own = append(own, found)
 			}
 		}
 		for _, found := range own {

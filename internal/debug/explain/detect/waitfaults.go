@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -307,6 +308,13 @@ func (d *FailureDetector) isFilePolling(loop *graph.Wait, held *blocker) bool {
 		return other.IsFile && other.SendTime.After(loop.Start) && other.Summary != last.Summary &&
 			other.Operations[0].Target == last.Operations[0].Target && !other.IsStatusCall()
 	})
+	// The script works in a directory whose entries it passes to its programs, as Ansible does a ControlPath.
+	isEntry := func(argument string) bool { return strings.Contains(argument, last.Operations[0].Target+"/") }
+	for index := 0; index < len(d.Processes) && !isUsed; index++ {
+		start, _ := d.GetLifetime(index)
+		isUsed = d.IsOwn(index) && start.After(loop.Start) && start.Before(loop.End) &&
+			slices.ContainsFunc(d.Processes[index].Argv, isEntry)
+	}
 	isContent := last.Operations[0].Value.State == protocol.StateKnown
 	return (isContent || last.IsRefused() || !isUsed && last.IsStatusCall()) &&
 		loop.GetDuration() > time.Duration(loop.AttemptCount)*minPause &&
