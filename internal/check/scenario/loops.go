@@ -126,7 +126,8 @@ func (e *Edit) DescribeCountedLoop(paths []string, pollLimit int, isBusy bool) s
 		codes = append(codes, newOwnCode("the command of "+script.Name, strings.Join(script.Argv, " ")),
 			newOwnCode("the input of "+script.Name, string(script.Input)))
 	}
-	for _, path := range slices.Compact(slices.Sorted(slices.Values(paths))) {
+	paths = slices.Compact(slices.Sorted(slices.Values(paths)))
+	for _, path := range paths {
 		for _, content := range e.readInputs(path) {
 			codes = append(codes, newOwnCode(path, string(content)))
 		}
@@ -145,6 +146,9 @@ func (e *Edit) DescribeCountedLoop(paths []string, pollLimit int, isBusy bool) s
 	}
 	if !hasEndlessLoop {
 		return fmt.Sprintf("more than %d tries, which a library or a recursion may count", pollLimit)
+	}
+	if library := findPollingLibrary(paths, isBusy); library != "" {
+		return fmt.Sprintf("more than %d tries, which the library %s may count", pollLimit, library)
 	}
 	return ""
 }

@@ -1,6 +1,9 @@
 package scenario
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"reprise/internal/check/attempt"
@@ -80,6 +83,33 @@ func TestLoopsWithoutACounterAreEndless(t *testing.T) {
 	} {
 		if description := describeLoops(code + endlessLoop); description != "" {
 			t.Errorf("found %s in:\n%s", description, code)
+		}
+	}
+}
+
+func TestInstalledLibraryThatSleepsMayCountItsTries(t *testing.T) {
+	const poll = "for _ in range(BUDGET):\n    if lock():\n        break\n    time.sleep(1)\n"
+	script := attempt.Script{Name: "job", Input: []byte("while not is_ready():\n    sleep(1)\nmutex.acquire()\n")}
+	edit := &Edit{Scenario: attempt.Scenario{Scripts: []attempt.Script{script}}}
+	for _, test := range []struct {
+		name, content string
+		isCounted     bool
+	}{
+		{"lib/python3.11/site-packages/mutex/core.py", poll, true},
+		{"node_modules/mutex/index.js", "setTimeout(tryAgain, 10)", true},
+		{"lib/python3.11/site-packages/mutex/version.py", "VERSION = 1", false},
+		{"lib/python3.11/site-packages/redis/lock.py", poll, false},
+		{"lib/python3.11/subprocess.py", poll, false},
+	} {
+		path := filepath.Join(t.TempDir(), test.name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.WriteFile(path, []byte(test.content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if text := edit.DescribeCountedLoop([]string{path}, 128, false); strings.Contains(text, path) != test.isCounted {
+			t.Errorf("%s: the description is %q, expected isCounted = %v", test.name, text, test.isCounted)
 		}
 	}
 }
