@@ -87,7 +87,7 @@ func TestLastChildIsAwaitedOnlyInPlaceOfAWatchdog(t *testing.T) {
 	}
 	runTimedTests(t, map[string]timedTest{
 		"job":      {addShell(false), "for its child a/1", "for its child a/2"},
-		"watchdog": {addShell(true), "for its child a/2", "for its child a/1"},
+		"watchdog": {addShell(true), "one of its children, perhaps a/2.*may instead have waited", "for its child a/"},
 	})
 }
 

@@ -101,6 +101,9 @@ func (c *waitChain) followWait(waited *graph.Wait) {
 	isFirst := len(c.waits) == 1
 	if waited.HasBlock(inspect.BlockOnChild) {
 		c.addWaitStep(waited, "waits for its child")
+		if c.IsAwaitedChildGuessed(waited) {
+			c.found.AddAssumption(finding.Unconfirmed, "It may instead have waited for the child that sent the signal.")
+		}
 		child := c.FindSourceProcess(waited, waited.GetMiddle())
 		if inner := c.FindActiveWait(child, 0, waited); inner != nil {
 			c.hasBlocker = true

@@ -357,6 +357,18 @@ func (g *Graph) findRetryLoop(processIndex int, outer *Wait) *Wait {
 
 // FindSourceProcess returns the child for whose end a wait was, or the process whose output it read, or -1.
 func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
+	source, _ := g.findSourceProcess(waited, instant)
+	return source
+}
+
+// IsAwaitedChildGuessed reports whether a child that signaled the waiter may be the awaited one as well as
+// the result of FindSourceProcess. The calls of a shell are the same in both cases.
+func (g *Graph) IsAwaitedChildGuessed(waited *Wait) bool {
+	_, isGuessed := g.findSourceProcess(waited, waited.GetMiddle())
+	return isGuessed
+}
+
+func (g *Graph) findSourceProcess(waited *Wait, instant time.Time) (source int, isGuessed bool) {
 	var sources []int
 	switch {
 	case waited.HasBlock(inspect.BlockOnChild):
@@ -364,7 +376,7 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 		if index := slices.IndexFunc(sources, func(child int) bool {
 			return uint64(g.Processes[child].PID) == waited.Block.Record.Access.Entry.Arguments[0]
 		}); index >= 0 {
-			return sources[index]
+			return sources[index], false
 		}
 	case waited.Awaited != nil && !waited.Awaited.IsOutput &&
 		(len(waited.Awaited.LastPayload) == 0 || !waited.Awaited.Description.IsTerminalMaster):
@@ -373,7 +385,7 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 		}
 	}
 	if len(sources) == 0 {
-		return -1
+		return -1, false
 	}
 	// Of several, it is the first to end with the wait or after it. A background job lasts longer.
 	getDelay := func(index int) time.Duration {
@@ -384,10 +396,10 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 	// A watchdog ends with the wait because it interrupted that wait.
 	if waited.HasBlock(inspect.BlockOnChild) {
 		if child := g.findForegroundChild(waited, sources, instant); child >= 0 && g.hasSignaledWaiter(nearest, waited) {
-			return child
+			return child, true
 		}
 	}
-	return nearest
+	return nearest, false
 }
 
 // hasSignaledWaiter reports whether sender sent a signal to the PID of the process of waited after that wait began.

@@ -59,7 +59,9 @@ func (g *Graph) DescribeWait(waited *Wait) string {
 	case inspect.BlockInSleep:
 		return "slept for " + duration
 	case inspect.BlockOnChild:
-		if child := g.FindSourceProcess(waited, waited.GetMiddle()); child >= 0 {
+		if child, isGuessed := g.findSourceProcess(waited, waited.GetMiddle()); isGuessed {
+			return fmt.Sprintf("waited %s for one of its children, perhaps %s", duration, g.DescribeProcess(child))
+		} else if child >= 0 {
 			return fmt.Sprintf("waited %s for its child %s", duration, g.DescribeProcess(child))
 		}
 		return "waited " + duration + " for a signal"

@@ -24,7 +24,7 @@ exec 3>&-
 wait_until has_no_gap run
 "$REPRISE" why run --experiment-timeout 20s >why.out || fail_setup "reprise why"
 cat why.out
-if grep -q 'for its child main/2' why.out; then
+if grep -q 'for its child main/2' why.out || { [ "$CONTROL" = 0 ] && grep -qw confirmed why.out; }; then
 	echo "why says that the shell waited for a job that it never waited for"
 	exit 1
 fi
