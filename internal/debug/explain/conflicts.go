@@ -74,6 +74,8 @@ type conflictRanker struct {
 	getExplanation func() (*Explanation, error)
 	// examinedCount is the part of the shared budget of findRace that is used.
 	examinedCount int
+	// hasOmittedRace means that a race was left out because of Race.isDoubtful.
+	hasOmittedRace bool
 	// window has the periods of a near step, and is otherwise nil.
 	window *graph.Window
 	// minRank is the least rank of a script in the current graph.

@@ -99,7 +99,9 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 		} else if current.ErrorCount > 0 {
 			entries[index].Note = cmp.Or(entries[index].Note, fmt.Sprintf("%d of its %d commands failed", current.ErrorCount, current.ResultCount))
 		}
-		if slices.ContainsFunc(current.Operations, func(own *graph.Operation) bool { return own.MayBeRolledBack }) {
+		if current.HasUndoneWrite {
+			entries[index].Note = cmp.Or(entries[index].Note, "a write was probably rolled back")
+		} else if current.HasDoubtfulWrite() {
 			entries[index].Note = cmp.Or(entries[index].Note, "an earlier lock timeout may have rolled back its writes")
 		}
 		if current.LacksExitStatus && current.Outcome == protocol.OutcomeAcknowledged {

@@ -23,7 +23,8 @@ const MaxValueSize = 4096
 type DecodedRequest struct {
 	*traffic.Request
 	clock *access.Clock
-	// Operations are those of Request, or the one that was guessed if it has none.
+	// Operations are those of Request, or the one that was guessed if it has none, and its writes
+	// with IsPresumedRolledBack.
 	Operations []protocol.Operation
 	// followsPrompt marks a request that answers a password prompt.
 	followsPrompt bool
@@ -121,6 +122,14 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 			opaque.GuessRefusedKey(request.Request, a.Formatter.MaskBytes, &guessed[0]) {
 			decoded.Operations = guessed[:]
 		}
+		for index := range request.PossibleOperations {
+			if write := &request.PossibleOperations[index]; write.IsPresumedRolledBack {
+				if len(decoded.Operations) == len(request.Operations) { // the decoder owns that array
+					decoded.Operations = slices.Clip(decoded.Operations)
+				}
+				decoded.Operations = append(decoded.Operations, *write)
+			}
+		}
 		decoded.followsPrompt = request.FollowsPrompt
 		visit(decoded)
 	}
@@ -170,7 +179,7 @@ func describeWrites(operations []protocol.Operation) string {
 	var writes []string
 	for index := 0; index < len(operations) && len(writes) <= maxWriteCount; index++ {
 		operation := &operations[index]
-		if !operation.Kind.IsMutation() || operation.Kind == protocol.KindUnlock {
+		if !operation.Kind.IsMutation() || operation.Kind == protocol.KindUnlock || operation.IsPresumedRolledBack {
 			continue
 		}
 		text := operation.Kind.String() + " " + operation.FormatTarget()

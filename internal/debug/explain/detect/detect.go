@@ -93,6 +93,9 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 	if d.Failure.IsChosen {
 		findings = slices.DeleteFunc(findings, d.needsLaterRequest)
 	}
+	for _, found := range findings {
+		limitByDoubts(found)
+	}
 	d.RankFindings(findings)
 	return findings, d.GetReadError(ctx)
 }

@@ -102,6 +102,7 @@ func (r *Reader) NewGraph(ctx context.Context, requests []*Request) (*Graph, err
 		return nil, err
 	}
 	graph.resolveLeaseRevocations()
+	graph.resolveDoubtfulWrites()
 	graph.resolveSchemas()
 	graph.separatePrivateFiles()
 	type connectionID struct {

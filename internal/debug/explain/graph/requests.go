@@ -65,6 +65,8 @@ type Request struct {
 	CreatesExclusively bool
 	// ResultCount and ErrorCount are those of protocol.Request.
 	ResultCount, ErrorCount int
+	// HasUndoneWrite means that resolveDoubtfulWrites has removed a write from Operations.
+	HasUndoneWrite bool
 	// HasExitStatus marks an SSH command that ended with a non-zero status. It may have had an effect before that.
 	HasExitStatus bool
 	// LacksExitStatus is traffic.Connection.LacksExitStatus, and IsTruncated marks protocol.RoleTruncated.
@@ -284,7 +286,7 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 				Extent: protocol.ExtentPrefix}
 		}
 		kept.Operations = append(kept.Operations, &Operation{Operation: shortened.Clone(), Request: kept, Target: shortened.FormatTarget(),
-			IsGuessed: len(decoded.Request.Operations) == 0})
+			IsGuessed: len(decoded.Request.Operations) == 0 && !shortened.IsPresumedRolledBack})
 	}
 	kept.indexOperations()
 	return kept

@@ -1,0 +1,10 @@
+package explain
+
+const omittedRaceCaveat = "Requests that may not conflict were left out: a write may have been rolled back. " +
+	"'history' lists them."
+
+// isDoubtful reports whether the recording leaves open if the two requests conflict.
+func (r *Race) isDoubtful() bool {
+	first, second := r.First.Request, r.Second.Request
+	return first.HasDoubtfulWrite() || second.HasDoubtfulWrite()
+}

@@ -1,0 +1,60 @@
+package explain
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event/eventtest"
+)
+
+func encodeMySQLPackets(sequenceNumber byte, payloads ...string) (packets string) {
+	for index, payload := range payloads {
+		packets += string([]byte{byte(len(payload)), 0, 0, sequenceNumber + byte(index)}) + payload
+	}
+	return packets
+}
+
+// requireRaceList checks whether log has a race, and whether one was left out as doubtful.
+func requireRaceList(t *testing.T, log *eventtest.Log, hasRace, hasOmittedRace bool) {
+	t.Helper()
+	list := inspecttest.RequireValue(newTestExplainer(t, log).ListRaces(t.Context(), nil, 0))
+	if len(list.Races) > 0 != hasRace || slices.Contains(list.Caveats, omittedRaceCaveat) != hasOmittedRace {
+		t.Errorf("the list is %+v, expected hasRace = %v and hasOmittedRace = %v", list, hasRace, hasOmittedRace)
+	}
+}
+
+func TestWriteBeforeALockTimeoutRacesOnlyIfAReadShowsIt(t *testing.T) {
+	const (
+		idleOK, transactionOK = "\x00\x01\x00\x02\x00\x00\x00", "\x00\x01\x00\x03\x00\x00\x00"
+		matchedRow, endOfRows = "\x28Rows matched: 1  Changed: 1  Warnings: 0", "\xfe\x00\x00\x02\x00"
+		column                = "\x03def\x00\x01t\x01t\x01v\x01v\x0c\x3f\x00\x0b\x00\x00\x00\x03\x00\x00\x00\x00\x00"
+		capabilities, store   = "\x01\x82", inspecttest.StoreDescriptor
+	)
+	for _, readValue := range []string{"", "5", "7"} {
+		t.Run("read of "+readValue, func(t *testing.T) {
+			log := eventtest.NewLog()
+			a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+			for _, client := range []inspecttest.Client{a, b} {
+				client.ReceivePayload(store,
+					encodeMySQLPackets(0, "\x0a8.0\x00"+strings.Repeat("\x00", 13)+capabilities+strings.Repeat("\x00", 16)))
+				client.SendPayload(store, encodeMySQLPackets(1, capabilities+strings.Repeat("\x00", 30)+"fleet\x00\x00"))
+				client.ReceivePayload(store, encodeMySQLPackets(2, idleOK))
+			}
+			addQuery := func(client inspecttest.Client, text string, replies ...string) {
+				client.SendPayload(store, encodeMySQLPackets(0, "\x03"+text))
+				client.ReceivePayload(store, encodeMySQLPackets(1, replies...))
+			}
+			addQuery(a, "SELECT v FROM t WHERE id = 1", "\x01", column, endOfRows, "\x015", endOfRows)
+			addQuery(b, "BEGIN", transactionOK)
+			addQuery(b, "UPDATE t SET v = 7 WHERE id = 1", transactionOK+matchedRow)
+			addQuery(b, "UPDATE u SET v = 6 WHERE id = 2", "\xff\xb5\x04#HY000Lock wait timeout exceeded")
+			addQuery(b, "COMMIT", idleOK)
+			if readValue != "" {
+				addQuery(a, "SELECT v FROM t WHERE id = 1", "\x01", column, endOfRows, "\x01"+readValue, endOfRows)
+			}
+			requireRaceList(t, log, readValue == "7", readValue == "")
+		})
+	}
+}
