@@ -104,6 +104,9 @@ type Operation struct {
 	// KeyColumns names the schema and the columns by which Key selects a row. If it differs
 	// within a namespace, two keys may be one row, or one key two rows.
 	KeyColumns string
+	// Schema is the PostgreSQL schema in which the session looked for the table first, with a dot, or empty if it is
+	// not known. It does not affect inference.
+	Schema string
 	// Parts has the paths in a document or an array that a relative write sets, each followed by PartTerminator.
 	Parts string
 	// Returned is set for the read of a predicate or a table if the reply shows all rows that it returned.

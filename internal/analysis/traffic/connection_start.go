@@ -1,7 +1,9 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
@@ -103,10 +105,14 @@ func (d *Decoder) newConnection(description *descriptor.Description, peer descri
 	if description.Path == tunnelPath {
 		return &Connection{Number: d.connectionCount, Channel: d.resolver.resolveTunnel(d.script, peer.Path), Endpoint: Endpoint{Address: peer}}
 	}
-	return &Connection{
+	connection := &Connection{
 		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint, description.RemoteZone), Endpoint: endpoint, Local: description.Local,
 		SocketID: description.ID,
 	}
+	if endpoint.Scope != "" && peer.IP.IsValid() && strings.HasPrefix(connection.Channel.Name, peer.String()) {
+		connection.LoopbackNamespace = cmp.Or(description.Network.Inode, d.script.NetworkNamespace)
+	}
+	return connection
 }
 
 func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protocol) {

@@ -93,6 +93,9 @@ type Connection struct {
 	Channel  *Channel
 	Endpoint Endpoint
 	Local    descriptor.Address
+	// LoopbackNamespace is the inode of the network namespace of a connection to a loopback address that no
+	// Service names. It is 0 for any other, or if it is not known.
+	LoopbackNamespace uint32
 	// SocketID is zero for a tunnel.
 	SocketID descriptor.ID
 	// IsTLS is true if the requests are the plaintext of a TLS session.

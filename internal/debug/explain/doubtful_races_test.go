@@ -58,3 +58,37 @@ func TestWriteBeforeALockTimeoutRacesOnlyIfAReadShowsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestTablesOfTwoSearchPathsStateNoRace(t *testing.T) {
+	for _, condition := range []string{"id = 1", "id > 0"} {
+		for schema, hasRace := range map[string]bool{"first": true, "second": false, "public": false} {
+			log := eventtest.NewLog()
+			a, b := addScript(log, "a").connectPostgres(), addScript(log, "b").connectPostgres()
+			a.runStatement("SET search_path = first", "SET", "I")
+			b.runStatement("SET search_path = "+schema, "SET", "I")
+			a.runStatement("SELECT name FROM ports WHERE "+condition, "SELECT 1", "I", "old")
+			b.runStatement("UPDATE ports SET name = 'new' WHERE id = 1", "UPDATE 1", "I")
+			requireRaceList(t, log, hasRace, !hasRace)
+		}
+	}
+}
+
+func TestLoopbackOfTwoNamespacesStatesNoRace(t *testing.T) {
+	for inode, hasRace := range map[uint32]bool{100: true, 200: false} {
+		log := eventtest.NewLog()
+		addClient := func(name string, namespace uint32) inspecttest.Client {
+			added := addScript(log, name)
+			added.Script.NetworkNamespace = namespace
+			return inspecttest.Client{Process: added.connectPeer(inspecttest.StoreDescriptor, "127.0.0.1:6379").Process}
+		}
+		a, b := addClient("a", 100), addClient("b", inode)
+		a.ReadKey("k", "1")
+		b.WriteKey("k", "1,10")
+		a.WriteKey("k", "1,20")
+		a.ReadKey("k", "1,20")
+		a.ExitProcess(1)
+		if requireRaceList(t, log, hasRace, !hasRace); !hasRace {
+			requireStatements(t, newTestExplainer(t, log), "may be two servers", "Probable cause")
+		}
+	}
+}

@@ -243,6 +243,9 @@ func (a *access) listCoveringFootprints() []footprint {
 
 func (a *access) newOperation(kind protocol.Kind, rows footprint, column string) protocol.Operation {
 	operation := protocol.Operation{Kind: kind, Namespace: a.namespace, Key: rows.key, KeyColumns: rows.keyColumns, Constraints: rows.constraints}
+	if !a.Dialect.IsMySQL {
+		operation.Schema = cmp.Or(a.schemaPrefix, "public.")
+	}
 	if column != "" {
 		operation.Field = []byte(column)
 	}

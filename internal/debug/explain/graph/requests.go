@@ -39,9 +39,12 @@ type Request struct {
 	// Channel is the raw name of the component, and Address that of the socket's peer.
 	Channel, Address string
 	local            descriptor.Address
-	Outcome          protocol.Outcome
-	Transaction      protocol.Transaction
-	Server           protocol.Server
+	// loopbackNamespace is that of traffic.Connection, and loopbackScope that of its Endpoint.
+	loopbackNamespace uint32
+	loopbackScope     string
+	Outcome           protocol.Outcome
+	Transaction       protocol.Transaction
+	Server            protocol.Server
 
 	IsBlocking, IsOpaque, IsFile, IsEncrypted, IsNotification bool
 	ReplyEnd                                                  protocol.ReplyEnd
@@ -267,6 +270,7 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		kept.ProtocolName = r.findProtocolName(kept)
 		kept.Traits = decode.GetTraits(kept.ProtocolName)
 		kept.Address, kept.local = connection.Endpoint.Address.String(), connection.Local
+		kept.loopbackNamespace, kept.loopbackScope = connection.LoopbackNamespace, connection.Endpoint.Scope
 	}
 	if decoded.Server != nil {
 		kept.Server = *decoded.Server

@@ -1,0 +1,34 @@
+package graph
+
+// Inference orders the uses of one name, since an extra edge is safe. A stated conflict is not, so this file finds
+// the names that may stand for two objects.
+
+// MayReachOtherServer reports whether two requests went to one loopback address in different network namespaces.
+// That is one server only if its port is forwarded, or if it was restarted in another namespace.
+func (r *Request) MayReachOtherServer(other *Request) bool {
+	return r.ChannelID == other.ChannelID && r.loopbackScope == other.loopbackScope &&
+		r.loopbackNamespace != other.loopbackNamespace && r.loopbackNamespace != 0 && other.loopbackNamespace != 0
+}
+
+// MayUseOtherTable reports whether two requests name a common table, but none in a common schema.
+// That is one table only if a search path leads on to the same schema.
+func (r *Request) MayUseOtherTable(other *Request) (hasCommonName bool) {
+	if r.ChannelID != other.ChannelID || !r.IsSQL() {
+		return false
+	}
+	isUsed := map[[2]string]bool{} // by name and schema, and by name alone
+	for _, own := range r.Operations {
+		if own.Schema != "" && !own.IsIndirect {
+			isUsed[[2]string{string(own.Namespace), own.Schema}], isUsed[[2]string{string(own.Namespace)}] = true, true
+		}
+	}
+	for _, own := range other.Operations {
+		if own.Schema == "" || own.IsIndirect {
+			continue
+		} else if isUsed[[2]string{string(own.Namespace), own.Schema}] {
+			return false
+		}
+		hasCommonName = hasCommonName || isUsed[[2]string{string(own.Namespace)}]
+	}
+	return hasCommonName
+}
