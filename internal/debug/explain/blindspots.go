@@ -71,7 +71,8 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 			return observed.ChannelID == component.ChannelID && observed.IsOpaque
 		}) {
 			reason := cmp.Or(statistics.UnreadableReason, statistics.FallbackReason, "no decoder knows it")
-			addCaveat("%d%% of the traffic with %s was not decoded (%s), so conflicts in it may be missed. %s used that peer.",
+			addCaveat("%d%% of the traffic with %s was not decoded (%s), so conflicts in it may be missed. "+
+				"Its clients include %s.",
 				(100*statistics.UndecodedSize-1)/(statistics.UndecodedSize+statistics.DecodedSize)+1, display.Escape(component.Name),
 				reason, s.listScriptNames(component.Processes))
 		}
@@ -97,8 +98,8 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 			return own.IsRead() && own.Extent != protocol.ExtentDescendants && !own.IsOnLock()
 		}); read != nil && !read.IsOpaque && explanation.Cause == nil {
 			if before, _ := s.ListNeighbors(read); !slices.ContainsFunc(before, (*graph.Operation).IsWrite) {
-				addCaveat("No write was found of the state of %s that %s read last, so its writer is unknown.", s.FormatKey(read),
-					display.Escape(name))
+				explanation.unwrittenRead = read
+				explanation.Caveats = append(explanation.Caveats, s.describeLastWrite(read, nil))
 			}
 		}
 		if explanation.Cause == nil && !last.IsFile && !last.HasIndependentKeys() {

@@ -106,6 +106,26 @@ func TestOccurrenceAccountsForTheValue(t *testing.T) {
 	}
 }
 
+func TestTrialThatRestoresSeveralUpdatesSaysSo(t *testing.T) {
+	for raceCount, expected := range map[int]string{1: "other order would have given", 2: "other overwritten changes"} {
+		log := eventtest.NewLog()
+		for index := range raceCount {
+			a, b := inspecttest.AddClient(log, fmt.Sprint("a", index)), inspecttest.AddClient(log, fmt.Sprint("b", index))
+			a.ReadKey("used", fmt.Sprint(10+index))
+			b.ReadKey("used", fmt.Sprint(10+index))
+			b.WriteKey("used", fmt.Sprint(11+index))
+			a.WriteKey("used", fmt.Sprint(11+index))
+		}
+		audit := inspecttest.AddClient(log, "audit")
+		audit.ReadKey("used", fmt.Sprint(10+raceCount))
+		audit.WritePayload(2, "the total is wrong\n").ExitProcess(1)
+		explainer := passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool {
+			return bytes.Contains(change.New, fmt.Append(nil, 10+2*raceCount))
+		})
+		requireStatements(t, explainer, "cause: lost update .* Replayed with [a-z ]*"+expected, "")
+	}
+}
+
 func TestRecurringRaceWithoutEvidenceIsOnlyPossible(t *testing.T) {
 	history := &listHistory{eventtest.NewLog(), []string{"initial"}, func(elements []string) string {
 		return strings.Join(elements, ",")

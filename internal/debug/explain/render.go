@@ -142,6 +142,8 @@ func describeTrial(found *finding.Finding) string {
 	case hasNoOtherOrder || isUncertain || found.HasEvidence(finding.MutationTrial),
 		found.HasEvidence(finding.InventedReply):
 		return "another value in that reply"
+	case found.BestAlternative.IsJoint:
+		return "a reply in which this and the other overwritten changes of that key are restored"
 	default:
 		return "the reply that the other order would have given"
 	}

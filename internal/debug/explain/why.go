@@ -72,6 +72,10 @@ type Explanation struct {
 	// finding is that of Cause, in graph.
 	finding *finding.Finding
 	graph   *raceGraph
+	// suspects are the findings of Suspects.
+	suspects []*finding.Finding
+	// unwrittenRead is the read of which a caveat says that no write was found, or nil.
+	unwrittenRead *graph.Operation
 	// search rendered it.
 	search *search
 	// untested is the best finding if it has a request of the failing script, and only lacks a trial to be the cause.
@@ -175,7 +179,8 @@ func (s *search) renderFindings(ctx context.Context, findings []*finding.Finding
 	} else if len(findings) > 0 && findings[0].GetTier() <= finding.TierPreceding && s.hasOwnRequest(findings[0]) {
 		explanation.untested = findings[0]
 	}
-	for _, found := range finding.SelectSuspects(explanation.finding, findings) {
+	explanation.suspects = finding.SelectSuspects(explanation.finding, findings)
+	for _, found := range explanation.suspects {
 		explanation.Suspects = append(explanation.Suspects, s.renderSuspect(found))
 	}
 	if err := s.addSteps(ctx, explanation); err != nil {

@@ -43,7 +43,44 @@ func (d *FailureDetector) ListInputFindings(ctx context.Context) (findings []*fi
 		}
 		findings = append(findings, d.findQuotedValue(read))
 	}
+	findings = append(findings, d.findQuotedElement())
 	return slices.DeleteFunc(findings, func(found *finding.Finding) bool { return found == nil })
+}
+
+// findQuotedElement matches the last element that the script took from a queue, if the exception quotes a part of it
+// and one other actor had pushed it.
+func (d *FailureDetector) findQuotedElement() *finding.Finding {
+	index := slices.IndexFunc(d.Observations, func(observed *graph.Request) bool {
+		return d.IsOwn(observed.ID.Process) && slices.ContainsFunc(observed.Operations, isPopOfElement)
+	})
+	if index < 0 || len(d.Failure.TracebackAccesses) == 0 {
+		return nil
+	}
+	pop := graph.FindLast(d.Observations[index].Operations, isPopOfElement)
+	quotations := d.Failure.ListQuotations()
+	quotationIndex := slices.IndexFunc(quotations, func(quoted string) bool {
+		return graph.ContainsWord(string(pop.Value.Bytes), quoted) && !graph.ContainsWord(string(pop.Sent), quoted)
+	})
+	before, _ := d.ListNeighbors(pop)
+	pushes := slices.DeleteFunc(slices.Clone(before), func(other *graph.Operation) bool {
+		return other.Kind != protocol.KindPush || !bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
+	})
+	if quotationIndex < 0 || len(pushes) != 1 || d.IsSameActor(pushes[0].Request, pop.Request) {
+		return nil
+	}
+	push := pushes[0]
+	found := finding.NewFinding(finding.ObservedWrite, push,
+		"%s pushed the element of %s that %s took last. It has the text %s that the exception quotes.",
+		d.GetActorName(push.Request, pop.Request), d.FormatKey(push), d.GetActorName(pop.Request, push.Request),
+		d.Formatter.FormatText(quotations[quotationIndex]))
+	found.Subject, found.Lost, found.IsOrdered = pop, push, true
+	found.SetEvidence(finding.LastObservation, index == 0)
+	found.AddEvidence(finding.QuotedInMessage)
+	return found.AddNote(push, "adds the element").AddNote(pop, "takes the element")
+}
+
+func isPopOfElement(own *graph.Operation) bool {
+	return own.Kind == protocol.KindPop && own.Value.State == protocol.StateKnown
 }
 
 // findPoll matches a loop that repeated read, with pauses. isLast means that it is the script's last input.
@@ -212,7 +249,7 @@ func (d *Detector) AddWriter(found *finding.Finding, read *graph.Operation, fiel
 	switch {
 	case len(read.Operations) == 0 || read.IsStateRead() || read.IsOpaque: // it has no decoded footprint to search for
 	case write == nil:
-		found.AddStatement("No earlier write of it was found.")
+		found.AddDenial(read, "No earlier write of it was found.")
 	case field != "" && !graph.ContainsWord(string(write.Sent), field):
 		found.AddStatement("The last write that was found, %s, does not name that field.", d.FormatAccess(write.ID.Process, write.Access))
 	default:

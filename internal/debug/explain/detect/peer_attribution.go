@@ -40,7 +40,7 @@ func (d *FailureDetector) addOtherSide(found *finding.Finding, shown *graph.Requ
 }
 
 // mayConcernAnyKey reports whether call, which lacks the key of shown, needs none: it has no operand of its own, or
-// shown has none.
+// shown has none. The only word of a binary request may be a key, so it does not count as a verb.
 func (h *peerHistory) mayConcernAnyKey(call *peerCall) bool {
 	if !isSamePeer(call.Request, h.shown.Request) || !call.IsOpaque {
 		return false
@@ -48,7 +48,8 @@ func (h *peerHistory) mayConcernAnyKey(call *peerCall) bool {
 	words := strings.Fields(call.shape)
 	isGeneral := len(words) > 0 && len(call.tokens) <= len(h.shown.tokens) &&
 		!slices.ContainsFunc(words[1:], func(word string) bool { return !h.ownWords[word] }) &&
-		(call.IsBinary() && h.shown.tokens[words[0]] && !hasNumberedName(call) || contrast.CountOperands(call.Request) == 0)
+		(call.IsBinary() && h.shown.tokens[words[0]] && !hasNumberedName(call) ||
+			!call.IsBinary() && contrast.CountOperands(call.Request) == 0)
 	return call.isNew && (isGeneral || !call.IsBinary() && contrast.CountOperands(h.shown.Request) == 0) ||
 		call.isUnfinished() && call.shape == h.shown.shape && !hasNumberedName(call) &&
 			contrast.HaveSameVerb(call.Request, h.shown.Request)

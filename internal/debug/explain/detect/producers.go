@@ -105,7 +105,7 @@ func (d *Detector) addMissingProducer(found *finding.Finding, waited *graph.Wait
 	if d.HasOtherWriter(graph.GetMainOperation(waited.Request)) {
 		return
 	}
-	found.AddStatement("No write to it by another script was found.")
+	found.AddDenial(graph.GetMainOperation(waited.Request), "No write to it by another script was found.")
 	isPop := func(other *graph.Operation) bool { return other.Kind == protocol.KindPop }
 	if push := d.findOwnPush(waited); push != nil && !slices.ContainsFunc(d.ListOverlapping(push), isPop) {
 		found.AddStatement("No consumer of the element of %s was found.", push.Text.Sent)

@@ -19,14 +19,15 @@ func (d *Detector) AddSerialAlternatives(found *finding.Finding, read, write *gr
 		writes := slices.DeleteFunc(slices.Clone(before), func(other *graph.Operation) bool {
 			return !other.IsWrite() || other.Target != write.Target
 		})
-		if restored := d.computeRestoredValue(found, read); restored != nil {
+		restored := d.computeRestoredValue(found, read)
+		if restored != nil {
 			found.AddAlternative(read, finding.Alternative{Value: restored, Restored: write})
 		}
 		// These restore all lost updates of the key, of which the failure may need several.
 		for _, joint := range [][]byte{d.sumIncrements(writes), mergeValues(writes)} {
 			if base, lost := d.findLostChange(found); joint != nil {
 				found.AddAlternative(read, finding.Alternative{Value: joint, Restored: write,
-					Control: applyChange(joint, lost, base)})
+					Control: applyChange(joint, lost, base), IsJoint: restored != nil && !isSameValue(joint, restored)})
 			}
 		}
 		// The lost write may have appended to a text, which later writes have extended too.
@@ -42,6 +43,12 @@ func (d *Detector) AddSerialAlternatives(found *finding.Finding, read, write *gr
 		found.AddAlternative(read, finding.Alternative{Undone: found.Lost})
 	}
 	return found
+}
+
+// isSameValue reports whether first and second have the same tokens, in any order.
+func isSameValue(first, second []byte) bool {
+	return slices.Equal(slices.Sorted(slices.Values(graph.ListTokens(first))),
+		slices.Sorted(slices.Values(graph.ListTokens(second))))
 }
 
 // FindReplacedValue returns the value that write has stored, if later writes have replaced that by the one of read.

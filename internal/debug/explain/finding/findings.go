@@ -182,6 +182,8 @@ type Alternative struct {
 	// Control, if not nil, is a value that differs from the recorded one as this one does, except that it keeps the effect
 	// of the race. If the failure goes away with that too, then something else than the race has ended it.
 	Control []byte
+	// IsJoint means that Value also has the changes that other occurrences of the race have lost.
+	IsJoint bool
 	// IsSuccess stands for a reply that accepts the request.
 	IsSuccess bool
 	// IsSwap means that the values of restored and undone change places.

@@ -87,7 +87,8 @@ func (r *Reader) formatMessage(subject *Request, message []byte, summary string)
 		subject.Text.Form == protocol.FormCall {
 		return summary
 	}
-	text := string(ExtractText(r.Formatter.MaskBytes(message)))
+	// The lengths by which ExtractText divides a run are guesses, and would misquote it.
+	text := string(bytes.Join(getPrintablePattern().FindAll(r.Formatter.MaskBytes(message), -1), []byte(" ")))
 	if text == "" {
 		return summary
 	}

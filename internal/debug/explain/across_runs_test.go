@@ -1,0 +1,128 @@
+package explain
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/replay/counterfactual"
+)
+
+func TestWriteInAnotherRunIsNotDenied(t *testing.T) {
+	for name, message := range map[string]string{
+		"in the cause": "Traceback (most recent call last):\nValueError: invalid literal for int(): 'jumbo'\n",
+		"in a note":    "the check failed\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			own, both := eventtest.NewLog(), eventtest.NewLog()
+			for _, log := range []*eventtest.Log{own, both} {
+				a := script{log.AddScript("a", "10.0.0.2")}
+				client := a.asRedisClient()
+				if log == both { // it has not stored the value that was read, and so is no cause
+					inspecttest.AddClient(log, "b@other").SendCommand(":4\r\n", "APPEND", "mtu", "9000")
+				}
+				a.setSecond(2)
+				client.ReadKey("mtu", "jumbo")
+				a.WritePayload(2, message).ExitProcess(1)
+			}
+			explainer := passOnReply(newTestExplainer(t, own), func(counterfactual.StreamChange) bool { return false })
+			requireStatements(t, explainer, "No (earlier )?write", "")
+			explainer.OpenCausalSet = func(context.Context, inspect.CausalSubject) (*inspect.CombinedRuns, error) {
+				return &inspect.CombinedRuns{Analyzer: inspecttest.NewAnalyzer(t, both), Runs: []string{"other"},
+					Close: func() error { return nil }}, nil
+			}
+			requireStatements(t, explainer, "last write that was found before .* is b@other", "No (earlier )?write")
+		})
+	}
+}
+
+func TestQuotedElementIsFollowedToItsProducer(t *testing.T) {
+	addJobs := func(quoted string) func(a, b, c inspecttest.Client) {
+		return func(a, b, c inspecttest.Client) {
+			b.SendCommand(":1\r\n", "RPUSH", "jobs", "vlan 200-210")
+			a.SendCommand(inspecttest.EncodeCommand("jobs", "vlan 200-210"), "BLPOP", "jobs", "1")
+			a.WritePayload(2, "Traceback (most recent call last):\nValueError: invalid literal: '"+quoted+"'\n").ExitProcess(1)
+		}
+	}
+	runStatementTests(t, map[string]statementTest{
+		"quoted":     {addJobs("200-210"), "cause: another script's write .* b pushed the element of jobs", ""},
+		"other text": {addJobs("eth0"), "", "pushed the element"},
+	})
+}
+
+// newContrastExplainer returns an explainer for an audit that sends request and fails on reply, after the scripts of
+// addOthers. Its passing starts, and its trials that pass, have passingReply.
+func newContrastExplainer(
+	t *testing.T, addOthers func(log *eventtest.Log), request, reply, passingReply, message string,
+) *Explainer {
+	addAudit := func(log *eventtest.Log, second float64, reply string) script {
+		return addScript(log, "audit").setSecond(second).connectPeer(socket, deviceAddress).
+			exchangeBytes(second, second, request, reply)
+	}
+	log := eventtest.NewLog()
+	addOthers(log)
+	addAudit(log, 50, reply).WritePayload(2, message+"\n").ExitProcess(1)
+	explainer := passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool {
+		return string(change.New) == passingReply
+	})
+	explainer.OpenPassingStarts = func(context.Context, int, int) (*inspect.PassingStarts, error) {
+		opened := &inspect.PassingStarts{Close: func() error { return nil }}
+		for index := range 6 {
+			passing := eventtest.NewLog()
+			addAudit(passing, 1, passingReply).ExitProcess(0)
+			opened.Starts = append(opened.Starts,
+				inspect.PassingStart{Analyzer: inspecttest.NewAnalyzer(t, passing), Run: fmt.Sprint("passing-", index)})
+		}
+		return opened, nil
+	}
+	return explainer
+}
+
+func TestUndecodedOccurrenceAccountsForTheMessage(t *testing.T) {
+	addRaces := func(log *eventtest.Log) {
+		value := "64512"
+		for index := range 2 {
+			second := float64(10 + 10*index)
+			connect := func(name string, second float64) script {
+				return addScript(log, fmt.Sprint(name, index)).setSecond(second).connectPeer(socket, deviceAddress).
+					exchangeBytes(second, second, "FETCH filter\n", "= "+value+"\n")
+			}
+			stale := connect("stale", second)
+			connect("lost", second+1).exchangeBytes(second+2, second+2, fmt.Sprintf("STORE filter %s,6600%d\n", value, index),
+				"DONE\n").ExitProcess(0)
+			value += fmt.Sprint(",6500", index)
+			stale.exchangeBytes(second+3, second+3, "STORE filter "+value+"\n", "DONE\n").ExitProcess(0)
+		}
+	}
+	for message, expected := range map[string]string{
+		"66000 is missing": "Probable cause: lost update .* lost0 came between two of stale0",
+		"66001 is missing": "Probable cause: lost update .* lost1 came between two of stale1",
+		"the audit failed": "Possible cause: lost update .* This race recurred",
+	} {
+		requireStatements(t, newContrastExplainer(t, addRaces, "FETCH filter\n", "= 64512,65000,65001\n",
+			"= 64512,66000,66001\n", message), expected, "")
+	}
+}
+
+func TestBinaryRequestIsQuotedWithoutGuessedFields(t *testing.T) {
+	addBystander := func(log *eventtest.Log) {
+		addScript(log, "heartbeat").setSecond(10).connectPeer(socket, deviceAddress).
+			exchangeBytes(10, 10, "\xa7\x01\x00\x03lastseen", "\x00\x00").ExitProcess(0)
+	}
+	explainer := newContrastExplainer(t, addBystander, "\xa7\x00\x00\x00wavelength", "\x00\x00\x071561.42",
+		"\x00\x00\x071550.12", "off the grid")
+	requireStatements(t, explainer, `cause: unexpected value .* \[12 bytes: lastseen\]`, "caused that result")
+}
+
+func TestBinaryKeyIsNoVerb(t *testing.T) {
+	addBystander := func(log *eventtest.Log) {
+		addScript(log, "heartbeat").setSecond(10).connectPeer(socket, deviceAddress).
+			exchangeBytes(10, 10, "\xa7\x01\x00\x00lastseen", "\x00\x00").ExitProcess(0)
+	}
+	explainer := newContrastExplainer(t, addBystander, "\xa7\x00\x00\x00wavelength", "\x00\x00\x071561.42",
+		"\x00\x00\x071550.12", "off the grid")
+	requireStatements(t, explainer, "cause: unexpected value", "caused that result")
+}
