@@ -5,11 +5,45 @@ import (
 	"fmt"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/debug/explain/experiment"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/replay/counterfactual"
 )
+
+// setOtherRuns gives explainer the combination both, which starts with the processes of its own run.
+func setOtherRuns(t *testing.T, explainer *Explainer, both *eventtest.Log) {
+	explainer.OpenCausalSet = func(context.Context, inspect.CausalSubject) (*inspect.CombinedRuns, error) {
+		return &inspect.CombinedRuns{Analyzer: inspecttest.NewAnalyzer(t, both), Runs: []string{"other"},
+			Close: func() error { return nil }}, nil
+	}
+}
+
+func TestEarlierAppendOfAnotherRunIsBlamed(t *testing.T) {
+	own, both := eventtest.NewLog(), eventtest.NewLog()
+	for _, log := range []*eventtest.Log{own, both} {
+		a := script{log.AddScript("a", "10.0.0.2")}
+		for index, line := range []string{"invalid", "valid"} {
+			if log == both {
+				script{log.AddScript(line+"@other", "10.0.0.2")}.setSecond(float64(index+1)).
+					OpenFile(4, "/work/routes", unix.O_WRONLY|unix.O_APPEND).WritePayload(4, line+" route\n").ExitProcess(0)
+			}
+		}
+		a.setSecond(4).OpenFile(5, "/work/routes", unix.O_RDONLY).ReadPayload(5, "invalid route\nvalid route\n").ExitProcess(1)
+	}
+	explainer := newTestExplainer(t, own)
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
+		return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
+			isRemoved := len(trial.Files) > 0 && string(trial.Files[0].Content) == "valid route\n"
+			return counterfactual.Result{HasExited: true, ExitCode: map[bool]int{false: 1}[isRemoved], AppliedCount: 1}
+		})
+	}
+	setOtherRuns(t, explainer, both)
+	requireStatements(t, explainer, "cause: another script's write .* invalid@other wrote", " valid@other wrote")
+}
 
 func TestWriteInAnotherRunIsNotDenied(t *testing.T) {
 	for name, message := range map[string]string{
@@ -30,10 +64,7 @@ func TestWriteInAnotherRunIsNotDenied(t *testing.T) {
 			}
 			explainer := passOnReply(newTestExplainer(t, own), func(counterfactual.StreamChange) bool { return false })
 			requireStatements(t, explainer, "No (earlier )?write", "")
-			explainer.OpenCausalSet = func(context.Context, inspect.CausalSubject) (*inspect.CombinedRuns, error) {
-				return &inspect.CombinedRuns{Analyzer: inspecttest.NewAnalyzer(t, both), Runs: []string{"other"},
-					Close: func() error { return nil }}, nil
-			}
+			setOtherRuns(t, explainer, both)
 			requireStatements(t, explainer, "last write that was found before .* is b@other", "No (earlier )?write")
 		})
 	}
@@ -125,4 +156,32 @@ func TestBinaryKeyIsNoVerb(t *testing.T) {
 	explainer := newContrastExplainer(t, addBystander, "\xa7\x00\x00\x00wavelength", "\x00\x00\x071561.42",
 		"\x00\x00\x071550.12", "off the grid")
 	requireStatements(t, explainer, "cause: unexpected value", "caused that result")
+}
+
+func TestContrastBlamesNoDecodedWriteOfAnotherValue(t *testing.T) {
+	encode := func(method, body string) string {
+		return fmt.Sprintf("%s\r\nHost: api\r\nContent-Length: %d\r\n\r\n%s", method, len(body), body)
+	}
+	const status = "HTTP/1.1 200 OK"
+	addWriter := func(log *eventtest.Log) {
+		addScript(log, "join").setSecond(10).connectPeer(socket, deviceAddress).
+			exchangeBytes(10, 10, encode("PUT /members HTTP/1.1", "web-01 web-02"), encode(status, "")).ExitProcess(0)
+	}
+	explainer := newContrastExplainer(t, addWriter, encode("GET /members HTTP/1.1", ""),
+		encode(status, "web-01 web-02 web-04"), encode(status, "web-01 web-05"), "the audit failed")
+	requireStatements(t, explainer, "0 of 6 compared passing starts", "caused that result")
+}
+
+func TestEqualValueOfAnotherKeyIsNotBlamed(t *testing.T) {
+	for key, test := range map[string]struct{ expected, forbidden string }{
+		"uplink.state": {"assumes that writer caused", ""},
+		"backup.state": {"cause: unexpected value", "caused that result"},
+	} {
+		addWriter := func(log *eventtest.Log) {
+			addScript(log, "writer").setSecond(10).connectPeer(socket, deviceAddress).
+				exchangeBytes(10, 10, "STORE "+key+" down\n", "DONE\n").ExitProcess(0)
+		}
+		explainer := newContrastExplainer(t, addWriter, "FETCH uplink.state\n", "= down\n", "= up\n", "the link is down")
+		requireStatements(t, explainer, test.expected, test.forbidden)
+	}
 }

@@ -15,14 +15,16 @@ import (
 
 // isBystander reports whether call addresses something else than shown does, or leaves its value unexplained.
 func (h *peerHistory) isBystander(call *peerCall) bool {
-	if !h.shown.HasReply() || h.isNamed(call.value) {
+	isRead := h.shown.LooksLikeRead() && !h.shown.IsRefused()
+	if isRead && h.sharesOnlyValue(call) {
+		return true
+	} else if !h.shown.HasReply() || h.isNamed(call.value) {
 		return false
 	}
-	isRead := h.shown.LooksLikeRead() && !h.shown.IsRefused()
 	isReplaced := isRead && h.hasUnexplainedReplacement()
 	switch {
 	case !call.IsOpaque:
-		return isReplaced
+		return isReplaced || h.isMissedWrite(call)
 	case call.value != "" || call.key == "":
 		return isReplaced && (call.isGained || call.value == "")
 	case !h.hasOwnOperand(call): // a deletion or a reset may change all that belongs to its key
@@ -32,6 +34,18 @@ func (h *peerHistory) isBystander(call *peerCall) bool {
 	default:
 		return !contrast.HaveSameVerb(call.Request, h.shown.Request) && !call.isUnfinished() || h.lacksQualifiedKey(call)
 	}
+}
+
+// sharesOnlyValue reports whether call is an undecoded request with a value of the reply, and without the operand by
+// which shown selects that. Many keys have the same value, such as "down".
+func (h *peerHistory) sharesOnlyValue(call *peerCall) bool {
+	return call.IsOpaque && call.value != "" && call.key == "" && isSamePeer(call.Request, h.shown.Request) &&
+		(h.shown.IsBinary() || contrast.CountOperands(h.shown.Request) > 0) && !h.mayConcernAnyKey(call)
+}
+
+// isMissedWrite reports whether call is a decoded write to a footprint of shown, which has read another value.
+func (h *peerHistory) isMissedWrite(call *peerCall) bool {
+	return graph.HasReadWriteOf(h.shown.Request, call.Request) && !h.isWriteOfResult(call)
 }
 
 // hasOwnOperand reports whether call has a word besides its verb that the failing script never sent. The payload of a

@@ -82,9 +82,10 @@ func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding
 		probeContext, cancel := context.WithTimeout(trialContext, time.Until(t.Deadline)*2/3)
 		defer cancel()
 		added := t.probeInputs(probeContext, findings)
-		if !t.IsCombined {
-			findings = append(findings, added...)
-		}
+		// Among other runs, only the removal of one append ties a mutation to a write.
+		findings = append(findings, slices.DeleteFunc(added, func(found *finding.Finding) bool {
+			return t.IsCombined && (found.Lost == nil || !isFileAppend(found.Lost))
+		})...)
 		t.RankFindings(findings)
 	}
 	if !t.IsCombined && len(findings) > 0 && findings[0].GetTier() >= finding.TierNamed {

@@ -1,0 +1,52 @@
+# A blind trial of why on 40 failures across runs
+
+## Method
+
+The cases were written from the user manual, without the code or the existing scenarios. Each start is a run of its own with a random name, in Python, bash or Perl.
+Redis, PostgreSQL and an HTTP API were shared by all cases, seven of which ran at a time, and a heartbeat job used every peer.
+13 cases use an undecoded protocol (lines, JSON, binary, UDP), 9 have a race that recurs, 5 have a long-lived worker, and 3 have no other side.
+`why RUN` ran with its defaults on four cores, and so did each `replay` that it printed. All labels are model-labelled.
+
+A cause is right if it gives the true other side a role, or blames nobody where there is none. A script that is only listed does not count.
+The target was 36 right causes and no false statement. **It was missed.**
+
+| Try | Build | Passing starts | Right | With a false statement | Printed replays that exit with 0 |
+|---|---|---|---|---|---|
+| First | `20aa1f79` | 3 | 24 | 2 | 40 |
+| Second, recorded again | `20aa1f79` | 6, and 3 from the first try | 31 | 5 | 40 |
+
+Three passing starts were chosen before the manual said that naming a writer needs five. The second try changed only that number.
+Every sentence of the first try was checked, and of the second those of each cause. A worker that fails has no passing starts.
+
+## Each miss
+
+| Case | First try | Second try | Now |
+|---|---|---|---|
+| Two lost increments of a counter | A right pair. **False:** "the other order" passes, but the replay had restored both | The same | Says that it restored several |
+| An invalid line, appended before valid ones | **False:** "No earlier write of it was found", with four in the searched runs | The same | Names the append |
+| Recurring lost update, lines | Listed | **False:** blames the later occurrence | Names the right one |
+| A wrong value, binary | Not listed, and a request was quoted with a space in its key | **False:** blames the heartbeat | Listed |
+| A link that failed by itself, lines | Right | **False:** blames a job that stored `down` for another port | Blames nobody |
+| A malformed job in a worker's queue | No cause | No cause | Names the producer, `unconfirmed` |
+| A value overwritten before bash reads it back, lines | No cause. A note named only the script as the peer's user | The same | No cause |
+| A worker polls an invalid value, JSON | The reply only, with the same note | The same | The reply only |
+| A worker's token was rotated | The 401, with two bystanders listed | The same | The same |
+| Recurring lost update, binary | The reply, with the wrong writer listed | The same | The same |
+| `WRONGTYPE` after a migration | The error | Right | |
+| Recurring lost update (JSON), a held lock, an exhausted pool, a busy device, a changed value (UDP), a mode left on, a deleted key | Listed | Right | |
+
+The last column is no score, since the fixes were made with these cases in view.
+
+## The fixes
+
+- A sentence that denies a write carries its read. If the explanation of the script's own run stands, each is checked against the other runs.
+- An alternative records whether it restores several updates.
+- At an undecoded peer all interleavings are listed, and the message selects one. If it does not, the latest is only a possible cause, unless it is a counter.
+- Neither a value alone nor the single word of a binary request names a writer. This gives up some true attributions for fewer false ones.
+- Among other runs, a replay without one append may name its writer.
+
+## A described line protocol
+
+Two of the protocols were then described in `inference.toml`, as the manual says, and seven of their cases explained again from the same recordings. Six were right.
+In the seventh the stores' index still had the starts as undecoded, so the last two writers were not opened, and the comparison with passing starts blamed an earlier write of another value.
+Such a write is no longer blamed, and the manual says how to index the earlier starts again. `check` is `inconclusive` for such a peer without `--live`.
