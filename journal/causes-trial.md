@@ -49,4 +49,8 @@ The last column is no score, since the fixes were made with these cases in view.
 
 Two of the protocols were then described in `inference.toml`, as the manual says, and seven of their cases explained again from the same recordings. Six were right.
 In the seventh the stores' index still had the starts as undecoded, so the last two writers were not opened, and the comparison with passing starts blamed an earlier write of another value.
-Such a write is no longer blamed, and the manual says how to index the earlier starts again. `check` is `inconclusive` for such a peer without `--live`.
+Such a write is no longer blamed, and the manual says how to index the earlier starts again, after which the seventh is right too. `check` is `inconclusive` for such a peer without `--live`.
+
+## Triage
+
+`failures` put the 82 failed starts of both tries into 41 groups of two: one for each case, and one for the start that left a lock directory behind.
