@@ -32,7 +32,8 @@ func TestEarlierAppendOfAnotherRunIsBlamed(t *testing.T) {
 					OpenFile(4, "/work/routes", unix.O_WRONLY|unix.O_APPEND).WritePayload(4, line+" route\n").ExitProcess(0)
 			}
 		}
-		a.setSecond(4).OpenFile(5, "/work/routes", unix.O_RDONLY).ReadPayload(5, "invalid route\nvalid route\n").ExitProcess(1)
+		a.setSecond(4).OpenFile(5, "/work/routes", unix.O_RDONLY).ReadPayload(5, "invalid route\nvalid route\n")
+		a.ExitProcess(1)
 	}
 	explainer := newTestExplainer(t, own)
 	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
