@@ -54,3 +54,8 @@ Such a write is no longer blamed, and the manual says how to index the earlier s
 ## Triage
 
 `failures` put the 82 failed starts of both tries into 41 groups of two: one for each case, and one for the start that left a lock directory behind.
+
+## Earlier scenarios
+
+18 of the 105 scenarios of `testbed/whycheck/across_runs`, with seven passing starts each, have the same grades before and after the fixes: 17 right, and one whose memcached was absent.
+The others were not run, among them all for memcached, LDAP, MQTT, MongoDB and beanstalkd, where the stricter rule for binary requests may cost attributions.
