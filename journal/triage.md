@@ -43,7 +43,7 @@ The sections above describe the code of 37dadcc8. These changed with the port:
 
 | Problem | Options | Choice |
 |---|---|---|
-| A name without a digit splits a group | Drop the text wherever a traceback has a location, which merges "conflict" with "timeout" from one `raise`. Join similar messages when listing, which gives no stable ID to report | A word that is also in one of the script's last 16 requests is data. If that is over half of the words, the script has sent its message, and none is dropped |
+| A name without a digit splits a group | Drop the text wherever a traceback has a location, which merges "conflict" with "timeout" from one `raise`. Join similar messages when listing, which gives no stable ID to report | Still open. 53e45fec dropped each word that was also in one of the script's last 16 requests. That split the audit of the cron fleet in two, probably since its constant word "trunk" is in a query that only some starts have sent last, so it was removed |
 | The cron fleet's six bugs gave seven groups (1,622 runs, 23 failures). A job runner's `ssh` had failed with the remote job's message, which would give each bug a second group | Ignore such an `ssh`, which hides a job whose recording was refused | It joins the group of the remote script, and counts only while that has no other failure |
 | Scanning a followed run in the store would repeat the follower's work | | The monitor waits for the follower's seal of the failure |
 | The monitor scanned every short run once | | It skips a run that the index of the starts has as passed |

@@ -21,8 +21,6 @@ type Message struct {
 	Location Location
 	// Line is the output line that has Text.
 	Line inspect.OutputLine
-	// Requests has the start of each of the last payloads that the process sent to a peer.
-	Requests [][]byte
 }
 
 func newMessage(line inspect.OutputLine, location Location) Message {

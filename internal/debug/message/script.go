@@ -2,7 +2,6 @@ package message
 
 import (
 	"context"
-	"errors"
 	"path"
 	"slices"
 	"syscall"
@@ -30,8 +29,6 @@ type Ending struct {
 	// IsIncomplete says that one of those has reaped a child whose last events are not saved yet. An agent saves each
 	// process at its own pace, and a child may wait for the upload of its code.
 	IsIncomplete bool
-	// requests is Message.Requests of the process itself.
-	requests [][]byte
 }
 
 // ReadEnding reads all events of a failed process, and of each descendant that failed last.
@@ -58,7 +55,6 @@ func ReadEnding(ctx context.Context, engine *inspect.Engine, processIndex int) (
 	status := engine.Processes[processIndex].WaitStatus
 	isKilled := status == event.UnknownStatus || syscall.WaitStatus(status).Signaled()
 	if own, isFound := Find(lines); isFound && (own.IsError() || len(ending.Messages) == 0 && !isKilled) {
-		own.Requests = ending.requests
 		ending.Messages = append(ending.Messages, own)
 	}
 	return ending, nil
@@ -103,25 +99,9 @@ func readLastLines(
 			wait, isEnd := segment.ParseWait(record.Access.Exit)
 			ending.IsIncomplete = ending.IsIncomplete || isEnd && isRunningChild[wait.PID]
 		}
-		return true, errors.Join(ending.addRequest(ctx, record), collectOutput(ctx, &collector, record))
+		return true, collectOutput(ctx, &collector, record)
 	})
 	return collector.Lines, ending, err
-}
-
-// addRequest keeps the payload of record if that is a send to a peer.
-func (e *Ending) addRequest(ctx context.Context, record *inspect.Record) (err error) {
-	const maxRequestCount, maxRequestSize = 16, 1024
-	payload := record.GetPlaintext()
-	isSocketSend := record.Access != nil && record.Access.IsSend() && record.Description.IsSocket()
-	isPlaintextSend := record.GetCall() == event.CallTLSWrite || record.GetCall() == event.CallSSHWrite
-	if !isSocketSend && !isPlaintextSend || record.GetStreamName() != "" || isLogWrite(record) {
-		return nil
-	} else if record.Access != nil {
-		payload, err = record.Access.ReadPayload(ctx)
-	}
-	e.requests = append(e.requests[max(len(e.requests)+1-maxRequestCount, 0):],
-		slices.Clone(payload[:min(len(payload), maxRequestSize)]))
-	return err
 }
 
 // collectOutput takes a log for standard error, since a crontab usually redirects that.

@@ -1,7 +1,6 @@
 package triage
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unicode"
 
 	"reprise/internal/base/cmdline"
 	"reprise/internal/debug/message"
@@ -55,7 +53,7 @@ func computeGroupID(script *event.Script, status string, messages []message.Mess
 		fmt.Fprintf(
 			digest,
 			" %q %q %d %q %q",
-			normalizeMessage(text, script, found.Requests),
+			normalizeMessage(text, script),
 			path.Base(location.File),
 			location.Line,
 			location.Function,
@@ -71,11 +69,9 @@ func isGroupID(text string) bool {
 
 func getScriptPattern(name string) string { return recording.ScriptKey{Name: name}.GetPattern().Name }
 
-// normalizeMessage replaces numbers, addresses, times, the script's host, its arguments and its requested words. It
-// keeps error codes.
-func normalizeMessage(text string, script *event.Script, requests [][]byte) string {
+// normalizeMessage replaces numbers, addresses, times, the script's host and its arguments. It keeps error codes.
+func normalizeMessage(text string, script *event.Script) string {
 	patterns, parameters := getPatterns(), listParameters(script)
-	parameters = append(parameters, listRequestedWords(text, requests)...)
 	// The hosts and items of Ansible are not among the arguments.
 	if match := patterns.ansible.FindStringSubmatch(text); match != nil {
 		parameters = append(parameters, patterns.token.FindAllString(match[1]+" "+match[2], -1)...)
@@ -111,29 +107,4 @@ func listParameters(script *event.Script) []string {
 		}
 	}
 	return parameters
-}
-
-// listRequestedWords returns the words of text that are also in requests, such as the name of a site that the script
-// has looked up. It returns none if they are over half of the words, as when the script has sent the message itself.
-func listRequestedWords(text string, requests [][]byte) (requested []string) {
-	words := slices.DeleteFunc(getPatterns().token.FindAllString(text, -1), getPatterns().variable.MatchString)
-	isSent := map[string]bool{}
-	for _, request := range requests {
-		for word := range bytes.FieldsFuncSeq(request, isWordSeparator) {
-			isSent[string(word)] = true
-		}
-	}
-	for _, word := range words {
-		if word = strings.TrimRight(word, "."); isSent[word] {
-			requested = append(requested, word)
-		}
-	}
-	if 2*len(requested) > len(words) {
-		return nil
-	}
-	return requested
-}
-
-func isWordSeparator(character rune) bool {
-	return !unicode.IsLetter(character) && !unicode.IsDigit(character) && character != '_' && character != '-'
 }

@@ -61,23 +61,6 @@ func TestDifferentErrorsHaveDifferentGroups(t *testing.T) {
 	}
 }
 
-func TestRequestedNameDoesNotSeparateGroups(t *testing.T) {
-	getID := func(text, request string) string {
-		found := message.Message{Text: text, Requests: [][]byte{[]byte(request)}}
-		return computeGroupID(&event.Script{Name: "push"}, "exited with 1", []message.Message{found})
-	}
-	original := getID("no uplink in berlin", "GET /sites/berlin HTTP/1.1")
-	if getID("no uplink in oslo", "GET /sites/oslo HTTP/1.1") != original {
-		t.Error("a name that the script has requested separates groups")
-	}
-	if getID("no router in oslo", "GET /sites/oslo HTTP/1.1") == original {
-		t.Error("different errors share a group")
-	}
-	if getID("disk is full", "POST disk is full") == getID("link is down", "POST link is down") {
-		t.Error("messages that the script has sent share a group")
-	}
-}
-
 func TestGroupFollowsASourceLineThatHasMoved(t *testing.T) {
 	getID := func(text string, line int, source string) string {
 		location := message.Location{File: "/opt/push.py", Line: line, Function: "main", Source: source}
