@@ -16,6 +16,8 @@ Without the wait, a host can be lost with scripts that no store knows. The quest
 - **Only named runs get the gap.** No other host can join a default name, and those are the bulk of a cron fleet.
 - **The window ends after 15 minutes of silence.** The stores cannot tell a dead host from one that is cut off and still starts scripts. Without an end, one dead host would mark all later runs.
 - **The gap is `unverified`, not `lost_tail`.** `lost_tail` would list every overlapping run under `--failed`, keep its neighbors, and make the index assume that anything may have happened.
+- **The gap keeps no run.** At first it did, and `ls` showed `never`. The stores removed the run all the same, since their index had the summary from before the gap. Making them keep it would have kept every named run of 16 minutes for good at each loss of any host, and `never` could not be promised for a gap that ends by itself.
+- **A local cluster has the lease host `localhost`.** A container that booted under another name did not end its previous window, so its next 15 minutes of named runs had the gap.
 - **A spooled registration was not enough.** A short script's ring is deleted once its events are spooled, so a wiped spool would hide it without a reboot. A hard link in the ring directory costs no write.
 - **A restart is a wait, not a ring without an agent.** A ring that the client creates has no trusted credentials, and no search for instruction sites. An agent that is down for over 2 s still costs refusals.
 

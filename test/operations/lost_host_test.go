@@ -51,3 +51,19 @@ func TestLocalClusterWithAnotherHostNameMarksNoLaterRun(t *testing.T) {
 		return isRecorded && !strings.Contains(home.RequireSuccess("ps", "later"), lostHostProcess)
 	})
 }
+
+func TestSearchAcrossRunsSaysThatALostHostMayHaveHadStarts(t *testing.T) {
+	t.Parallel()
+	home := testcluster.Start(t)
+	waitUntilLeaseIsSaved(t, home)
+	killAllStores(home)
+	home.RequireSuccess("record", "--required", "--", "true")
+	home.EraseNode(config.AgentName)
+	eraseRings(t, home)
+	home.StartNodes()
+	for _, arguments := range [][]string{{"history", "--key", "count", "--since", "1h"}, {"races", "--since", "1h"}} {
+		testcluster.WaitUntil(t, arguments[0]+" mentions the unknown starts", func() bool {
+			return strings.Contains(home.RunCommand(arguments...).Stderr, "starts that no store knows")
+		})
+	}
+}

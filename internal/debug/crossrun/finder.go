@@ -252,6 +252,14 @@ func (f *Finder) noteExpiry(ctx context.Context, since activity.Time) {
 	}
 }
 
+// noteUnknownStarts adds an omission if a host may have started scripts in period that no store knows.
+func (f *Finder) noteUnknownStarts(ctx context.Context, period activity.Interval) {
+	start, end := period.Start.GetWallTime(), min(period.End, activity.NewTime(time.Now())).GetWallTime()
+	if f.Catalog.FormatLostHosts(ctx, recording.Interval{Start: start, End: end}) != "" {
+		f.addOmissions(activity.OmissionLostHost)
+	}
+}
+
 // fetchStarts returns those of ids that source has, in the same order. It adds an omission if one is missing.
 func (f *Finder) fetchStarts(
 	ctx context.Context, source activity.Source, ids []activity.StartID,

@@ -103,6 +103,7 @@ const (
 	OmissionUnrecorded Omission = "another start has calls that are not recorded"
 	OmissionUnreadable Omission = "another run could not be read"
 	OmissionLimit      Omission = "the other starts were too many or too large"
+	OmissionLostHost   Omission = "a host stopped saving at that time, and may have had starts that no store knows"
 )
 
 // Omissions is a set, in the order of addition.
