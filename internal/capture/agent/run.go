@@ -219,10 +219,23 @@ func getHoldTime(unsavedAge, roundTrip time.Duration) time.Duration {
 
 func (a *Agent) writeHeartbeats(now time.Time) {
 	for _, r := range a.runs {
-		if len(r.scripts) != 0 && now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-flushInterval && r.events.isIdle() {
+		if now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-flushInterval && r.needsHeartbeats() && r.events.isIdle() {
 			a.flushRun(r)
 		}
 	}
+}
+
+// needsHeartbeats reports whether a process of r has an End that has not entered a batch. A script stays in r.scripts
+// until a pass after its End is saved, and a heartbeat in between would outdate the run's final recording.
+func (r *run) needsHeartbeats() bool {
+	for s := range r.scripts {
+		for _, p := range s.processes {
+			if !p.hasEnded() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // removeIdleRuns closes the streams of the runs that have ended on this host.
