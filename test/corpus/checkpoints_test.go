@@ -55,7 +55,7 @@ func (tr *trial) replayFromCheckpoints(ctx context.Context, client driver.Client
 	saved, err := driver.Query[savedCheckpoint](ctx, client, "checkpoint", tr.run, "--interval", "40")
 	for _, checkpoint := range saved[:min(len(saved), 5)] {
 		from := checkpoint.Time.Format(time.RFC3339Nano)
-		replay, err := client.Replay(ctx, tr.run, tr.directory, "--from", from)
+		replay, err := client.Replay(ctx, tr.run, tr.directory, "--from", from, "--strict")
 		output, _ := os.ReadFile(filepath.Join(tr.directory, scriptName+".stdout"))
 		if count++; err != nil || replay.ExitStatus != driver.ExitReproduced || strings.Contains(replay.Stderr, "no checkpoint") || !strings.HasSuffix(tr.recorded.Stdout, string(output)) {
 			return count, errors.Join(err, fmt.Errorf("replay --from %s printed %.200q, and %+v", from, output, replay.Result))

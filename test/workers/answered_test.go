@@ -49,7 +49,8 @@ func (f *fleet) requirePartialReplay(run, expectedOutput string) (summary report
 	f.t.Helper()
 	for _, flags := range f.listGateModes() {
 		directory := f.t.TempDir()
-		result := f.RunCommand(append([]string{"replay", run, "--json", "--output-directory", directory}, flags...)...)
+		arguments := []string{"replay", run, testcluster.AllowPartial, "--json", "--output-directory", directory}
+		result := f.RunCommand(append(arguments, flags...)...)
 		if result.ExitStatus != 0 {
 			f.t.Fatalf("the replay of %s with %q gives %+v, expected the exit status 0", run, flags, result)
 		}
@@ -77,7 +78,7 @@ func TestRecordingAnswersForChildAtGap(t *testing.T) {
 	for run, statements := range gapScripts {
 		f.RunCommand(newParentArguments(run, fmt.Sprintf(gapScriptTemplate, statements))...)
 		f.requirePartialReplay(run, expectedPartialOutput)
-		text := f.RunCommand("replay", run).Stderr
+		text := f.RunCommand("replay", run, testcluster.AllowPartial).Stderr
 		if !strings.Contains(text, "reprise: partial replay of") ||
 			!strings.Contains(text, "main/1 (/usr/bin/python3) did not run") ||
 			strings.Contains(text, "reproduced") {
@@ -159,7 +160,7 @@ func TestStopsFollowAnAnsweredChild(t *testing.T) {
 	if !strings.Contains(session, "'parent'") || !strings.Contains(session, "The replay is at its start") {
 		t.Errorf("the debugger shows %q, expected one stop, in the parent", session)
 	}
-	stopped := f.RunCommand("replay", "job", "--until", "main/1/1:1")
+	stopped := f.RunCommand("replay", "job", testcluster.AllowPartial, "--until", "main/1/1:1")
 	if stopped.ExitStatus != 0 || !strings.Contains(stopped.Stderr, "partial replay, stopped after") {
 		t.Errorf("--until gives %+v, expected a partial replay", stopped)
 	}

@@ -64,7 +64,8 @@ def check_failures(fleet: Fleet, starts: list[Start], report: Report) -> None:
 def replay_start(fleet: Fleet, start: Start) -> str | None:
     """Returns an error, or None if the replay had the same output and exit status."""
     output_directory = fleet.directory / "results" / start.job
-    result = fleet.run_reprise("replay", str(start.run), "--json", "--output-directory", str(output_directory))
+    result = fleet.run_reprise("replay", str(start.run), "--strict", "--json",
+                               "--output-directory", str(output_directory))
     if result.returncode:
         return f"{start.run}: exit status {result.returncode}: {(result.stdout + result.stderr)[-500:]}"
     for path in list(output_directory.iterdir()):

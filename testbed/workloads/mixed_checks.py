@@ -87,7 +87,7 @@ class Observer:
     def replay_scripts(self, label: str, names: list[str], *flags: str) -> dict[str, Any]:
         output_directory = self.machine.directory / "results" / label
         self.machine.run_shell(f"rm -rf results/{label}")
-        result = self.machine.run_reprise("replay", self.run, *[f"-p{name}" for name in names], *flags,
+        result = self.machine.run_reprise("replay", self.run, *[f"-p{name}" for name in names], *flags, "--strict",
                                           "--output-directory", str(output_directory))
         return {"label": label, "names": names, "is_cut": "--from" in flags,
                 "digests": compute_digests(output_directory),

@@ -70,7 +70,20 @@ func CaptureResult(t testing.TB, command *exec.Cmd) Result {
 	if _, isExitError := errors.AsType[*exec.ExitError](err); err != nil && !isExitError {
 		t.Errorf("%s: %v", command, err)
 	}
-	return Result{Stdout: stdout.String(), Stderr: stderr.String(), ExitStatus: command.ProcessState.ExitCode()}
+	result := Result{Stdout: stdout.String(), Stderr: stderr.String(), ExitStatus: command.ProcessState.ExitCode()}
+	if result.isPartialReplay() && slices.Contains(command.Args, "replay") && !slices.Contains(command.Args, AllowPartial) {
+		t.Errorf("%s is a partial replay, expected a whole one or the flag %s: %+v", command, AllowPartial, result)
+	}
+	return result
+}
+
+// AllowPartial is the default of replay. Without this flag a partial replay fails the test, since its exit status
+// and output are those of a whole one, and would hide a gap in a child.
+const AllowPartial = "--strict=false"
+
+func (r Result) isPartialReplay() bool {
+	return r.ExitStatus == 0 &&
+		(strings.Contains(r.Stderr, "the recording answered for it") || strings.Contains(r.Stdout, `"status":"partial"`))
 }
 
 // RequireOutput runs a prepared command and returns its standard output. A nonzero exit status fails the test.

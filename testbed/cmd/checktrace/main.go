@@ -57,7 +57,8 @@ func main() {
 		os.Exit(2)
 	}
 	fmt.Printf("%+v\n", verdict)
-	if verdict.ViolationCount > 0 {
+	isVacuous := verdict.OutsideCount > 0 && verdict.DirectCount+verdict.IndirectCount == 0
+	if verdict.ViolationCount > 0 || isVacuous {
 		os.Exit(1)
 	}
 }
