@@ -71,7 +71,8 @@ func CaptureResult(t testing.TB, command *exec.Cmd) Result {
 		t.Errorf("%s: %v", command, err)
 	}
 	result := Result{Stdout: stdout.String(), Stderr: stderr.String(), ExitStatus: command.ProcessState.ExitCode()}
-	if result.isPartialReplay() && slices.Contains(command.Args, "replay") && !slices.Contains(command.Args, AllowPartial) {
+	mustBeWhole := slices.Contains(command.Args, "replay") && !slices.Contains(command.Args, AllowPartial)
+	if mustBeWhole && result.isPartialReplay() {
 		t.Errorf("%s is a partial replay, expected a whole one or the flag %s: %+v", command, AllowPartial, result)
 	}
 	return result
