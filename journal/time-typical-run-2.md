@@ -15,7 +15,8 @@ The machines and the command are those of the previous hour. Every figure is fro
 | A mistake | The schedule called `why RUN NAME`, which `2a0c6700` lacks. So the commands were upgraded in mid-run, and several figures were taken later than 10 s after the failure |
 | Noise | The hypervisor took 6 to 12% of the stores' cores, and up to 21% of an engineer's during a command |
 | Checks | No gap and no refusal. Every output of a timed replay equals the original, and so do all 800 streams in `logs`, and 126 scripts from a cut. `verify` found the stores identical. The last 20,500 requests of two counters have all their edges, and none is reversed |
-| Not checked | The replay of all scripts. The trace from that cut: the `checktrace` of `2a0c6700` refuses one that starts with the exit of a blocked call, and a second try did not end within 170 s |
+| The trace | From that cut it has 1.7 million lines, and violates none of the 380,047 edges that could be compared. That took the `checktrace` of `358d15cc`: the one of `2a0c6700` refuses a trace that starts with the exit of a blocked call |
+| Not checked | The replay of all scripts |
 
 ## From the failure to its replay
 

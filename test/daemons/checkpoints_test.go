@@ -120,10 +120,11 @@ func (d *daemon) hasNodeMetric(nodeName, line string) bool {
 }
 
 // requireReplay checks that the replay prints from minCount to maxCount of the last answers.
-func (d *daemon) requireReplay(run, from string, exitStatus, minCount, maxCount int) {
+func (d *daemon) requireReplay(run, from string, exitStatus, minCount, maxCount int, flags ...string) {
 	d.t.Helper()
 	directory := d.t.TempDir()
-	result := d.cluster.RunCommand("replay", run, "--from", from, "--output-directory", directory)
+	arguments := []string{"replay", run, "--from", from, "--output-directory", directory}
+	result := d.cluster.RunCommand(append(arguments, flags...)...)
 	content, _ := os.ReadFile(filepath.Join(directory, "poller.stdout"))
 	count := strings.Count(string(content), "\n")
 	if result.ExitStatus != exitStatus || count < minCount || count > maxCount || string(content) != strings.Join(d.answers[len(d.answers)-count:], "") {

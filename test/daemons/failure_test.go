@@ -193,7 +193,11 @@ func TestCheckpointAfterTheGapOfAChildIsReported(t *testing.T) {
 		cluster.RunCommand("record", "--required", "--run", run, "--", "/usr/bin/python3", "-I", "-S", "-c", parentScript, run)
 		for _, interval := range []string{"1500", "100"} { // the second continues from the checkpoint of the first
 			cluster.RunCommand("checkpoint", run, "--interval", interval)
-			output := cluster.RunCommand("replay", run, "--from", "failure-200ms", "--json").Stdout
+			arguments := []string{"replay", run, "--from", "failure-200ms", "--json"}
+			if expected {
+				arguments = append(arguments, testcluster.AllowPartial)
+			}
+			output := cluster.RunCommand(arguments...).Stdout
 			script := testcluster.DecodeJSONLines[report.Summary](t, output)[0].Processes[0]
 			if script.CheckpointTime.IsZero() || script.SkipsGap != expected {
 				t.Errorf("run %s has the summary %s, expected a checkpoint and skips_gap %t", run, output, expected)

@@ -51,7 +51,11 @@ func TestDescendantInsideAGapDoesNotPreventAReplay(t *testing.T) {
 			d := startScript(t, wrappedDaemonScript, mode, `max_checkpoint_delay = "1s"`)
 			d.causeOverflow()
 			d.stopAfterCheckpoint()
-			d.requireReplay("poller", "now", 0, 3, len(d.answers))
+			var flags []string
+			if mode == "lost" { // that descendant has no events
+				flags = []string{testcluster.AllowPartial}
+			}
+			d.requireReplay("poller", "now", 0, 3, len(d.answers), flags...)
 		})
 	}
 }
