@@ -128,10 +128,11 @@ func (d *DroppedValues) addMutation(mutation *Operation) {
 
 func (d *DroppedValues) hasValue(operation *Operation, value Digest) bool {
 	index, mask := locateValue(operation, value)
-	return d.words[index]&mask == mask
+	return len(d.words) > 0 && d.words[index]&mask == mask
 }
 
-// MarkRepeated takes the operations of a key that has dropped a mutation.
+// MarkRepeated takes the operations of a key with KeyPast.HasDropped. The filter may still be empty, since
+// Compactor.keepUnmatchedPushes can keep every mutation that compactRegion has selected for removal.
 func (d *DroppedValues) MarkRepeated(operations []Operation) {
 	hasUnknownValue := d.hasValue(&operations[0], digestUnknown)
 	for index := range operations {
