@@ -4,6 +4,7 @@ package causes
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -236,13 +237,22 @@ func (p *plan) listPeerProbes(r *rater, needsHistory bool) []probe {
 	users.Limit = min(users.Limit, peerRowCount)
 	probes = append(probes, probe{users, r.rateOpaqueUsers, 1})
 	// A device has one state behind all its ports.
-	if _, err := netip.ParseAddrPort(use.Peer); err == nil && p.owner.isFailure {
+	if address, err := netip.ParseAddrPort(use.Peer); err == nil && p.owner.isFailure && !p.isLoopbackAlias(address) {
 		prefix := activity.NewPeerTerm(use.Peer[:strings.LastIndexByte(use.Peer, ':')+1])
 		otherPorts := activity.Lookup{Term: prefix, MaxTermCount: maxPortCount, ExcludedTerm: users.Term, Interval: r.window,
 			Limit: nearRowCount}
 		probes = append(probes, probe{otherPorts, r.rateOpaqueUsers, 0.2})
 	}
 	return probes
+}
+
+// isLoopbackAlias reports whether address repeats a peer on the owner's loopback interface. The other ports of that
+// host belong to unrelated servers.
+func (p *plan) isLoopbackAlias(address netip.AddrPort) bool {
+	peer := fmt.Sprint("127.0.0.1:", address.Port(), "@", p.owner.Host)
+	return slices.ContainsFunc(p.owner.summary.Uses, func(use activity.Use) bool {
+		return use.Kind == activity.KindPeer && use.Peer == peer
+	})
 }
 
 func (p *plan) appendLookups(lookups []activity.Lookup) []activity.Lookup {
