@@ -33,6 +33,7 @@ func (g *Graph) resolveDoubtfulWrites() {
 	}
 	isUndone := func(own *Operation) bool { return own.IsPresumedRolledBack }
 	for _, current := range g.Requests {
+		current.hasDoubtfulWrite = slices.ContainsFunc(current.Operations, isDoubtfulWrite)
 		if slices.ContainsFunc(current.Operations, isUndone) {
 			current.HasUndoneWrite, current.Operations = true, slices.DeleteFunc(current.Operations, isUndone)
 			current.operationsByKey, current.wholesByKey, current.firstMutation, current.targets = nil, nil, nil, nil
@@ -61,5 +62,10 @@ func decideWrite(write, previous, read *Operation) bool {
 
 // HasDoubtfulWrite reports whether the recording leaves open if a write of the request was rolled back.
 func (r *Request) HasDoubtfulWrite() bool {
-	return slices.ContainsFunc(r.Operations, func(own *Operation) bool { return own.MayBeRolledBack })
+	if r.operationsByKey != nil {
+		return r.hasDoubtfulWrite
+	}
+	return slices.ContainsFunc(r.Operations, isDoubtfulWrite)
 }
+
+func isDoubtfulWrite(own *Operation) bool { return own.MayBeRolledBack }

@@ -17,12 +17,12 @@ func (r *Request) MayUseOtherTable(other *Request) (hasCommonName bool) {
 		return false
 	}
 	isUsed := map[[2]string]bool{} // by name and schema, and by name alone
-	for _, own := range r.Operations {
+	for _, own := range r.listTableUses() {
 		if own.Schema != "" && !own.IsIndirect {
 			isUsed[[2]string{string(own.Namespace), own.Schema}], isUsed[[2]string{string(own.Namespace)}] = true, true
 		}
 	}
-	for _, own := range other.Operations {
+	for _, own := range other.listTableUses() {
 		if own.Schema == "" || own.IsIndirect {
 			continue
 		} else if isUsed[[2]string{string(own.Namespace), own.Schema}] {
@@ -31,4 +31,23 @@ func (r *Request) MayUseOtherTable(other *Request) (hasCommonName bool) {
 		hasCommonName = hasCommonName || isUsed[[2]string{string(own.Namespace)}]
 	}
 	return hasCommonName
+}
+
+// listTableUses returns operations of the request that include a direct one for each pair of table and schema.
+func (r *Request) listTableUses() []*Operation {
+	if r.operationsByKey == nil {
+		return r.Operations
+	}
+	return r.tableUses
+}
+
+// selectTableUses returns the first direct operation for each pair of table and schema.
+func selectTableUses(operations []*Operation) (uses []*Operation) {
+	isListed := map[[2]string]bool{}
+	for _, own := range operations {
+		if table := [2]string{string(own.Namespace), own.Schema}; own.Schema != "" && !own.IsIndirect && !isListed[table] {
+			isListed[table], uses = true, append(uses, own)
+		}
+	}
+	return uses
 }

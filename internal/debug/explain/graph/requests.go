@@ -68,6 +68,9 @@ type Request struct {
 	CreatesExclusively bool
 	// ResultCount and ErrorCount are those of protocol.Request.
 	ResultCount, ErrorCount int
+	// hasDoubtfulWrite and tableUses cache HasDoubtfulWrite and listTableUses if operationsByKey is not nil.
+	hasDoubtfulWrite bool
+	tableUses        []*Operation
 	// HasUndoneWrite means that resolveDoubtfulWrites has removed a write from Operations.
 	HasUndoneWrite bool
 	// HasExitStatus marks an SSH command that ended with a non-zero status. It may have had an effect before that.
@@ -198,6 +201,7 @@ func (r *Request) indexOperations() {
 	if len(r.Operations) < minIndexedCount {
 		return
 	}
+	r.hasDoubtfulWrite, r.tableUses = slices.ContainsFunc(r.Operations, isDoubtfulWrite), selectTableUses(r.Operations)
 	r.operationsByKey, r.wholesByKey = map[string][]*Operation{}, map[string][]*Operation{}
 	for _, own := range r.Operations {
 		if r.hasRejected = r.hasRejected || own.IsRejected(); len(own.Field) == 0 {
