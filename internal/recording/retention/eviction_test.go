@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"strconv"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"reprise/internal/fleet/pki"
 	"reprise/internal/recording"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 	"reprise/internal/storage/tempspace"
 )
 
@@ -52,19 +54,29 @@ func (f *fixture) saveMemoryCheckpoint(name string) error {
 	return opened.SaveCheckpoint(f.ctx, opened.ListProcesses()[0].Script, "shim", checkpoint.Entry{Time: 1}, []byte("memory"))
 }
 
+// saveWindowForEachSpare saves three windows with different spares, so that each store has two or three of them.
+func (f *fixture) saveWindowForEachSpare(runName string) {
+	const windowSize = 512 << 10
+	run, err := f.client.GetRun(f.ctx, runName)
+	requireNoError(f.t, err)
+	prefix := "window1/follower/" + recording.FormatID(recording.Hash(sha256.Sum256([]byte(run.Streams[0].Name)))) + "-"
+	for number, spareRank := 1, 0; spareRank < quorum.GroupSize; number++ {
+		if windowName := prefix + strconv.Itoa(number); storerpc.GetSpareRank(windowName) == spareRank {
+			window := make([]byte, windowSize)
+			rand.Read(window)
+			requireNoError(f.t, f.client.PutDerived(f.ctx, runName, windowName, quorum.NewBytesContent(window)))
+			spareRank++
+		}
+	}
+}
+
 func TestOldestPublishedDataMakesRoomForSaves(t *testing.T) {
-	const windowSize = 1 << 20
 	f := startFixture(t)
 	f.replaceMaintainers(nil)
 	for index, name := range []string{"older", "newer"} {
 		f.saveScript(name, "job", 1, time.Duration(index)*time.Minute)
 		f.WaitUntil("the pack is published", func() bool { return f.publishRecordings() == 0 && f.countEvictable(name) > 0 })
-		run, err := f.client.GetRun(f.ctx, name)
-		requireNoError(t, err)
-		window := make([]byte, windowSize)
-		rand.Read(window)
-		windowName := "window1/follower/" + recording.FormatID(recording.Hash(sha256.Sum256([]byte(run.Streams[0].Name)))) + "-1"
-		requireNoError(t, f.client.PutDerived(f.ctx, name, windowName, quorum.NewBytesContent(window)))
+		f.saveWindowForEachSpare(name)
 		requireNoError(t, f.saveMemoryCheckpoint(name))
 	}
 	requireNoError(t, f.client.Pin(f.ctx, "older"))
@@ -72,7 +84,8 @@ func TestOldestPublishedDataMakesRoomForSaves(t *testing.T) {
 	publishedCount := f.countEvictable("newer")
 	requireEqual(t, "published objects with room to spare", f.countEvictable("older"), publishedCount)
 
-	f.quota = f.GetStatus(0).StoredBytes
+	// Checkpoints and copies on spares make the sizes differ. The smallest size as the quota fills every store.
+	f.quota = min(f.GetStatus(0).StoredBytes, f.GetStatus(1).StoredBytes, f.GetStatus(2).StoredBytes)
 	f.advanceClocks(0)
 	requireError(t, f.client.CheckWritable(f.ctx), "no quorum")
 	f.WaitUntil("the stores accept saves", func() bool {
