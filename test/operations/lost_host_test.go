@@ -13,9 +13,12 @@ func TestLostHostDoesNotChangeWhenARunExpires(t *testing.T) {
 	home := testcluster.Start(t)
 	listExpiry := func(state string) (expiry string) {
 		testcluster.WaitUntil(t, "the run is "+state, func() bool {
-			run := testcluster.DecodeJSONLines[struct{ State, Expires string }](t, home.RequireSuccess("ls", "--json"))[0]
-			expiry = run.Expires
-			return run.State == state
+			runs := testcluster.DecodeJSONLines[struct{ State, Expires string }](t, home.RequireSuccess("ls", "--json"))
+			if len(runs) == 0 { // record returns before two stores have the registration
+				return false
+			}
+			expiry = runs[0].Expires
+			return runs[0].State == state
 		})
 		return expiry
 	}
@@ -37,6 +40,7 @@ func TestLocalClusterWithAnotherHostNameMarksNoLaterRun(t *testing.T) {
 		t.Skip("the test needs a UTS namespace")
 	}
 	recordEcho(home, "earlier", "earlier")
+	waitUntilRunHasState(t, home, "earlier", "succeeded") // with unsaved events, its state would become "lost"
 	waitUntilLeaseIsSaved(t, home)
 	home.EraseNode(config.AgentName)
 	eraseRings(t, home)

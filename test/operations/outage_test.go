@@ -46,7 +46,11 @@ func waitUntilLeaseIsSaved(t *testing.T, home *testcluster.Cluster) {
 	testcluster.WaitUntil(t, "each store has a lease", func() bool {
 		savedCount := 0
 		for _, name := range []string{"store1", "store2", "store3"} {
-			if paths, _ := filepath.Glob(filepath.Join(home.GetNode(name).DataDirectory, "leases", "*", "*")); len(paths) > 0 {
+			paths, _ := filepath.Glob(filepath.Join(home.GetNode(name).DataDirectory, "leases", "*", "*"))
+			if len(paths) == 0 {
+				continue
+			}
+			if info, err := os.Stat(paths[0]); err == nil && info.Size() > 0 { // the file is empty until the write
 				savedCount++
 			}
 		}
