@@ -229,6 +229,7 @@ func TestPreemptionsAreCaveatsAndHideNoOtherGap(t *testing.T) {
 	script.AddInput(event.CallUnsupported, 0, nil)
 	process := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", script.ExitProcess(0))).ListProcesses()[0]
 	requireEqual(t, "caveat count", process.CountCaveats(), maxImpliedGapCount)
+	requireEqual(t, "gaps except preemptions", process.ListGapsExceptPreemptions(), process.Gaps[maxImpliedGapCount:])
 	requireEqual(t, "kind of the last gap", process.Gaps[maxImpliedGapCount].Kind, event.GapUnsupportedCall)
 }
 

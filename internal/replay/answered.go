@@ -76,7 +76,7 @@ func (p *process) abandonExecution(answer Answer) bool {
 
 // answerLostFork takes a child that no recorded fork creates. Only one without accesses has no gate to pass.
 func (p *process) answerLostFork() {
-	gaps := p.summary.Gaps
+	gaps := p.summary.ListGapsExceptPreemptions()
 	if len(gaps) == 0 || !p.session.options.answersGap(p.summary, gaps[0]) {
 		return
 	}
@@ -175,13 +175,13 @@ func (p *process) feedLostEvents(e *event.Event) (isFed bool, err error) {
 // isUnverified then says that the replay which saved the checkpoint had not executed it to its end.
 func (p *process) answerSkippedProcess(gap *event.Gap, isUnverified bool) {
 	answer := Answer{FirstAccess: 1, IsInherited: true}
-	switch {
+	switch gaps := p.summary.ListGapsExceptPreemptions(); {
 	case gap != nil:
 		answer = Answer{FirstAccess: gap.FirstAccess, Gap: *gap}
 	case !isUnverified:
 		return
-	case len(p.summary.Gaps) > 0:
-		answer = Answer{FirstAccess: p.summary.Gaps[0].FirstAccess, Gap: p.summary.Gaps[0]}
+	case len(gaps) > 0:
+		answer = Answer{FirstAccess: gaps[0].FirstAccess, Gap: gaps[0]}
 	case p.summary.Parent != event.NoParent:
 		answer.Gap = p.session.processes[p.summary.Parent].answer.Gap
 	}

@@ -123,7 +123,7 @@ func (p *process) decodeWholeBlock() {
 
 // findTrailingGap explains why the events stop before the process's end.
 func (p *process) findTrailingGap() event.Gap {
-	if gaps := p.summary.Gaps; len(gaps) > 0 {
+	if gaps := p.summary.ListGapsExceptPreemptions(); len(gaps) > 0 {
 		return gaps[len(gaps)-1]
 	}
 	return event.Gap{Kind: event.GapLostTail, FirstAccess: p.fedCount + 1, AccessCount: event.UnknownCount}

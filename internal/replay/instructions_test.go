@@ -34,9 +34,11 @@ func compileInstructions(t *testing.T, flags ...string) string {
 	return runCompiler(t, `gcc -O2 -pthread -o "$0" testdata/instructions.c "$@"`, flags...)
 }
 
+// requireSuccessWithoutGap permits preemptions, which depend on the scheduler. The caller must check the replay.
 func requireSuccessWithoutGap(t *testing.T, log *shimtest.Log, outcome shimtest.Outcome) {
 	t.Helper()
-	if gaps := log.ListProcesses()[0].Gaps; outcome.WaitStatus != 0 || !regexp.MustCompile(`^\w.*\n`).MatchString(outcome.Stdout) || len(gaps) > 0 {
+	gaps := log.ListProcesses()[0].ListGapsExceptPreemptions()
+	if outcome.WaitStatus != 0 || !regexp.MustCompile(`^\w.*\n`).MatchString(outcome.Stdout) || len(gaps) > 0 {
 		t.Fatalf("the outcome is %+v with the gaps %v, expected output and no gap", outcome, gaps)
 	}
 }
@@ -120,10 +122,16 @@ func TestGoThreadsArePreemptedAtSteps(t *testing.T) {
 	t.Parallel()
 	log, outcome := shimtest.Record(t, runCompiler(t, `CGO_ENABLED=0 go build -ldflags=-s -o "$0" ./testdata/gospin`))
 	requireSuccessWithoutGap(t, log, outcome)
-	if !slices.ContainsFunc(log.Events[0], func(e event.Event) bool { return e.Call == event.CallPreempt }) {
-		t.Fatal("no thread was preempted")
-	}
+	requirePreemptionAtStep(t, log)
 	requireReproduced(t, log, outcome)
+}
+
+func requirePreemptionAtStep(t *testing.T, log *shimtest.Log) {
+	t.Helper()
+	isAtStep := func(e event.Event) bool { return e.Call == event.CallPreempt && e.Arguments[0] != 0 }
+	if !slices.ContainsFunc(log.Events[0], isAtStep) {
+		t.Fatal("no thread was preempted at a step")
+	}
 }
 
 func recordOnProcessor(t *testing.T, identity processor.Identity, argv ...string) (*shimtest.Log, shimtest.Outcome) {

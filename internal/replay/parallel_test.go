@@ -19,9 +19,10 @@ func TestDataRaceOfFreeThreadedPythonOccursAndReplays(t *testing.T) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	log, recorded := shimtest.Record(t, program)
-	if gaps := log.ListProcesses()[0].Gaps; len(gaps) > 0 {
+	if gaps := log.ListProcesses()[0].ListGapsExceptPreemptions(); len(gaps) > 0 {
 		t.Fatalf("the gaps are %+v, expected none", gaps)
 	}
+	requirePreemptionAtStep(t, log)
 	requireReproduced(t, log, recorded)
 	if !startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusReproduced).Processes[0].HasCompetingThreads {
 		t.Error("HasCompetingThreads is false, expected true")

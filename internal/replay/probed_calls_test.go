@@ -66,7 +66,8 @@ print(owners.count(0), len(items))`},
 			if !regexp.MustCompile(testCase.pattern).MatchString(recorded.Stdout) {
 				t.Fatalf("recorded %+v, expected stdout to match %s", recorded, testCase.pattern)
 			}
-			if gaps := log.ListProcesses()[0].Gaps; len(gaps) == 0 || !strings.Contains(gaps[0].Detail, "may be incomplete") {
+			gaps := log.ListProcesses()[0].ListGapsExceptPreemptions()
+			if len(gaps) == 0 || !strings.Contains(gaps[0].Detail, "may be incomplete") {
 				t.Errorf("the gaps are %+v, expected one for each probed call", gaps)
 			}
 			requireReproduced(t, log, recorded)

@@ -79,7 +79,9 @@ func recordScripts(t *testing.T, cluster *testcluster.Cluster, newCommand launch
 		path := filepath.Join(t.TempDir(), "run.reprise")
 		cluster.RequireSuccess("export", testRun, "-o", path)
 		log = openExport(t, path)
-		return !slices.ContainsFunc(log.ListProcesses(), func(process event.Process) bool { return len(process.Gaps) > 0 })
+		return !slices.ContainsFunc(log.ListProcesses(), func(process event.Process) bool {
+			return len(process.ListGapsExceptPreemptions()) > 0
+		})
 	})
 	return log, outputs
 }

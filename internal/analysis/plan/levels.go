@@ -77,7 +77,8 @@ func (o CoarseOptions) allowsLevels(period *causal.Period, isSelected []bool) bo
 		processCount, selectedAccessCount = processCount+1, selectedAccessCount+float64(process.EndCount-process.StartCount)
 		if slices.ContainsFunc(period.ListGaps(process), func(gap event.Gap) bool {
 			first := uint64(min(process.FirstAccess, process.StartCount))
-			return gap.Kind != event.GapStillRunning && first <= gap.FirstAccess && gap.FirstAccess <= uint64(process.EndCount)+1
+			return gap.Kind != event.GapStillRunning && !gap.IsPreemption() &&
+				first <= gap.FirstAccess && gap.FirstAccess <= uint64(process.EndCount)+1
 		}) {
 			return false
 		}

@@ -178,7 +178,8 @@ func (t *Timeline) FindTimeSpan(ctx context.Context, processIndex int) (start, e
 		return start, end, nil
 	}
 	fork := causal.AccessID{Process: process.Parent, Number: process.ForkAccess}
-	if gaps := t.Processes[process.Parent].Gaps; fork.Number == 0 && len(gaps) > 0 { // the fork lies in a gap
+	gaps := t.Processes[process.Parent].ListGapsExceptPreemptions()
+	if fork.Number == 0 && len(gaps) > 0 { // the fork lies in a gap
 		fork.Number = gaps[0].FirstAccess
 	}
 	mark, err := t.FindMark(ctx, fork, true)

@@ -91,6 +91,11 @@ func (g Gap) IsPreemption() bool {
 	return g.Kind == GapConcurrentThreads && strings.Contains(g.Detail, preemptionDetail)
 }
 
+// ListGapsExceptPreemptions returns a copy of Process.Gaps without those that satisfy Gap.IsPreemption.
+func (p *Process) ListGapsExceptPreemptions() []Gap {
+	return slices.DeleteFunc(slices.Clone(p.Gaps), Gap.IsPreemption)
+}
+
 // CountCaveats returns how many of Process.Gaps are caveats.
 func (p *Process) CountCaveats() (count int) {
 	for _, gap := range p.Gaps {
