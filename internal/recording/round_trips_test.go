@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,9 +32,16 @@ const virtualRoundTrip = 10 * time.Millisecond
 type delayedConnection struct {
 	storerpc.Connection
 	calls chan<- func()
+	// extraDelay differs for each store, so that the scheduler does not decide the order of their responses.
+	extraDelay time.Duration
+	// hasFindRemoved is set by a request with MethodFindRemoved.
+	hasFindRemoved *atomic.Bool
 }
 
 func (c delayedConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	if request.Method == storerpc.MethodFindRemoved {
+		c.hasFindRemoved.Store(true)
+	}
 	go func() {
 		var response *storerpc.Response
 		var err error
@@ -45,7 +54,7 @@ func (c delayedConnection) Send(request *storerpc.Request, onResponse func(*stor
 			})
 		}
 		pending.Lock()
-		time.Sleep(virtualRoundTrip)
+		time.Sleep(virtualRoundTrip + c.extraDelay)
 		onResponse(response, err)
 	}()
 }
@@ -71,15 +80,22 @@ func (f *fixture) countRounds(t *testing.T, command func(t *testing.T, catalog *
 	getChunkCompressor().EncodeAll([]byte{0}, nil)
 	defer runtime.GC()
 	defer runtime.GC() // the second one empties each sync.Pool
+	var hasFindRemoved atomic.Bool
 	synctest.Test(t, func(t *testing.T) {
 		client, err := quorum.NewClient(quorum.Config{Groups: f.Groups, Identity: identity, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
-			return delayedConnection{connections[endpoint.Name], calls}
+			extraDelay := time.Duration(slices.Index(f.Groups[0].Stores, endpoint))
+			return delayedConnection{connections[endpoint.Name], calls, extraDelay, &hasFindRemoved}
 		}})
 		requireNoError(t, err)
 		catalog := NewCatalog(Options{Client: client, CacheDirectory: t.TempDir(), CacheSize: 1 << 30})
 		startTime := time.Now()
 		command(t, catalog)
 		roundCount = int(time.Since(startTime) / virtualRoundTrip)
+		// Windows have two copies at random stores, so two listings nearly always differ, which takes this round trip.
+		// It also counts if they happen to be equal, as they can be in a run with few windows.
+		if !hasFindRemoved.Load() {
+			roundCount++
+		}
 		client.Close()
 		time.Sleep(time.Hour) // for the requests to the third store
 	})
