@@ -52,13 +52,11 @@ func (s deviceScore) String() string {
 }
 
 // matchDeviceCommands returns the commands by access. A process is the client whose logged lines equal those that it sent.
-func (f fixture) matchDeviceCommands(run, logPath string) map[string]*deviceCommand {
+func (f fixture) matchDeviceCommands(run string, entries []stub.OrderEntry) map[string]*deviceCommand {
 	type match struct {
 		Process, Call, Excerpt string
 		Access                 int
 	}
-	entries, err := stub.ReadOrderLog(logPath)
-	f.requireNoError(err)
 	sendsByProcess, entriesByClient, commands := map[string][]match{}, map[string][]stub.OrderEntry{}, map[string]*deviceCommand{}
 	for _, entry := range entries {
 		entriesByClient[entry.Client] = append(entriesByClient[entry.Client], entry)
@@ -97,7 +95,9 @@ func (f fixture) matchDeviceCommands(run, logPath string) map[string]*deviceComm
 }
 
 func (f fixture) scoreDeviceEdges(run, logPath string) deviceScore {
-	commands := f.matchDeviceCommands(run, logPath)
+	entries, err := stub.ReadOrderLog(logPath) // only once, since the device may still log a final "exit"
+	f.requireNoError(err)
+	commands := f.matchDeviceCommands(run, entries)
 	score := deviceScore{edgeCounts: map[string]int{}, wrongCounts: map[string]int{}, commandCount: len(commands)}
 	for _, edge := range queryRows[driver.Edge](f, "edges", run, "--inferred") {
 		from, to := commands[edge.From], commands[edge.To]
@@ -116,8 +116,6 @@ func (f fixture) scoreDeviceEdges(run, logPath string) deviceScore {
 			bySequence[entry.Sequence] = command
 		}
 	}
-	entries, err := stub.ReadOrderLog(logPath)
-	f.requireNoError(err)
 	lastWrites, readsSinceWrite := map[string][]*deviceCommand{}, map[string][]*deviceCommand{}
 	for _, entry := range entries {
 		command, access, key := bySequence[entry.Sequence], entry.Arguments[1], entry.Arguments[2]

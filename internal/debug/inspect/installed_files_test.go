@@ -86,7 +86,7 @@ func TestOnlyTheStartOfALongProcessIsSearchedForItsCode(t *testing.T) {
 	for writeCount, expectedCount := range map[int]int{40_000: 2, 110_000: 1} {
 		log := eventtest.NewLog()
 		script := log.AddScript("a", "10.0.0.1").ExecProgram("python3", "main.py")
-		script.OpenFile(3, "/work/main.py", unix.O_RDONLY).ReadPayload(3, "import late")
+		script.OpenFile(3, "/srv/main.py", unix.O_RDONLY).ReadPayload(3, "import late")
 		for range writeCount {
 			script.WritePayload(1, "x")
 		}
