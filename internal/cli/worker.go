@@ -13,27 +13,29 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/base/version"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/node"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/worker"
+	"reprise/internal/storage/storerpc"
 )
 
 func init() { registerCommand(newWorkerCommand) }
 
 func newWorkerCommand() *cobra.Command {
-	var listenAddress, metricsAddress string
+	var listenAddress, advertisedAddress, metricsAddress string
 	var isTrailingJob bool
 	command := &cobra.Command{
 		Use:   "worker",
 		Short: "Run a replay worker in the foreground",
 		Long: `Run a replay worker in the foreground.
 
-'reprise replay --workers' spreads scripts over workers. A worker reads recordings from
-the stores, keeps nothing but a cache, and serves only readers and admins whose
-certificates have not been revoked.
+'reprise replay --workers' spreads scripts over workers. A worker announces itself to the
+stores, reads recordings from them, keeps nothing but a cache, and serves only readers and
+admins whose certificates have not been revoked.
 
 At low priority it also replays long scripts while they run, and saves the checkpoints
 from which 'reprise replay --from' starts.`,
@@ -53,22 +55,33 @@ from which 'reprise replay --from' starts.`,
 				return fmt.Errorf("worker: %w", err)
 			}
 			defer listener.Close()
+			if advertisedAddress == "" {
+				advertisedAddress, err = findAdvertisedAddress(configuration, listener.Addr().String())
+			} else if _, _, splitErr := net.SplitHostPort(advertisedAddress); splitErr != nil {
+				err = newUsageError("invalid --advertise address %q: expected HOST:PORT", advertisedAddress)
+			}
+			if err != nil {
+				return err
+			}
 			// The address is part of the name, and so of the lock, because workers may share a home.
 			name := config.WorkerName + "-" + strings.ReplaceAll(listener.Addr().String(), ":", "-")
 			options := node.Options{Role: "worker", Name: name, MetricsAddress: metricsAddress}
 			return runNode(command, configuration, options, func(ctx context.Context, running *node.Node) error {
-				return serveWorker(ctx, configuration, running, name, listener)
+				return serveWorker(ctx, configuration, running, name, advertisedAddress, listener)
 			})
 		},
 	}
 	command.Flags().StringVar(&listenAddress, "listen", ":7410", "the `ADDRESS` to listen on")
+	command.Flags().StringVar(&advertisedAddress, "advertise", "",
+		"the `ADDRESS` at which others reach this worker; by default the one from which it reaches the stores")
 	command.Flags().StringVar(&metricsAddress, "metrics", "", "serve /metrics and /health on `ADDRESS`")
 	command.Flags().BoolVar(&isTrailingJob, trailFlag, false, "run the trailing job on standard input and exit")
 	cobra.CheckErr(command.Flags().MarkHidden(trailFlag))
 	return command
 }
 
-func serveWorker(ctx context.Context, configuration *config.Config, running *node.Node, name string, listener net.Listener) error {
+func serveWorker(ctx context.Context, configuration *config.Config, running *node.Node, name, address string,
+	listener net.Listener) error {
 	identity, err := loadIdentity(configuration, config.WorkerName)
 	if err != nil {
 		return err
@@ -109,9 +122,11 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 	}
 	running.SetHealthCheck(func() error { return nil })
 	running.Logger.Info("listening", "address", listener.Addr().String())
-	var trailing sync.WaitGroup
-	defer trailing.Wait()
-	trailing.Go(func() { serveTrailing(ctx, configuration, running, name, stores) })
+	var background sync.WaitGroup
+	defer background.Wait()
+	announced := storerpc.Worker{Address: address, CoreCount: server.CoreCount, Build: version.GetVersion()}
+	background.Go(func() { announceWorker(ctx, stores, running.Logger, announced) })
+	background.Go(func() { serveTrailing(ctx, configuration, running, name, stores) })
 	server.Serve(ctx, listener)
 	return nil
 }

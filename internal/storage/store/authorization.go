@@ -72,6 +72,8 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		return isRemovalCheck || mayAppend(caller, request.Key, hasEntries)
 	case storerpc.MethodRenewLease:
 		return caller.Role == pki.RoleAgent
+	case storerpc.MethodAnnounceWorker:
+		return caller.Role == pki.RoleWorker
 	case storerpc.MethodListChanges:
 		return mayFollowChanges(caller.Role)
 	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations, storerpc.MethodListUnseenTombstones, storerpc.MethodSaveContacts:

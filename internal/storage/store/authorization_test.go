@@ -71,6 +71,8 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 			{&storerpc.Request{Method: storerpc.MethodList}, readers},
 			{&storerpc.Request{Method: storerpc.MethodFindRemoved}, readers},
 			{&storerpc.Request{Method: storerpc.MethodFindAbsentBlobs}, readers},
+			{&storerpc.Request{Method: storerpc.MethodListWorkers}, readers},
+			{&storerpc.Request{Method: storerpc.MethodAnnounceWorker}, []pki.Role{pki.RoleWorker}},
 			{&storerpc.Request{Method: storerpc.MethodListQuarantined}, readers},
 			{&storerpc.Request{Method: storerpc.MethodRestoreQuarantined}, []pki.Role{pki.RoleAdmin}},
 			{&storerpc.Request{Method: storerpc.MethodDiscardQuarantined}, []pki.Role{pki.RoleAdmin}},

@@ -203,6 +203,8 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		return e.searchStarts(request, response)
 	case storerpc.MethodRenewLease, storerpc.MethodListLeases:
 		return e.serveLeases(caller, request, response)
+	case storerpc.MethodAnnounceWorker, storerpc.MethodListWorkers:
+		return e.store.workers.serveRequest(caller.Name, request, response)
 	case storerpc.MethodListChangedRuns:
 		e.listChangedRuns(request, response)
 		return e.recoveryErr

@@ -166,6 +166,7 @@ type Store struct {
 	loadedRevocations atomic.Pointer[pki.Revocations]
 	engine            atomic.Pointer[engine]
 	diskProbe         diskProbe
+	workers           workerRegistry
 	copyWarning       string // see storerpc.Status
 }
 
