@@ -46,6 +46,8 @@ type Follower struct {
 	streamTag string
 	logger    *slog.Logger
 	sealer    *sealer
+	// lastRun is the latest snapshot, which shows the groups of the streams.
+	lastRun atomic.Pointer[quorum.Run]
 	// growthTimes has the time at which each stream last grew, and lengths its length then.
 	growthTimes map[string]time.Time
 	lengths     map[string]uint64
@@ -91,6 +93,7 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 		packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[followerRequest]*Summary{},
 		sweep: windowSweep{delay: supersededDelay, isOwnRemoved: map[string]bool{}},
 	}
+	follower.lastRun.Store(&quorum.Run{Name: runName})
 	follower.probeDisk = func() {
 		if probe, err := catalog.cache.CreateScratchFile(); err == nil {
 			_, _ = probe.Write([]byte{0}) // the work reports the errors of its own writes
@@ -212,6 +215,7 @@ func (f *Follower) pollRun(ctx context.Context, listings chan followerListing) {
 		if err != nil || !run.IsVerified {
 			continue
 		}
+		f.lastRun.Store(run)
 		pending := f.noteRequests(run)
 		select {
 		case <-listings:
@@ -256,6 +260,7 @@ func (f *Follower) scanRun(ctx context.Context, run *quorum.Run) error {
 			return followerError{fmt.Errorf("stream %q has been removed", name)}
 		}
 	}
+	f.lastRun.Store(run)
 	f.sealer.repairErr = nil
 	if err := f.sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return err

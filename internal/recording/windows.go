@@ -2,7 +2,6 @@ package recording
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -58,7 +57,7 @@ func countStreamBytes(run *quorum.Run) (size uint64) {
 // tag is empty for a part of the pack.
 // Unless a reader waits, it then pauses, to leave the stores' disks to the agents.
 func (f *Follower) saveWindow(ctx context.Context, tag string, content quorum.Content) (string, error) {
-	name := windowPrefix + f.name + "/" + f.streamTag + "-" + tag + rand.Text()
+	name := f.catalog.client.NewSpreadName(f.lastRun.Load(), windowPrefix+f.name+"/"+f.streamTag+"-"+tag)
 	startTime := time.Now()
 	err := f.catalog.client.PutDerived(ctx, f.runName, name, content)
 	if err != nil {

@@ -7,8 +7,8 @@
 // hash, so any store returns the same bytes or an error.
 //
 // A stream lives in the group that rendezvous hashing of its run and name
-// selects, but one of registrations and every other object in the group that
-// its run selects. Reads and
+// selects, as does a derived object with a name of NewSpreadName. A stream of
+// registrations and every other object live in the group that the run selects. Reads and
 // listings ask all groups, so adding a group moves nothing and hides nothing.
 // The stores' answers name the groups that the client's configuration lacks,
 // and it asks those too before it returns (group_list.go).

@@ -284,7 +284,7 @@ func (c *Client) selectGroup(key object.Key) *group {
 }
 
 func selectGroupAmong(groups []*group, key object.Key) *group {
-	if key.Kind != object.KindStream {
+	if key.Kind != object.KindStream && !isSpread(key) {
 		key.Name = ""
 	}
 	var selected *group

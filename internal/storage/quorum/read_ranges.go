@@ -3,14 +3,14 @@ package quorum
 // This file reads blobs and derived objects. Their entries are chunks of one size, so any part can be asked for at once.
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/storage/object"
@@ -32,35 +32,35 @@ type Range = storerpc.Range
 // ReadRanges reads ranges of the derived objects of run in one round trip, within the limits of storerpc.DecodeRanges.
 // The caller verifies each result, and calls ReadDerived for one that is wrong or empty.
 func (c *Client) ReadRanges(ctx context.Context, run string, ranges []Range) ([][]byte, error) {
-	var indexesByRank [GroupSize][]int
+	type location struct {
+		group     *group
+		spareRank int
+	}
+	indexesByLocation := map[location][]int{}
 	for index, selected := range ranges {
-		rank := 0
-		if storerpc.HasTwoCopies(object.Key{Kind: object.KindDerived, Name: selected.Name}) {
-			rank = storerpc.GetSpareRank(selected.Name)
+		key := object.Key{Run: run, Kind: object.KindDerived, Name: selected.Name}
+		found := location{group: c.selectGroup(key)}
+		if storerpc.HasTwoCopies(key) {
+			found.spareRank = storerpc.GetSpareRank(selected.Name)
 		}
-		indexesByRank[rank] = append(indexesByRank[rank], index)
+		indexesByLocation[found] = append(indexesByLocation[found], index)
 	}
 	contents := make([][]byte, len(ranges))
-	var errs [GroupSize]error
-	var requests sync.WaitGroup
-	for rank, indexes := range indexesByRank {
-		if len(indexes) == 0 {
-			continue
-		}
-		requests.Go(func() {
+	var requests errgroup.Group
+	for _, indexes := range indexesByLocation {
+		requests.Go(func() error {
 			subset := make([]Range, len(indexes))
 			for subsetIndex, index := range indexes {
 				subset[subsetIndex] = ranges[index]
 			}
-			var results [][]byte
-			results, errs[rank] = c.requestRanges(ctx, run, subset)
+			results, err := c.requestRanges(ctx, run, subset)
 			for subsetIndex, index := range indexes {
 				contents[index] = results[subsetIndex]
 			}
+			return err
 		})
 	}
-	requests.Wait()
-	return contents, cmp.Or(errs[:]...)
+	return contents, requests.Wait()
 }
 
 // requestRanges is ReadRanges for objects that the same stores have.
