@@ -120,7 +120,8 @@ func (d *daemon) hasNodeMetric(nodeName, line string) bool {
 }
 
 // requireReplay checks that the replay prints from minCount to maxCount of the last answers.
-func (d *daemon) requireReplay(run, from string, exitStatus, minCount, maxCount int, flags ...string) {
+// It returns the standard error.
+func (d *daemon) requireReplay(run, from string, exitStatus, minCount, maxCount int, flags ...string) string {
 	d.t.Helper()
 	directory := d.t.TempDir()
 	arguments := []string{"replay", run, "--from", from, "--output-directory", directory}
@@ -130,6 +131,7 @@ func (d *daemon) requireReplay(run, from string, exitStatus, minCount, maxCount 
 	if result.ExitStatus != exitStatus || count < minCount || count > maxCount || string(content) != strings.Join(d.answers[len(d.answers)-count:], "") {
 		d.t.Fatalf("replay --from %s: %+v with the output %q, expected the status %d and %d to %d of %q", from, result, content, exitStatus, minCount, maxCount, d.answers)
 	}
+	return result.Stderr
 }
 
 func (d *daemon) causeOverflow() {

@@ -198,7 +198,11 @@ func TestCheckpointAfterTheGapOfAChildIsReported(t *testing.T) {
 				arguments = append(arguments, testcluster.AllowPartial)
 			}
 			output := cluster.RunCommand(arguments...).Stdout
-			script := testcluster.DecodeJSONLines[report.Summary](t, output)[0].Processes[0]
+			summary := testcluster.DecodeJSONLines[report.Summary](t, output)[0]
+			script, answered := summary.Processes[0], summary.AnsweredProcesses
+			if len(answered) > 1 || len(answered) == 1 && answered[0].Process != script.Process+"/1" {
+				t.Errorf("run %s has the summary %s, expected that at most the child did not run", run, output)
+			}
 			if script.CheckpointTime.IsZero() || script.SkipsGap != expected {
 				t.Errorf("run %s has the summary %s, expected a checkpoint and skips_gap %t", run, output, expected)
 			}

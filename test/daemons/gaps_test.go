@@ -55,7 +55,11 @@ func TestDescendantInsideAGapDoesNotPreventAReplay(t *testing.T) {
 			if mode == "lost" { // that descendant has no events
 				flags = []string{testcluster.AllowPartial}
 			}
-			d.requireReplay("poller", "now", 0, 3, len(d.answers), flags...)
+			notices := d.requireReplay("poller", "now", 0, 3, len(d.answers), flags...)
+			if mode == "lost" && (strings.Count(notices, " did not run") != 1 ||
+				!strings.Contains(notices, "poller/lost did not run")) {
+				t.Errorf("the notices are %q, expected that only poller/lost did not run", notices)
+			}
 		})
 	}
 }

@@ -142,11 +142,12 @@ class Checker:
 
     def list_different_streams(self, names: Iterable[str], digests: dict[str, Digest],
                                is_cut: bool = False) -> list[str]:
-        """After a cut, each stream must be a contiguous part of the original."""
-        streams = [f"{name}.{stream}" for name in names for stream in STREAMS]
-        return [name for name in streams if name not in self.originals
-                or not is_part_of(self.originals[name], digests.get(name), 0 if is_cut else len(self.originals[name]),
-                                  is_cut)]
+        """After a cut, each stream must be a contiguous part of the original, and race_loser's error message whole."""
+        def is_correct(name: str) -> bool:
+            is_whole = not is_cut or fnmatch.fnmatch(name, "race_loser*.stderr")
+            return name in self.originals and is_part_of(self.originals[name], digests.get(name),
+                                                         len(self.originals[name]) if is_whole else 0, not is_whole)
+        return [f"{name}.{stream}" for name in names for stream in STREAMS if not is_correct(f"{name}.{stream}")]
 
     def check_processes(self, observed: dict[str, Any]) -> None:
         expected = {script.name for script in self.scripts if script.role in FAILING_ROLES}
@@ -178,9 +179,10 @@ class Checker:
 
     def check_replay(self, replay: dict[str, Any]) -> None:
         different = self.list_different_streams(replay["names"], replay["digests"], replay["is_cut"])
-        self.add_result(not replay["error"] and not different,
+        has_output = any(digest[0] for name, digest in replay["digests"].items() if not name.startswith(PLANTED_ROLES))
+        self.add_result(not replay["error"] and not different and has_output,
                         f"replay of {replay['label']}{' from a cut' if replay['is_cut'] else ''}:"
-                        f" {len(replay['names'])} scripts,"
+                        f" {len(replay['names'])} scripts{'' if has_output else ', of which no unplanted one prints'},"
                         f" different outputs {different[:5]}{replay['error']}")
 
     def check_traces(self, replays: list[dict[str, Any]]) -> None:

@@ -153,3 +153,17 @@ func TestSendfileToARegularFileIsExact(t *testing.T) {
 		t.Errorf("the replay is %+v, expected exact output", replayed)
 	}
 }
+
+func TestFileChangedAfterSendfileByOmittedProcessIsReported(t *testing.T) {
+	cluster, path := testcluster.Start(t), t.TempDir()+"/source"
+	recordScript := func(name, code string) {
+		testcluster.RequireOutput(t, cluster.NewProgramCommand(cluster.Binary, "record", "--required", "--run", "job",
+			"--name", name, python, "-c", "import os, sys; path = sys.argv[1]; "+code, path))
+	}
+	recordScript("sender", `open(path, "w").write("old"); os.sendfile(1, os.open(path, os.O_RDONLY), 0, 3)`)
+	recordScript("writer", `open(path, "r+").write("new")`)
+	replayed := cluster.RunCommand("replay", "job", "-p", "sender")
+	if replayed.ExitStatus != 0 || !strings.Contains(replayed.Stderr, "may have received other bytes") {
+		t.Errorf("the replay is %+v, expected a notice about the source", replayed)
+	}
+}

@@ -3,6 +3,7 @@ package quorum_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -36,8 +37,9 @@ func (s *retentionSimulation) recordListing(a actor, catalog *recording.Catalog)
 	defer s.mutex.Unlock()
 	for _, status := range statuses {
 		deadline := status.ExpiryTime.Add(-tolerance)
-		isReleased := s.isFull && slices.Equal(status.KeptFor, []string{removedRun}) // by the rm of that run
-		if len(status.KeptFor) > 0 && !isReleased {
+		if s.isFull && slices.Equal(status.KeptFor, []string{removedRun}) {
+			s.keptUntilRemoval = append(s.keptUntilRemoval, status.Name)
+		} else if len(status.KeptFor) > 0 {
 			deadline, keptCount = time.Now().AddDate(1, 0, 0), keptCount+1
 		}
 		if status.Name != removedRun && deadline.After(s.listedDeadlines[status.Name]) {
@@ -45,6 +47,17 @@ func (s *retentionSimulation) recordListing(a actor, catalog *recording.Catalog)
 		}
 	}
 	return keptCount
+}
+
+// getDeadlinesLocked returns, for each listed run, the time before which it must not be removed.
+func (s *retentionSimulation) getDeadlinesLocked() map[string]time.Time {
+	deadlines := maps.Clone(s.listedDeadlines)
+	if !s.hasRemovalStarted.Load() {
+		for _, name := range s.keptUntilRemoval {
+			deadlines[name] = time.Now().AddDate(1, 0, 0)
+		}
+	}
+	return deadlines
 }
 
 // listWhileRunsArrive lists the runs repeatedly. A failure has as many neighbors as it can select,

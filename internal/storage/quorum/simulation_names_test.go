@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"reprise/internal/fleet/pki"
@@ -123,4 +124,11 @@ func (s *retentionSimulation) sealRepeatedly(a actor) {
 		}
 		return nil
 	})
+}
+
+func TestPinnedNameSimulation(t *testing.T) {
+	directory := t.TempDir()
+	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error {
+		return runRetentionSchedule(getSelectedSeed(index), directory, (*retentionSimulation).pinBeforeLaterStarts)
+	}))
 }

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,6 +102,9 @@ type retentionSimulation struct {
 	checkNames func(*quorum.Client) error
 	// listedDeadlines has, for each run that a listing has shown, the time before which it must not be removed.
 	listedDeadlines map[string]time.Time
+	// keptUntilRemoval has the runs that a listing has shown as kept only for removedRun, whose rm releases them.
+	keptUntilRemoval  []string
+	hasRemovalStarted atomic.Bool
 }
 
 func (s *retentionSimulation) getClockOffset(storeName string) time.Duration {
@@ -280,6 +284,7 @@ func (s *retentionSimulation) removeDuringWrite(a actor) {
 		}
 	})
 	remover := s.newCatalog(pki.Principal{Name: "remover", Role: pki.RoleAdmin}, 0)
+	s.hasRemovalStarted.Store(true)
 	isRemoved := a.retry(func() error { return remover.RemoveRun(a.ctx, removedRun, false) }, recording.ErrNotFound)
 	s.mutex.Lock()
 	s.isRemoved = isRemoved
@@ -306,7 +311,7 @@ func (s *retentionSimulation) removeDuringWrite(a actor) {
 func (s *retentionSimulation) checkSafety() error {
 	synctest.Wait()
 	s.mutex.Lock()
-	startTimes, listedDeadlines, isRemoved := maps.Clone(s.startTimes), maps.Clone(s.listedDeadlines), s.isRemoved
+	startTimes, listedDeadlines, isRemoved := maps.Clone(s.startTimes), s.getDeadlinesLocked(), s.isRemoved
 	s.mutex.Unlock()
 	for _, excluded := range s.stores {
 		checker := s.newChecker(excluded)
@@ -487,11 +492,4 @@ func TestRetentionSimulation(t *testing.T) {
 func TestArchiveRetentionSimulation(t *testing.T) {
 	directory := t.TempDir()
 	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error { return runRetentionSchedule(getArchivingSeed(11+index), directory, nil) }))
-}
-
-func TestPinnedNameSimulation(t *testing.T) {
-	directory := t.TempDir()
-	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error {
-		return runRetentionSchedule(getSelectedSeed(index), directory, (*retentionSimulation).pinBeforeLaterStarts)
-	}))
 }
