@@ -15,7 +15,7 @@ func TestFollowerLimitsItsHeap(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(home, "inference.toml"), []byte("invalid"), 0o600); err != nil { // it ends the follower at once
 		t.Fatal(err)
 	}
-	if err := followRun(t.Context(), nil, "run"); err == nil || debug.SetMemoryLimit(-1) > documentedLimit {
+	if err := followRun(t.Context(), nil, "store1", "run"); err == nil || debug.SetMemoryLimit(-1) > documentedLimit {
 		t.Errorf("the heap limit is %d and the error %v, expected at most %d and an invalid configuration", debug.SetMemoryLimit(-1), err, documentedLimit)
 	}
 }

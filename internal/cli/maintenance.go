@@ -19,6 +19,7 @@ import (
 	"reprise/internal/debug/triage"
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/event"
+	"reprise/internal/model/task"
 	"reprise/internal/recording"
 	"reprise/internal/recording/cache"
 	"reprise/internal/recording/causes"
@@ -107,7 +108,7 @@ func runAsChildProcess(storeName string, run func(*recording.Catalog) error) err
 }
 
 // followRun extends the pack, the list of secrets and the index of a run until that has ended.
-func followRun(ctx context.Context, catalog *recording.Catalog, runName string) error {
+func followRun(ctx context.Context, catalog *recording.Catalog, storeName, runName string) error {
 	// By default the heap grows to twice its live size, which is mostly arrays without pointers and so costs little to mark.
 	const gcPercent, heapLimit = 40, 3 << 30
 	debug.SetGCPercent(gcPercent)
@@ -122,11 +123,18 @@ func followRun(ctx context.Context, catalog *recording.Catalog, runName string) 
 		{Name: options.GetFileName(), NewBuilder: func(file *os.File) (recording.FileBuilder, error) { return causal.NewPeriodBuilder(options, file) }},
 		{Name: inspect.GetSecretsFileName(), NewBuilder: func(file *os.File) (recording.FileBuilder, error) { return inspect.NewSecretsBuilder(file), nil }},
 	}
+	pool, err := newTaskPool(storeName, catalog.GetOptions().Client, logger)
+	if err != nil {
+		return err
+	}
 	follower, err := recording.NewFollower(catalog, runName, files, logger)
 	if err != nil {
 		return err
 	}
-	return errors.Join(follower.FollowRun(ctx), follower.Close())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go pool.WatchMachines(ctx)
+	return errors.Join(follower.FollowRun(task.WithRunner(ctx, pool)), follower.Close())
 }
 
 // buildStoreIndex writes the index and the list of secrets of a recording to the cache.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,7 @@ func init() { registerCommand(newStoreCommand) }
 
 func newStoreCommand() *cobra.Command {
 	var name, indexedRecording, followedRun, triageQuery string
-	var isSummarizer bool
+	var isSummarizer, runsTasks bool
 	command := &cobra.Command{
 		Use:   "store --name NAME",
 		Short: "Run a log store in the foreground",
@@ -43,7 +44,11 @@ group has joined the others, which it does by itself.`,
 			case indexedRecording != "":
 				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return buildStoreIndex(ctx, catalog, indexedRecording) })
 			case followedRun != "":
-				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return followRun(ctx, catalog, followedRun) })
+				return runAsChildProcess(name, func(catalog *recording.Catalog) error {
+					return followRun(ctx, catalog, name, followedRun)
+				})
+			case runsTasks:
+				return runTasks(ctx, name)
 			case triageQuery != "":
 				return runAsChildProcess(name, func(catalog *recording.Catalog) error {
 					return runTriageChild(ctx, catalog, triageQuery)
@@ -66,6 +71,8 @@ group has joined the others, which it does by itself.`,
 	cobra.CheckErr(command.Flags().MarkHidden(summarizeFlag))
 	command.Flags().StringVar(&triageQuery, triageFlag, "", "read the failures that `QUERY` names and exit")
 	cobra.CheckErr(command.Flags().MarkHidden(triageFlag))
+	command.Flags().BoolVar(&runsTasks, tasksFlag, false, "run the tasks on standard input")
+	cobra.CheckErr(command.Flags().MarkHidden(tasksFlag))
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
 }
@@ -143,6 +150,9 @@ func runStore(command *cobra.Command, name string) error {
 		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, budget, monitor, running.Logger)
 		options.CheckRemoval, options.SearchRuns = maintainer.CheckRemoval, maintainer.SearchRuns
 		options.ListLostRuns, options.GetTemporaryBytes = maintainer.ListLostRuns, budget.GetUsedBytes
+		tasks := newTaskServer(client, runtime.GOMAXPROCS(0)-1, "store", "--name", name) // one core remains for saves
+		defer tasks.Close()
+		options.Tasks = tasks
 		if opened, err = store.Open(options); err != nil {
 			return err
 		}

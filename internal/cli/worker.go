@@ -27,7 +27,7 @@ func init() { registerCommand(newWorkerCommand) }
 
 func newWorkerCommand() *cobra.Command {
 	var listenAddress, advertisedAddress, metricsAddress string
-	var isTrailingJob bool
+	var isTrailingJob, runsTasks bool
 	command := &cobra.Command{
 		Use:   "worker",
 		Short: "Run a replay worker in the foreground",
@@ -43,6 +43,9 @@ from which 'reprise replay --from' starts.`,
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if runsTasks {
+				return runTasks(command.Context(), config.WorkerName)
+			}
 			configuration, err := loadConfig()
 			if err != nil {
 				return err
@@ -77,6 +80,8 @@ from which 'reprise replay --from' starts.`,
 	command.Flags().StringVar(&metricsAddress, "metrics", "", "serve /metrics and /health on `ADDRESS`")
 	command.Flags().BoolVar(&isTrailingJob, trailFlag, false, "run the trailing job on standard input and exit")
 	cobra.CheckErr(command.Flags().MarkHidden(trailFlag))
+	command.Flags().BoolVar(&runsTasks, tasksFlag, false, "run the tasks on standard input")
+	cobra.CheckErr(command.Flags().MarkHidden(tasksFlag))
 	return command
 }
 
@@ -114,6 +119,9 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 			return opened, opened.Close, nil
 		},
 	}
+	tasks := newTaskServer(stores, server.CoreCount, "worker")
+	defer tasks.Close()
+	server.Tasks = tasks
 	// On a small machine the poller shares a core with scripts, and would preempt one at each of
 	// its calls. As a batch task it takes the calls together. See journal/workers.md.
 	const maxSharingCoreCount = 3

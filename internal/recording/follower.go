@@ -18,6 +18,7 @@ import (
 	"reprise/internal/base/retry"
 	"reprise/internal/model/event"
 	"reprise/internal/model/growing"
+	"reprise/internal/model/task"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
@@ -53,6 +54,7 @@ type Follower struct {
 	lengths     map[string]uint64
 
 	maxWindowSize, maxLocalSize int64
+	minDividedSize              uint64
 
 	// packFile lacks the blocks before localStart, which are read through windowCache.
 	packFile    *os.File
@@ -91,7 +93,7 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 		growthTimes: map[string]time.Time{}, lengths: map[string]uint64{},
 		maxWindowSize: maxWindowSize, maxLocalSize: maxLocalSize, windowCache: catalog.newWindowCache(runName),
 		packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[followerRequest]*Summary{},
-		sweep: windowSweep{delay: supersededDelay, isOwnRemoved: map[string]bool{}},
+		sweep: windowSweep{delay: supersededDelay, isOwnRemoved: map[string]bool{}}, minDividedSize: minDividedSize,
 	}
 	follower.lastRun.Store(&quorum.Run{Name: runName})
 	follower.probeDisk = func() {
@@ -178,7 +180,7 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 			extendedInput, extensionTime = input, time.Now()
 			if err = f.extendWindows(ctx, run, listing.time); err == nil {
 				f.logger.Info("run indexed", "run", f.runName, "lag", time.Since(listing.time)+f.getBacklog(),
-					"pack_size", f.pack.GetSize(), "live_heap_size", readLiveHeapSize())
+					"pack_size", f.pack.GetSize(), "live_heap_size", readLiveHeapSize(), "tasks", task.GetRunner(ctx))
 				err = f.maintainState(ctx, run)
 			}
 		}
@@ -325,6 +327,7 @@ func (f *Follower) extendPack(ctx context.Context, manifest *sealedManifest) (*R
 	}
 	f.releaseSavedBlocks()
 	f.pack.Reader, f.pack.OnBlock = followerPack{ctx, f}, func() error { return f.limitLocalPack(ctx) }
+	f.pack.RunTask = f.selectTaskRunner(ctx, manifest.Manifest)
 	index, err := f.pack.Extend(ctx, manifest.describePack(quorumSource{f.catalog, manifest.Manifest}))
 	if err != nil {
 		return nil, followerError{err}

@@ -73,7 +73,7 @@ func (r *Recording) locateBlock(source *pack.Pack, block *pack.StoredBlock, isRe
 
 // readAhead precedes the read of blocks[index].
 func (c *eventCursor) readAhead(source *pack.Pack, blocks []pack.StoredBlock, index int) {
-	if source.File != nil || len(source.Windows) > 0 && c.recording.scanCache.Load() != nil {
+	if source.IsLocal() || len(source.Windows) > 0 && c.recording.scanCache.Load() != nil {
 		return
 	}
 	r := c.recording
@@ -190,7 +190,7 @@ var _ event.PrefetchingLog = (*Recording)(nil)
 func (r *Recording) PrefetchAccesses(processIndex int, accesses []uint64) {
 	r, processIndex = r.findOrigin(processIndex)
 	source := r.pack.Load()
-	if source.File != nil || len(accesses) == 0 {
+	if source.IsLocal() || len(accesses) == 0 {
 		return
 	}
 	r.downloads.startTask(func(ctx context.Context) {

@@ -228,7 +228,7 @@ type blockMemory struct {
 
 // readEncodedBlock fills encoded, which has the size of the block.
 func (r *Recording) readEncodedBlock(ctx context.Context, source *pack.Pack, block *pack.StoredBlock, encoded []byte) error {
-	if source.File != nil {
+	if source.IsLocal() {
 		return source.ReadLocalBlock(encoded, block)
 	}
 	if scanCache := r.scanCache.Load(); scanCache != nil && len(source.Windows) > 0 {

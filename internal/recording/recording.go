@@ -53,6 +53,8 @@ type Recording struct {
 	pack      atomic.Pointer[pack.Pack]
 	downloads *downloader
 	history   readHistory
+	// hasLackedBlock says that a read has failed in a recording that cannot build its pack again.
+	hasLackedBlock atomic.Bool
 	// scanCache is set by BeginScan.
 	scanCache atomic.Pointer[windowCache]
 	// listing has a snapshot of the first run, and the latest names of its records. isAbandoned means that its follower does not answer.
@@ -189,6 +191,7 @@ func (r *Recording) replacePack(ctx context.Context, damaged *pack.Pack) (*pack.
 		return current, nil
 	}
 	if r.directory == nil {
+		r.hasLackedBlock.Store(true)
 		return nil, fmt.Errorf("the pack of a follower: %w", cache.ErrHashMismatch)
 	}
 	rebuilt, err := r.buildPack(ctx, damaged.File)

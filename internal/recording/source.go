@@ -162,6 +162,7 @@ func (m *Manifest) describePack(from archive.Source) *pack.Input {
 	for index, stream := range m.Streams {
 		input.Streams = append(input.Streams, pack.Stream{
 			Name: stream.Name, BootID: stream.BootID, SegmentCount: stream.SegmentCount, WrapError: stream.WrapError,
+			ByteCount: stream.ByteCount, Source: stream.getRange(quorum.Position{}),
 			LoadTemplate: func(ctx context.Context, header *segment.Header) (bool, error) {
 				return m.LoadTemplate(ctx, header, from.ReadBlob)
 			},

@@ -71,6 +71,9 @@ type rightsHost struct {
 }
 
 func (r *SSHReader) resolvePassedSocket(ctx context.Context, transfer *access.Access) (*access.Access, error) {
+	if r.source.OtherScriptsErr != nil {
+		return transfer, r.source.OtherScriptsErr
+	}
 	table, id := &r.source.passed, transfer.Description.ID
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

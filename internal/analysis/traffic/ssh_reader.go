@@ -22,6 +22,9 @@ import (
 
 // SSHSource opens the SSHReaders of one recording. It is safe for concurrent use.
 type SSHSource struct {
+	// OtherScriptsErr is set if the log lacks some scripts. It is the error for a socket that any of them may have passed.
+	OtherScriptsErr error
+
 	source *access.Source
 	mutex  sync.Mutex
 	// started has the descriptions on which a process began SSH. A process is read when a descendant asks.

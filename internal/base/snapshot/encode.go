@@ -122,8 +122,23 @@ func (e *encoder) encodeFields(owner unsafe.Pointer, fields []field) {
 		if member.isShared {
 			e.addPointer(typedPointer{address, member.layout})
 		}
+		if member.isProcess && e.MapSavedProcess != nil {
+			address = e.mapProcess(address, member.layout)
+		}
 		e.encodeValue(address, member.layout)
 	}
+}
+
+// mapProcess returns the address of the process index to save instead of that at address.
+func (e *encoder) mapProcess(address unsafe.Pointer, described *layout) unsafe.Pointer {
+	if described.kind == reflect.Pointer {
+		e.err = fmt.Errorf("%w: it has a pointer to a process index", ErrUnsupported)
+	} else if index := described.getValue(address).Int(); index >= 0 {
+		mapped := reflect.New(described.described)
+		mapped.Elem().SetInt(int64(e.MapSavedProcess(int(index))))
+		return mapped.UnsafePointer()
+	}
+	return address
 }
 
 func (e *encoder) encodeElements(first unsafe.Pointer, count int, element *layout) {

@@ -39,6 +39,8 @@ type Codec struct {
 	Intern func(pointer any) any
 	// MapProcess, if set, translates the restored process indexes that are not negative.
 	MapProcess func(processIndex int) int
+	// MapSavedProcess, if set, does so for those that are saved. One in a pointer is then ErrUnsupported.
+	MapSavedProcess func(processIndex int) int
 	// MaxSize, if positive, makes a larger snapshot ErrUnsupported.
 	MaxSize int
 }

@@ -11,9 +11,11 @@ import (
 	"runtime"
 	"slices"
 
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
 	"reprise/internal/model/growing"
+	"reprise/internal/model/task"
 )
 
 // SecretsBuilder writes what WriteSecrets would for the successive recordings of a run, and reads each event once.
@@ -23,53 +25,77 @@ type SecretsBuilder struct {
 	log       growing.Log
 	engine    *Engine
 	processes []*secretScan // by number
+	// open has, ascending, the numbers of the processes that have not been read to their end.
+	open []int
+	// localCounts has, by script, the number of extensions that will not give it to a task.
+	localCounts    map[event.ScriptID]int
+	taskEventCount uint64
 }
 
-// secretScan is the state of one process. records is nil after its end.
+// secretScan is the state of one process. records and packed are nil after its end.
 type secretScan struct {
 	records   *recordReader
 	collector secretCollector
+	// packed is a result of encodeState that replaces records. The collector then has only the result of listSecrets.
+	packed []byte
 }
+
+func newPackedScan(packed []byte, secrets []Secret) *secretScan {
+	return &secretScan{collector: secretCollector{secrets: secrets}, packed: packed}
+}
+
+func (s *secretScan) hasEnded() bool { return s != nil && s.records == nil && s.packed == nil }
 
 // NewSecretsBuilder returns a builder that writes to file.
 func NewSecretsBuilder(file *os.File) *SecretsBuilder {
-	builder := &SecretsBuilder{file: file}
+	builder := &SecretsBuilder{file: file, localCounts: map[event.ScriptID]int{}, taskEventCount: defaultTaskEventCount}
 	builder.engine = newEngine(&builder.log)
 	return builder
 }
 
 // Extend reads the new events of log.
 func (b *SecretsBuilder) Extend(ctx context.Context, log event.Log) error {
-	if err := b.advanceLog(log); err != nil {
+	err := b.advanceLog(log)
+	local := b.open
+	if err == nil && task.CountRemoteCores(ctx) > 0 {
+		local, err = b.extendInTasks(ctx, b.open)
+	}
+	if err != nil {
 		return err
 	}
 	// A parent saves the descriptors of its children, which would otherwise read it again from its start.
-	for _, generation := range b.listGenerations() {
+	for _, generation := range b.listGenerations(local) {
 		if err := parallel.RunWithLimit(ctx, len(generation), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
 			return b.extendProcess(ctx, generation[index])
 		}); err != nil {
 			return err
 		}
-		for _, number := range generation {
-			b.log.ReleaseReader(number)
-		}
 	}
+	b.dropEndedProcesses()
 	return nil
 }
 
-// listGenerations returns the processes that have not been read to their end, by the number of their ancestors.
-func (b *SecretsBuilder) listGenerations() (generations [][]int) {
-	depths := make([]int, len(b.processes))
-	for number, scan := range b.processes {
-		if parent := b.engine.Processes[number].Parent; parent != event.NoParent {
-			depths[number] = depths[parent] + 1
+func (b *SecretsBuilder) dropEndedProcesses() {
+	b.open = slices.DeleteFunc(b.open, func(number int) bool {
+		hasEnded := b.processes[number].hasEnded()
+		if hasEnded {
+			b.log.ReleaseReader(number)
 		}
-		if depths[number] == len(generations) {
+		return hasEnded
+	})
+}
+
+// listGenerations returns numbers by the number of their ancestors.
+func (b *SecretsBuilder) listGenerations(numbers []int) (generations [][]int) {
+	for _, number := range numbers {
+		depth := 0
+		for index := number; b.engine.Processes[index].Parent != event.NoParent; depth++ {
+			index = b.engine.Processes[index].Parent
+		}
+		for len(generations) <= depth {
 			generations = append(generations, nil)
 		}
-		if scan == nil || scan.records != nil {
-			generations[depths[number]] = append(generations[depths[number]], number)
-		}
+		generations[depth] = append(generations[depth], number)
 	}
 	return generations
 }
@@ -83,11 +109,18 @@ func (b *SecretsBuilder) advanceLog(log event.Log) error {
 			b.log.AddProcess(index)
 		}
 	}
+	b.addProcesses()
+	return nil
+}
+
+// addProcesses takes in the processes that have been added to the log.
+func (b *SecretsBuilder) addProcesses() {
 	b.engine.Processes = b.log.ListProcesses()
 	b.engine.source.AddProcesses()
 	b.engine.sshSource.ForgetProcesses()
-	b.processes = append(b.processes, make([]*secretScan, len(b.engine.Processes)-len(b.processes))...)
-	return nil
+	for len(b.processes) < len(b.engine.Processes) {
+		b.open, b.processes = append(b.open, len(b.processes)), append(b.processes, nil)
+	}
 }
 
 func (b *SecretsBuilder) extendProcess(ctx context.Context, number int) error {
@@ -99,7 +132,13 @@ func (b *SecretsBuilder) extendProcess(ctx context.Context, number int) error {
 		if err != nil {
 			return err
 		}
-		b.processes[number] = &secretScan{b.engine.newRecordReader(reader, number), *newSecretCollector(0, &event.Process{})}
+		b.processes[number] = &secretScan{
+			records: b.engine.newRecordReader(reader, number), collector: *newSecretCollector(0, &event.Process{}),
+		}
+	} else if packed := b.processes[number].packed; packed != nil {
+		if err := b.restoreScan(ctx, number, decode.GetCodec(), packed); err != nil {
+			return err
+		}
 	}
 	for scan := b.processes[number]; scan.records != nil; {
 		record, err := scan.records.readRecord(ctx)

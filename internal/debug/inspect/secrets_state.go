@@ -41,22 +41,31 @@ func (b *SecretsBuilder) SaveState(ctx context.Context) ([]byte, error) {
 	codec := decode.GetCodec()
 	saved := savedSecrets{&b.log, map[int][]Secret{}, map[int][]byte{}}
 	for number, scan := range b.processes {
-		records := scan.records
-		if records == nil {
+		if scan.hasEnded() {
 			saved.ended[number] = scan.collector.secrets
-			continue
-		}
-		records.tls.Compact()
-		records.ssh.Compact()
-		running := runningSecretScan{records.reader.GetPosition(), &scan.collector, &records.exchanges, records.tls, records.ssh, nil}
-		for _, pending := range records.pending {
-			running.pendingNumbers = append(running.pendingNumbers, pending.GetNumber())
-		}
-		if content, err := codec.Encode(&running); err == nil {
+		} else if content := scan.encodeState(codec); content != nil {
 			saved.running[number] = content
 		}
 	}
 	return new(snapshot.Codec).EncodeWithSchema(ctx, &saved, hashSecretScanSchema())
+}
+
+// encodeState returns the runningSecretScan of a process that has not ended, or nil if that is not plain data.
+func (s *secretScan) encodeState(codec snapshot.Codec) []byte {
+	records := s.records
+	if records == nil {
+		return s.packed
+	}
+	records.tls.Compact()
+	records.ssh.Compact()
+	running := runningSecretScan{records.reader.GetPosition(), &s.collector, &records.exchanges, records.tls, records.ssh, nil}
+	for _, pending := range records.pending {
+		running.pendingNumbers = append(running.pendingNumbers, pending.GetNumber())
+	}
+	if content, err := codec.Encode(&running); err == nil {
+		return content
+	}
+	return nil
 }
 
 // attachConnections completes a scanner that package snapshot has restored.
@@ -83,18 +92,18 @@ func (b *SecretsBuilder) RestoreState(ctx context.Context, log event.Log, state 
 	}
 	for number := range b.processes {
 		if secrets, hasEnded := saved.ended[number]; hasEnded {
-			b.processes[number] = &secretScan{collector: secretCollector{secrets: secrets}}
+			b.processes[number] = newPackedScan(nil, secrets)
 		} else if saved.running[number] == nil {
 			b.log.GetReader(number).Rewind()
-		} else if err := b.restoreScan(ctx, number, saved.running[number]); err != nil {
+		} else if err := b.restoreScan(ctx, number, decode.GetCodec(), saved.running[number]); err != nil {
 			return err
 		}
 	}
+	b.dropEndedProcesses()
 	return nil
 }
 
-func (b *SecretsBuilder) restoreScan(ctx context.Context, number int, content []byte) error {
-	codec := decode.GetCodec()
+func (b *SecretsBuilder) restoreScan(ctx context.Context, number int, codec snapshot.Codec, content []byte) error {
 	var saved runningSecretScan
 	if err := codec.Decode(content, &saved); err != nil {
 		return err

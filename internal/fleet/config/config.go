@@ -79,6 +79,9 @@ type Store struct {
 	// The last running store of a group then serves nobody (journal/bugs/isolated-store-misses-revocation.md).
 	ReadsNeedPeer  bool   `toml:"reads_need_peer"`
 	MetricsAddress string `toml:"metrics_address"`
+	// TasksOnWorkers lets followers use the cores of workers too. It is off because a worker can then forge the packs and
+	// indexes that commands show. Turn it on if the stores cannot keep up with a run (journal/follower-tasks.md).
+	TasksOnWorkers bool `toml:"tasks_on_workers"`
 	// FailureWebhook is a URL to which each new or reopened group of failures is posted.
 	FailureWebhook string        `toml:"failure_webhook"`
 	FailureRules   []FailureRule `toml:"failure_rules"`

@@ -48,12 +48,16 @@ type Server struct {
 	// about as large as request. Many more such requests may be unanswered.
 	HasSmallReply func(request []byte) bool
 	Logger        *slog.Logger
+	// Streams may be nil.
+	Streams StreamService
 }
 
 // Serve handles connections until ctx ends, then closes them and listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	config := s.Identity.NewServerConfig()
-	config.NextProtos = []string{s.Protocol}
+	if config.NextProtos = []string{s.Protocol}; s.Streams != nil {
+		config.NextProtos = append(config.NextProtos, s.Streams.GetProtocol())
+	}
 	memory := serverMemory{small: semaphore.NewWeighted(maxPoolBytes), large: semaphore.NewWeighted(maxPoolBytes)}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	handshakes := newHandshakeQueue()
@@ -90,10 +94,12 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, memo
 		return err
 	}
 	state := connection.ConnectionState()
-	if state.NegotiatedProtocol != s.Protocol {
+	caller := pki.GetPrincipal(state.PeerCertificates[0])
+	if s.Streams != nil && state.NegotiatedProtocol == s.Streams.GetProtocol() {
+		return s.Streams.ServeStream(ctx, caller, connection)
+	} else if state.NegotiatedProtocol != s.Protocol {
 		return fmt.Errorf("client requested protocol %q, expected %q", state.NegotiatedProtocol, s.Protocol)
 	}
-	caller := pki.GetPrincipal(state.PeerCertificates[0])
 
 	raw := connection.NetConn().(*socket)
 	replies := &replyQueue{

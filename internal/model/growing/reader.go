@@ -45,6 +45,25 @@ func (r *Reader) Rewind() {
 	*r = Reader{Horizon: r.Horizon, Floor: r.Floor, log: r.log, number: r.number}
 }
 
+// Progress is how far a Reader without a Horizon and a Floor has read.
+type Progress struct {
+	NextIndex, LastAccess uint64
+	gaps                  []event.Gap
+	isFinished            bool
+}
+
+// GetProgress returns what SetProgress takes, also in another Log.
+func (r *Reader) GetProgress() Progress {
+	return Progress{r.nextIndex, r.lastAccess, r.gaps, r.isFinished}
+}
+
+// SetProgress makes the reader continue where another one of the same process has paused.
+func (r *Reader) SetProgress(progress Progress) {
+	r.Rewind()
+	r.nextIndex, r.lastAccess = progress.NextIndex, progress.LastAccess
+	r.gaps, r.isFinished = progress.gaps, progress.isFinished
+}
+
 // IsAtHorizon reports whether the reader has paused although the recording has further events.
 func (r *Reader) IsAtHorizon() bool { return r.nextTime != 0 }
 

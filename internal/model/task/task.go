@@ -7,6 +7,7 @@ package task
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"reprise/internal/model/event"
 )
@@ -28,6 +29,9 @@ func Register(name string, handler Handler) Kind {
 	handlers[Kind(name)] = handler
 	return Kind(name)
 }
+
+// NoAccess is the Read.FirstAccess of a process that a task only needs to see in its log.
+const NoAccess = math.MaxUint64
 
 // Read is the events of one process that a task reads.
 type Read struct {
@@ -63,9 +67,15 @@ func WithRunner(ctx context.Context, runner Runner) context.Context {
 	return context.WithValue(ctx, runnerKey{}, runner)
 }
 
+// GetRunner returns the Runner of ctx, or nil.
+func GetRunner(ctx context.Context) Runner {
+	runner, _ := ctx.Value(runnerKey{}).(Runner)
+	return runner
+}
+
 // CountRemoteCores returns 0 if Run would run every task locally, so that a caller need not serialize its work.
 func CountRemoteCores(ctx context.Context) int {
-	if runner, isSet := ctx.Value(runnerKey{}).(Runner); isSet {
+	if runner := GetRunner(ctx); runner != nil {
 		return runner.CountRemoteCores()
 	}
 	return 0
@@ -73,7 +83,7 @@ func CountRemoteCores(ctx context.Context) int {
 
 // Run blocks until task has a result. The Runner of ctx queues the calls that exceed its cores.
 func Run(ctx context.Context, task *Task) ([]byte, error) {
-	if runner, isSet := ctx.Value(runnerKey{}).(Runner); isSet {
+	if runner := GetRunner(ctx); runner != nil {
 		return runner.RunTask(ctx, task)
 	}
 	return RunLocally(ctx, task)

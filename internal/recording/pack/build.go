@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/gob"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -37,13 +38,19 @@ type Stream struct {
 	// Name is unique within a run.
 	Name, BootID string
 	SegmentCount uint64
+	// ByteCount and Source are needed only with Growing.RunTask.
+	ByteCount uint64
+	Source    quorum.StreamRange
 	// ReadSegments calls visit with each segment after from in order, and the position after it.
-	ReadSegments func(ctx context.Context, from quorum.Position, visit func(quorum.Segment, quorum.Position) error) error
+	ReadSegments func(ctx context.Context, from quorum.Position, visit SegmentVisitor) error
 	// LoadTemplate calls that of header, unless the template is lost. No span then has the events of the segment.
 	LoadTemplate func(ctx context.Context, header *segment.Header) (isLost bool, err error)
 	// WrapError names the stream in an error.
 	WrapError func(error) error
 }
+
+// SegmentVisitor receives a segment and the position after it.
+type SegmentVisitor = func(quorum.Segment, quorum.Position) error
 
 // Process is where the saved events of one process are.
 type Process struct {
@@ -75,7 +82,7 @@ type repacker struct {
 
 	// fileMutex serializes writes, which the kernel would otherwise do by spinning on the inode.
 	fileMutex sync.Mutex
-	file      *os.File
+	file      io.WriterAt
 	fileSize  int64
 	// onBlock may be nil. It gets fileSize after each block, under fileMutex.
 	onBlock func(size int64) error
@@ -91,7 +98,7 @@ func Build(ctx context.Context, input *Input, file *os.File, coreCount int, read
 	return packer.fileSize, packer.writeIndex(listClockSamples(input, states))
 }
 
-func newRepacker(input *Input, file *os.File, coreCount int, readSize *atomic.Uint64) *repacker {
+func newRepacker(input *Input, file io.WriterAt, coreCount int, readSize *atomic.Uint64) *repacker {
 	packer := &repacker{input: input, file: file, readSize: readSize, spans: make([][]*spanWriter, len(input.Processes)),
 		cores: make(chan struct{}, coreCount), decodedMemory: semaphore.NewWeighted(decodedMemoryLimit)}
 	packer.idleBatches.New = func() any { return &segmentBatch{decoders: make([]segment.Decoder, coreCount)} }
@@ -100,6 +107,13 @@ func newRepacker(input *Input, file *os.File, coreCount int, readSize *atomic.Ui
 
 // repackStreams continues each stream from its state. It reads a stream whose state is nil once only, and sets a state that cannot be continued.
 func (p *repacker) repackStreams(ctx context.Context, states []*streamState) error {
+	if err := p.readStreams(ctx, states); err != nil {
+		return err
+	}
+	return p.checkCursors()
+}
+
+func (p *repacker) readStreams(ctx context.Context, states []*streamState) error {
 	p.openStreamCount.Store(int64(len(states)))
 	routes := p.createRoutes()
 	group, ctx := errgroup.WithContext(ctx)
@@ -115,9 +129,10 @@ func (p *repacker) repackStreams(ctx context.Context, states []*streamState) err
 			return stream.repackStream(ctx)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
+	return group.Wait()
+}
+
+func (p *repacker) checkCursors() error {
 	for processIndex, writers := range p.spans {
 		for _, writer := range writers {
 			if writer.cursor != writer.NextIndex {

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -21,6 +22,9 @@ type Growing struct {
 	OnBlock func() error `snapshot:"-"`
 	// Reader reads the blocks. It may be replaced, for a file that lacks the earlier ones.
 	Reader io.ReaderAt `snapshot:"-"`
+	// RunTask, unless it is nil, packs the new segments. MaxTaskSize may replace the bytes that a task reads of a stream.
+	RunTask     TaskRunner `snapshot:"-"`
+	MaxTaskSize uint64     `snapshot:"-"`
 
 	file *os.File `snapshot:"-"`
 	size int64
@@ -34,9 +38,11 @@ type Growing struct {
 
 // streamState is what has been read of one stream.
 type streamState struct {
-	end     quorum.Position
-	chain   segment.Chain
-	samples []event.ClockSample
+	end   quorum.Position
+	chain segment.Chain
+	// packedChain, unless it is nil, replaces chain. It is the form that tasks exchange.
+	packedChain []byte
+	samples     []event.ClockSample
 	// sampleLengths has, for each sample, the number of segments up to the one that holds it.
 	sampleLengths []uint64
 }
@@ -55,6 +61,14 @@ func (g *Growing) Open(index *Index) *Pack {
 
 // ListStreams returns the names of those that have been read.
 func (g *Growing) ListStreams() []string { return slices.Collect(maps.Keys(g.streams)) }
+
+// GetReadSize returns the bytes of the named stream that have been packed.
+func (g *Growing) GetReadSize(streamName string) uint64 {
+	if state := g.streams[streamName]; state != nil {
+		return state.end.Size
+	}
+	return 0
+}
 
 // GetSize returns the size of the blocks in the file.
 func (g *Growing) GetSize() int64 { return g.size }
@@ -101,7 +115,13 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 	}
 	packer := newRepacker(missing, g.file, g.coreCount, new(atomic.Uint64))
 	packer.fileSize, packer.onBlock = g.size, g.addBlockEnd
-	if err := packer.repackStreams(ctx, states); err != nil {
+	var err error
+	if g.RunTask != nil {
+		err = packer.repackInTasks(ctx, states, g.RunTask, cmp.Or(g.MaxTaskSize, maxTaskSize))
+	} else {
+		err = packer.repackStreams(ctx, states)
+	}
+	if err != nil {
 		return nil, err
 	}
 	for _, writers := range packer.spans {

@@ -80,6 +80,12 @@ func appendPackTrailer(encodedIndex []byte) []byte {
 	return append(binary.LittleEndian.AppendUint64(encodedIndex, uint64(len(encodedIndex))), hash[:]...)
 }
 
+// OpenReader returns a local pack whose blocks are in reader. It needs no Close.
+func OpenReader(index *Index, reader io.ReaderAt) *Pack { return &Pack{Index: *index, reader: reader} }
+
+// IsLocal reports whether ReadLocalBlock reads the blocks.
+func (p *Pack) IsLocal() bool { return p.File != nil || p.reader != nil }
+
 // OpenFile opens a pack that Build has written.
 func OpenFile(path string) (*Pack, error) {
 	file, err := os.Open(path)
@@ -119,7 +125,7 @@ func (p *Pack) readIndex() error {
 	return gob.NewDecoder(bytes.NewReader(encoded)).Decode(&p.Index)
 }
 
-// ReadLocalBlock fills encoded with a block of a pack that has a File.
+// ReadLocalBlock fills encoded with a block of a local pack.
 func (p *Pack) ReadLocalBlock(encoded []byte, block *StoredBlock) error {
 	if p.reader != nil {
 		return FillVerified(encoded, p.reader, block.Offset, block.Hash)

@@ -60,6 +60,8 @@ type decodedRange struct {
 func (s *streamRepacker) repackStream(ctx context.Context) error {
 	if s.end.Length >= s.stream.SegmentCount {
 		return nil
+	} else if err := s.unpackChain(); err != nil {
+		return s.stream.WrapError(err)
 	}
 	s.batch, s.startOffset = s.idleBatches.Get().(*segmentBatch), s.end.Size
 	err := s.stream.ReadSegments(ctx, s.end, func(stored quorum.Segment, end quorum.Position) error {

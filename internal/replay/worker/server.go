@@ -29,6 +29,8 @@ type Server struct {
 	// ProbeDisk, if not nil, uses the disk of the cache. A replay fails if that takes DiskTimeout.
 	ProbeDisk   func()
 	DiskTimeout time.Duration
+	// Tasks may be nil. It takes the tasks of followers on the worker's port.
+	Tasks transport.StreamService
 
 	tasks          sync.WaitGroup
 	mutex          sync.Mutex
@@ -41,6 +43,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	s.jobs = map[jobID]*job{}
 	isCounterMessage := func(request []byte) bool { return len(request) > 0 && method(request[0]) == methodSetCounters }
 	server := transport.Server{Identity: s.Identity, Protocol: protocolName, Logger: s.Logger, HasSmallReply: isCounterMessage}
+	server.Streams = s.Tasks
 	server.Handler = func(caller pki.Principal, request []byte, reply func(parts ...[]byte)) {
 		respond := func() {
 			if body, err := s.handleRequest(ctx, caller, request); err != nil {

@@ -79,6 +79,8 @@ type Options struct {
 	Name      string
 	Directory string
 	Identity  *pki.Identity
+	// Tasks may be nil. It takes the tasks of followers on the store's port.
+	Tasks transport.StreamService
 	// Peers are the other two stores of the group.
 	Peers []storerpc.Endpoint
 	// Groups are those of the store's configuration, with its own. Without them it accepts data without joining.
@@ -257,7 +259,7 @@ func (s *Store) recoverEngine() {
 func (s *Store) Serve(ctx context.Context, listener net.Listener) {
 	server := transport.Server{
 		Identity: s.options.Identity, Protocol: storerpc.Protocol, Logger: s.logger,
-		Handler: s.handleMessage, HasSmallReply: storerpc.IsAppend,
+		Handler: s.handleMessage, HasSmallReply: storerpc.IsAppend, Streams: s.options.Tasks,
 	}
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(ctx, listener) })
