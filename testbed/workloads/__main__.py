@@ -32,6 +32,7 @@ def parse_options() -> argparse.Namespace:
     recording.add_argument("--faults", choices=faults.SCHEDULES, default="crashes", help="faults of stores and agents")
     recording.add_argument("--seed", type=int, default=1, help="of the faults and of the cron fleet's starts")
     recording.add_argument("--agent-setting", action="append", default=[], metavar="LINE", help="a line of [agent]")
+    recording.add_argument("--store-setting", action="append", default=[], metavar="LINE", help="a line of [store]")
     recording.add_argument("--duration", type=int, default=300, help="in seconds; the mixed run's failure follows it")
     measuring = argparse.ArgumentParser(add_help=False)
     measuring.add_argument("--measure", nargs="+", default=[], choices=measure.LABELS,
@@ -121,7 +122,7 @@ def start_fleet(fleet: Fleet, hosts: list[str], options: argparse.Namespace) -> 
     fleet.install_binaries(options.reprise, options.tools)
     fleet.create_router()
     if options.workload != "reopen":
-        fleet.write_configuration(options.agent_setting)
+        fleet.write_configuration(options.agent_setting, options.store_setting)
     fleet.start_nodes(hosts)
     fleet.start_reader_links(options.round_trip, options.link_rate)
 

@@ -69,9 +69,10 @@ class Fleet(Machine):
         for name in ("data", "cache"):
             shutil.rmtree(self.directory / store / name, ignore_errors=True)
 
-    def write_configuration(self, agent_settings: list[str]) -> None:
+    def write_configuration(self, agent_settings: list[str], store_settings: list[str]) -> None:
         addresses = {store: f"{get_address(store)}:{STORE_PORT}" for store in self.stores}
-        self.issue_homes(addresses, {"agent": self.hosts, "worker": self.workers, "reader": READERS}, agent_settings)
+        self.issue_homes(addresses, {"agent": self.hosts, "worker": self.workers, "reader": READERS}, agent_settings,
+                         store_settings)
 
     def start_reader_links(self, round_trip_ms: float, link_rate: float) -> None:
         """Gives each reader a link of its own to the stores. link_rate is in MB/s."""

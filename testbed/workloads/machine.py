@@ -75,7 +75,7 @@ class Machine:
                                     start_new_session=True)
 
     def issue_homes(self, store_addresses: dict[str, str], names_by_role: dict[str, list[str]],
-                    agent_settings: list[str]) -> None:
+                    agent_settings: list[str], store_settings: list[str]) -> None:
         """Writes the home admin, and a home for each store and each name. Every three stores form a group."""
         self.run_shell("reprise cluster init " + " ".join(map("=".join, store_addresses.items())) + " > /dev/null")
         stores = [f'{{name = "{name}", address = "{address}", listen_address = ":{STORE_PORT}"}}'
@@ -83,8 +83,8 @@ class Machine:
         text = "version = 1\n"
         for index in range(0, len(stores), 3):
             text += f'[[groups]]\nname = "group{index // 3 + 1}"\nstores = [{", ".join(stores[index:index + 3])}]\n'
-        text += f'[store]\nmetrics_address = ":{METRICS_PORT}"\n[agent]\nmetrics_address = ":{METRICS_PORT}"\n'
-        text += "".join(f"{setting}\n" for setting in agent_settings)
+        for table, settings in {"store": store_settings, "agent": agent_settings}.items():
+            text += "".join(f"{line}\n" for line in [f"[{table}]", f'metrics_address = ":{METRICS_PORT}"', *settings])
         (self.directory / "admin" / "reprise.toml").write_text(text)
         for role, names in {"store": list(store_addresses), **names_by_role}.items():
             for name in names:

@@ -38,6 +38,7 @@ def create_parser() -> argparse.ArgumentParser:
     added.add_argument("--reprise", type=Path, default="bin/reprise", help="the binary under test")
     added.add_argument("--tools", type=Path, default="build/testbed", help="written by make workload-tools")
     added.add_argument("--agent-setting", action="append", default=[], metavar="LINE", help="a line of [agent]")
+    added.add_argument("--store-setting", action="append", default=[], metavar="LINE", help="a line of [store]")
     added.add_argument("--no-packages", action="store_true", help="the machines have scripts/packages.txt")
     add_step("install", steps.install_node, "start this machine's daemons")
     added = add_step("status", steps.print_status, "print this machine's state, and fail unless it is ready")

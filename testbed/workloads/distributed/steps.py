@@ -37,7 +37,7 @@ def prepare_fleet(options: Namespace) -> None:
     shutil.copytree(mixed.SCRIPT_DIRECTORY, fleet.directory / "scripts")
     stores = {name: f"{address}:{STORE_PORT}" for name, address in inventory.addresses["store"].items()}
     fleet.issue_homes(stores, {"agent": inventory.list_nodes("host"), "worker": inventory.list_nodes("worker"),
-                               "reader": [*READERS, CHECK_READER]}, options.agent_setting)
+                               "reader": [*READERS, CHECK_READER]}, options.agent_setting, options.store_setting)
     services.create_api_certificate(fleet, inventory.get_api_host())
     (fleet.directory / "debs").mkdir()
     if not options.no_packages:
