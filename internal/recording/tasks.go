@@ -1,6 +1,6 @@
 package recording
 
-// This file has what the tasks of a follower need on the machine that runs them: the stores, and the events that they read.
+// This file has what the tasks of a follower need on any machine: the stores, and the events that they read.
 
 import (
 	"bytes"

@@ -58,7 +58,9 @@ func (s *secretScan) encodeState(codec snapshot.Codec) []byte {
 	}
 	records.tls.Compact()
 	records.ssh.Compact()
-	running := runningSecretScan{records.reader.GetPosition(), &s.collector, &records.exchanges, records.tls, records.ssh, nil}
+	running := runningSecretScan{
+		records.reader.GetPosition(), &s.collector, &records.exchanges, records.tls, records.ssh, nil,
+	}
 	for _, pending := range records.pending {
 		running.pendingNumbers = append(running.pendingNumbers, pending.GetNumber())
 	}

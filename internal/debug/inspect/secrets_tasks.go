@@ -1,6 +1,6 @@
 package inspect
 
-// With other machines, SecretsBuilder searches the new events of a few scripts in each task. A task gets the saved scan of
+// With other machines, SecretsBuilder gives the new events of a few scripts to each task. That gets the saved scan of
 // each running process, and returns the next. It declines a script that needs other events, such as those with which a
 // parent opened a socket, or whose scan is not plain data. The builder then reads that script itself.
 
