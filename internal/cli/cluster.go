@@ -26,6 +26,7 @@ func newClusterCommand() *cobra.Command {
 	}
 	command.AddCommand(newClusterUpCommand(), newClusterDownCommand(), newClusterStatusCommand())
 	command.AddCommand(newClusterInitCommand(), newClusterIssueCommand(), newClusterAddGroupCommand(), newClusterRevokeCommand())
+	command.AddCommand(newClusterRotateCommand(), newClusterAuditCommand())
 	command.AddCommand(newClusterBackupCommand(), newClusterRestoreCommand())
 	command.AddCommand(newClusterQuarantineCommand(), newClusterSpoolCommand())
 	return command

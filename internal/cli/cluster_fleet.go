@@ -63,6 +63,7 @@ func parseStores(arguments []string) ([]config.Member, error) {
 
 func newClusterIssueCommand() *cobra.Command {
 	var outputDirectory string
+	var hostPatterns, labels []string
 	command := &cobra.Command{
 		Use:   "issue ROLE NAME -o DIRECTORY",
 		Short: "Issue a certificate, in a home for its holder",
@@ -73,13 +74,20 @@ home: install it as /etc/reprise, or point REPRISE_HOME at it. The roles are:
     agent    a host that records; may append, and never read a recording
     reader   a user; may read, seal, mark and pin
     admin    a user who may also unpin, remove and revoke
-    worker   a replay worker`,
-		Example: "  reprise cluster issue agent edge-17 -o homes/edge-17",
-		Args:    cobra.ExactArgs(2),
+    worker   a replay worker
+
+With --host or --label, a reader sees only the runs of which every script matches.`,
+		Example: "  reprise cluster issue agent edge-17 -o homes/edge-17\n" +
+			"  reprise cluster issue reader access-team --host 'edge-*' --label team=access -o homes/access-team",
+		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			role, roleError := pki.ParseRole(arguments[0])
-			if err := cmp.Or(roleError, config.ValidateName(arguments[1])); err != nil {
+			scope, scopeError := pki.NewScope(hostPatterns, labels)
+			if err := cmp.Or(roleError, scopeError, config.ValidateName(arguments[1])); err != nil {
 				return newUsageError("%w", err)
+			}
+			if scope != "" && role != pki.RoleReader {
+				return newUsageError("--host and --label need the role %q, found %q", pki.RoleReader, role)
 			}
 			if outputDirectory == "" {
 				return newUsageError("-o DIRECTORY is required")
@@ -88,16 +96,37 @@ home: install it as /etc/reprise, or point REPRISE_HOME at it. The roles are:
 			if err != nil {
 				return err
 			}
-			identity, path, err := cluster.IssueHome(configuration, arguments[1], role, outputDirectory)
+			holder := pki.Principal{Name: arguments[1], Role: role, Scope: scope}
+			identity, path, err := cluster.IssueHome(configuration, holder, outputDirectory)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Issued %s to %s %s with serial %s.\n", path, role, identity.Name, identity.Serial)
-			return nil
+			return warnOfOtherScopes(configuration, identity.Principal)
 		},
 	}
 	command.Flags().StringVarP(&outputDirectory, "output-directory", "o", "", "the home to write")
+	command.Flags().StringArrayVar(&hostPatterns, "host", nil,
+		"limit a reader to scripts on hosts that match `GLOB`; repeat it for more hosts")
+	command.Flags().StringArrayVar(&labels, "label", nil,
+		"limit a reader to scripts that have the label `KEY[=VALUE]`; repeat it to require several")
 	return command
+}
+
+// warnOfOtherScopes names the earlier certificates with which the holder of a limited one can read other runs.
+func warnOfOtherScopes(configuration *config.Config, issued pki.Principal) error {
+	authority, err := cluster.LoadAuthority(configuration)
+	if err != nil || issued.Scope == "" {
+		return err
+	}
+	holders, err := authority.ListHolders()
+	for _, holder := range holders {
+		if holder.Name == issued.Name && holder.Scope != issued.Scope {
+			printNotice(fmt.Sprintf("an earlier certificate of %s lacks these limits and is still valid: "+
+				"run 'reprise cluster revoke %s'", holder.Name, holder.Serial))
+		}
+	}
+	return err
 }
 
 func newClusterRevokeCommand() *cobra.Command {

@@ -13,6 +13,8 @@ import (
 	"reprise/internal/fleet/node"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/recording"
+	"reprise/internal/recording/visibility"
+	"reprise/internal/storage/audit"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/lease"
 	"reprise/internal/storage/membership"
@@ -112,7 +114,7 @@ func runStore(command *cobra.Command, name string) error {
 	if options.Identity, err = loadIdentity(configuration, name); err != nil {
 		return err
 	}
-	cacheSuffix := name + "-" + options.Identity.GetAuthorityID()
+	cacheSuffix := name + "-" + options.Identity.GetFleetID()
 	options.RevocationCachePath = filepath.Join(configuration.CacheDirectory, "revocations-"+cacheSuffix)
 	listPathPrefix := filepath.Join(configuration.CacheDirectory, "group-list-"+cacheSuffix)
 	options.FormerGroups = membership.ListCachedGroups(listPathPrefix)
@@ -153,6 +155,9 @@ func runStore(command *cobra.Command, name string) error {
 		tasks := newTaskServer(client, runtime.GOMAXPROCS(0)-1, "store", "--name", name) // one core remains for saves
 		defer tasks.Close()
 		options.Tasks = tasks
+		options.Visibility = visibility.NewChecker(indexer.Catalog, maintainer.SearchRuns, indexer.AnswerFilteredQuery)
+		options.AuditLog = audit.NewLog(filepath.Join(options.Directory, "audit"), running.Logger)
+		defer options.AuditLog.Close()
 		if opened, err = store.Open(options); err != nil {
 			return err
 		}

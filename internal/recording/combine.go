@@ -24,6 +24,9 @@ const maxCombinedRunCount = 4096
 // CombineRuns writes one recording of all runs in the stores that match filter. If name is
 // a run, that run is included. Any other name but "" becomes a name of the combination.
 func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (Summary, error) {
+	if scope := c.client.GetScope(); scope != "" {
+		return Summary{}, fmt.Errorf("the certificate is limited to %s, and cannot combine runs", scope)
+	}
 	runNames, isAlias, err := c.selectRuns(ctx, name, filter)
 	if err != nil {
 		return Summary{}, err

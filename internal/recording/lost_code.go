@@ -187,7 +187,8 @@ func (c *Catalog) collectBlobGaps(
 			addTemplateGaps(header, gaps)
 			return nil
 		}
-		if err := header.LoadTemplate(func(hash event.Hash) ([]byte, error) { return c.fetchBlob(ctx, hash) }); err != nil {
+		readBlob := func(hash event.Hash) ([]byte, error) { return c.fetchRunBlob(ctx, stream.Run, hash) }
+		if err := header.LoadTemplate(readBlob); err != nil {
 			return err
 		}
 		decoded, err := decoder.DecodeRanges(header, body)

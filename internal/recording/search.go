@@ -115,6 +115,7 @@ func (f *Filter) IsEmpty() bool {
 
 // scanResult is quorum.Client.ScanRuns for the runs of a search.
 func (c *Catalog) scanResult(ctx context.Context, result SearchResult, recordPrefixes []string, visit func(runs []*quorum.Run, isVerified bool)) error {
+	c.noteScope()
 	defer func() {
 		for _, name := range c.client.GetFormerGroupNames() {
 			c.notify("the listing omits group %q, which the stores knew before they lost their disks: see 'reprise doctor'", name)

@@ -214,7 +214,7 @@ func (l *memoryLog) ListProcesses() []event.Process                     { return
 func (l *memoryLog) ListClockSamples(bootID string) []event.ClockSample { return l.samples[bootID] }
 
 func (l *memoryLog) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
-	return l.catalog.fetchBlob(ctx, hash)
+	return l.catalog.fetchRunBlob(ctx, l.manifest.Runs[0], hash)
 }
 
 // OpenEvents interleaves the spans of a process with its gaps.

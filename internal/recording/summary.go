@@ -228,11 +228,8 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		for _, address := range script.HostAddresses {
 			hostAddresses[address] = true
 		}
-		for key, value := range script.Labels {
-			if !strings.Contains(key, "=") { // otherwise it is a whole label, whose key a later label has too
-				key += "=" + value
-			}
-			labels[key] = true
+		for _, label := range ListLabels(&script) {
+			labels[label] = true
 		}
 	}
 	summary.Resources = append(summary.Resources, resource.ListEndpointAliases(peers, slices.Collect(maps.Keys(hostAddresses)))...)

@@ -50,8 +50,13 @@ func getFindings(t *testing.T, home *testcluster.Cluster) map[string]string {
 
 // startFleetStores starts three stores in homes of their own, and returns the administrator's home.
 func startFleetStores(t *testing.T) *testcluster.Cluster {
-	admin := testcluster.New(t)
-	storeNames := []string{"alpha", "beta", "gamma"}
+	admin, _ := startNamedStores(t, "alpha", "beta", "gamma")
+	return admin
+}
+
+// startNamedStores returns the administrator's home, and that of each store by name.
+func startNamedStores(t *testing.T, storeNames ...string) (*testcluster.Cluster, map[string]*testcluster.Cluster) {
+	admin, homes := testcluster.New(t), map[string]*testcluster.Cluster{}
 	arguments := []string{"cluster", "init"}
 	for index, name := range storeNames {
 		arguments = append(arguments, fmt.Sprintf("%s=%s:%d", name, config.GetLocalAddress(admin.Home), 17400+index))
@@ -59,9 +64,10 @@ func startFleetStores(t *testing.T) *testcluster.Cluster {
 	admin.RequireSuccess(arguments...)
 	admin.AppendConfig(testcluster.LongAdmissionTimeout)
 	for _, name := range storeNames {
-		startForegroundNode(t, issueHome(t, admin, "store", name), "store", "--name", name)
+		homes[name] = issueHome(t, admin, "store", name)
+		startForegroundNode(t, homes[name], "store", "--name", name)
 	}
-	return admin
+	return admin, homes
 }
 
 func TestFleetOfSeparateHomes(t *testing.T) {
@@ -105,6 +111,9 @@ func TestFleetCommandsRejectMistakes(t *testing.T) {
 		{"issue root x -o " + output, `unknown role "root"`, 2},
 		{"issue store d -o " + output, `no store named "d"`, 4},
 		{"issue reader x -o " + admin.Home, "would replace the admin identity", 4},
+		{"issue admin x --host a -o " + output, `need the role "reader"`, 2},
+		{"issue reader x --label= -o " + output, "printable text without spaces", 2},
+		{"rotate-authority --finish", "no rotation", 4},
 		{"revoke nobody", `"nobody"`, 4},
 	} {
 		result := admin.RunCommand(strings.Fields("cluster " + step.arguments)...)

@@ -14,7 +14,8 @@ import (
 	"reprise/internal/fleet/testcluster"
 )
 
-// replaceCertificate issues a new certificate for a running node and revokes the one that it uses.
+// replaceCertificate issues a new certificate for a running node and revokes the one that it uses. The new one has
+// another name, since the node would otherwise take it up.
 func replaceCertificate(t *testing.T, home *testcluster.Cluster, nodeName string) {
 	t.Helper()
 	configuration := home.LoadConfig()
@@ -23,7 +24,7 @@ func replaceCertificate(t *testing.T, home *testcluster.Cluster, nodeName string
 	requireNoError(t, err)
 	authority, err := pki.LoadAuthority(configuration.GetAuthorityDirectory())
 	requireNoError(t, err)
-	_, err = authority.Issue(identity.Name, identity.Role, path)
+	_, err = authority.Issue(identity.Name+"-next", identity.Role, path)
 	requireNoError(t, err)
 	home.RequireSuccess("cluster", "revoke", identity.Serial)
 	waitUntilNotReady(t, home.GetNode(nodeName).MetricsAddress, "revoked")

@@ -29,6 +29,19 @@ func (x *Indexer) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, erro
 	case len(query.Runs) > 0:
 		return activity.EncodeMessage(x.copyRuns(query.Runs))
 	}
+	return x.answerQuery(ctx, query)
+}
+
+// AnswerFilteredQuery is AnswerQuery for a caller who may know only of the starts that isVisible accepts.
+func (x *Indexer) AnswerFilteredQuery(ctx context.Context, encoded []byte, isVisible activity.Filter) ([]byte, error) {
+	query, err := activity.DecodeMessage[activity.Query](encoded)
+	if err != nil {
+		return nil, err
+	}
+	return x.answerQuery(ctx, query.WithFilter(isVisible))
+}
+
+func (x *Indexer) answerQuery(ctx context.Context, query *activity.Query) ([]byte, error) {
 	neededTime := time.Now().Add(-max(query.MinAge, 0))
 	// Only a host that was cut off, or has a wrong clock, adds to that time.
 	if query.Until != 0 && time.Since(query.Until.GetWallTime()) > maxLag {

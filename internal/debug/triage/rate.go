@@ -49,6 +49,7 @@ func (l *Lister) addRates(ctx context.Context, groups []Group, filter recording.
 		return ctx.Err() // the groups are useful without their rates
 	}
 	isComparable := filter.RunPattern == "" && filter.HostPattern == "" && len(filter.Peers)+len(filter.Labels) == 0 &&
+		!slices.Contains(omissions, activity.OmissionHidden) &&
 		!slices.Contains(omissions, activity.OmissionNoAnswer) && !slices.Contains(omissions, activity.OmissionLagging)
 	// The index of a busy fleet always lacks the last seconds, which barely change a large count.
 	minStartCount := 1

@@ -132,7 +132,7 @@ func (g *NewGroup) IssueHomes(ctx context.Context, outputDirectory string) error
 		if _, err := pki.LoadIdentity(path); err == nil {
 			continue
 		}
-		if _, err := issueIdentity(authority, member.Name, pki.RoleStore, path); err != nil {
+		if _, err := issueIdentity(authority, pki.Principal{Name: member.Name, Role: pki.RoleStore}, path); err != nil {
 			return err
 		}
 	}

@@ -34,7 +34,8 @@ func InitializeFleet(home string, stores []config.Member) (*config.Config, error
 	if err != nil {
 		return nil, err
 	}
-	if _, err := issueIdentity(authority, "admin", pki.RoleAdmin, configuration.GetIdentityPath(config.ClientName)); err != nil {
+	admin := pki.Principal{Name: "admin", Role: pki.RoleAdmin}
+	if _, err := issueIdentity(authority, admin, configuration.GetIdentityPath(config.ClientName)); err != nil {
 		return nil, err
 	}
 	return configuration, atomicfile.WriteFile(path, content, 0o644)
@@ -61,21 +62,15 @@ func formatGroup(group config.Group) string {
 // IssueHome makes outputDirectory the home of a node or a user: it writes a new identity
 // there, and a copy of the configuration unless there is one. One home may hold an
 // identity of each kind. IssueHome returns the identity and its path.
-func IssueHome(configuration *config.Config, name string, role pki.Role, outputDirectory string) (*pki.Identity, string, error) {
+func IssueHome(
+	configuration *config.Config, holder pki.Principal, outputDirectory string,
+) (*pki.Identity, string, error) {
 	if configuration.Local != nil {
 		return nil, "", fmt.Errorf("%s describes a local cluster, which other homes cannot reach: create a fleet with 'reprise cluster init'", configuration.GetFilePath())
 	}
-	fileName := config.ClientName
-	switch role {
-	case pki.RoleStore:
-		if _, _, err := configuration.FindStore(name); err != nil {
-			return nil, "", err
-		}
-		fileName = name
-	case pki.RoleAgent:
-		fileName = config.AgentName
-	case pki.RoleWorker:
-		fileName = config.WorkerName
+	name, role := holder.Name, holder.Role
+	if _, _, err := configuration.FindStore(name); err != nil && role == pki.RoleStore {
+		return nil, "", err
 	}
 	authority, err := LoadAuthority(configuration)
 	if err != nil {
@@ -85,7 +80,7 @@ func IssueHome(configuration *config.Config, name string, role pki.Role, outputD
 	if err != nil {
 		return nil, "", err
 	}
-	path := output.GetIdentityPath(fileName)
+	path := output.GetIdentityPath(getIdentityName(holder))
 	if path == configuration.GetIdentityPath(config.ClientName) && role != pki.RoleAdmin {
 		return nil, "", fmt.Errorf("a %s identity would replace the admin identity %s: choose another output directory", role, path)
 	}
@@ -100,8 +95,22 @@ func IssueHome(configuration *config.Config, name string, role pki.Role, outputD
 			return nil, "", err
 		}
 	}
-	identity, err := issueIdentity(authority, name, role, path)
+	identity, err := issueIdentity(authority, holder, path)
 	return identity, path, err
+}
+
+// getIdentityName returns the argument of Config.GetIdentityPath.
+func getIdentityName(holder pki.Principal) string {
+	switch holder.Role {
+	case pki.RoleStore:
+		return holder.Name
+	case pki.RoleAgent:
+		return config.AgentName
+	case pki.RoleWorker:
+		return config.WorkerName
+	default:
+		return config.ClientName
+	}
 }
 
 // copyRevocations lets a store on a new machine refuse the certificates that were revoked after its backup.
@@ -157,9 +166,9 @@ func loadOrCopyConfig(source *config.Config, directory string) (*config.Config, 
 	return config.LoadHome(home)
 }
 
-func issueIdentity(authority *pki.Authority, name string, role pki.Role, path string) (*pki.Identity, error) {
+func issueIdentity(authority *pki.Authority, holder pki.Principal, path string) (*pki.Identity, error) {
 	if err := atomicfile.MakeTraversableDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	return authority.Issue(name, role, path)
+	return authority.IssueWithScope(holder.Name, holder.Role, holder.Scope, path)
 }

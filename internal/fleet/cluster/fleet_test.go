@@ -28,7 +28,7 @@ func TestIssuedHomesShareNoCertificateDirectory(t *testing.T) {
 		admin, err = config.LoadHome(admin.Home)
 		requireNoError(err)
 		issueAgent := func(name string) error {
-			_, _, err := IssueHome(admin, name, pki.RoleAgent, filepath.Join(root, name))
+			_, _, err := IssueHome(admin, pki.Principal{Name: name, Role: pki.RoleAgent}, filepath.Join(root, name))
 			return err
 		}
 		requireNoError(errors.Join(issueAgent("admin"), issueAgent("first"), issueAgent("second")))
@@ -55,7 +55,8 @@ func TestIssueReplacesOnlyTheIdentityOfTheSameName(t *testing.T) {
 	}
 	home := t.TempDir()
 	for _, name := range []string{"operations", "support", "operations"} {
-		if _, _, err := IssueHome(admin, name, pki.RoleReader, home); (err == nil) != (name == "operations") {
+		holder := pki.Principal{Name: name, Role: pki.RoleReader}
+		if _, _, err := IssueHome(admin, holder, home); (err == nil) != (name == "operations") {
 			t.Errorf("issuing %s to the home of operations returned %v", name, err)
 		}
 	}

@@ -107,7 +107,7 @@ func issueLocalIdentities(configuration *config.Config) error {
 		if _, err := os.Stat(path); err == nil && !isNewAuthority {
 			continue
 		}
-		if _, err := issueIdentity(authority, name, role, path); err != nil {
+		if _, err := issueIdentity(authority, pki.Principal{Name: name, Role: role}, path); err != nil {
 			return err
 		}
 	}

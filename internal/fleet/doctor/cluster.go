@@ -21,6 +21,8 @@ import (
 const (
 	probeTimeout        = 3 * time.Second
 	expiryWarningPeriod = 30 * 24 * time.Hour
+	// authorityWarningPeriod is longer, since a rotation changes every host.
+	authorityWarningPeriod = 180 * 24 * time.Hour
 )
 
 // CheckIdentities checks each identity file that the user can read, and returns the name
@@ -53,8 +55,9 @@ func CheckIdentities(configuration *config.Config, now time.Time) (findings []Fi
 			findings = append(findings, NewFinding(check, StatusFailed, "the authority of %s expired on %s: check the clock, or issue all identities from a new authority",
 				path, authority.NotAfter.Format(time.DateOnly)))
 			continue
-		case authority.NotAfter.Sub(now) < expiryWarningPeriod:
-			findings = append(findings, NewFinding(check, StatusWarning, "the authority of %s expires on %s: issue all identities from a new authority",
+		case authority.NotAfter.Sub(now) < authorityWarningPeriod:
+			findings = append(findings, NewFinding(check, StatusWarning,
+				"the authority of %s expires on %s: run 'reprise cluster rotate-authority'",
 				path, authority.NotAfter.Format(time.DateOnly)))
 		case leaf.NotAfter.Sub(now) < expiryWarningPeriod:
 			findings = append(findings, NewFinding(check, StatusWarning, "%s expires on %s: issue a new identity", path, leaf.NotAfter.Format(time.DateOnly)))

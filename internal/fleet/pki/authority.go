@@ -21,7 +21,7 @@ import (
 // Files in an authority's directory.
 const (
 	authorityFileName = "authority.pem" // certificate and private key
-	issuedFileName    = "issued"        // one line per certificate: serial, role, name
+	issuedFileName    = "issued"        // one line per certificate: serial, role, name and limits
 	revokedFileName   = "revoked"       // one revocation per line
 )
 
@@ -35,11 +35,10 @@ const (
 type Authority struct {
 	directory   string
 	certificate tls.Certificate
+	trust       trust
 }
 
-// CreateAuthority creates an authority in directory. It never replaces one:
-// the error then matches fs.ErrExist.
-func CreateAuthority(directory string) (*Authority, error) {
+func createAuthorityCertificate() ([]byte, error) {
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Reprise authority"},
 		IsCA:                  true,
@@ -47,7 +46,13 @@ func CreateAuthority(directory string) (*Authority, error) {
 		MaxPathLenZero:        true,
 		KeyUsage:              x509.KeyUsageCertSign,
 	}
-	encoded, err := createCertificate(template, nil, time.Now())
+	return createCertificate(template, nil, time.Now())
+}
+
+// CreateAuthority creates an authority in directory. It never replaces one:
+// the error then matches fs.ErrExist.
+func CreateAuthority(directory string) (*Authority, error) {
+	encoded, err := createAuthorityCertificate()
 	if err == nil {
 		err = os.MkdirAll(directory, 0o700)
 	}
@@ -63,15 +68,30 @@ func CreateAuthority(directory string) (*Authority, error) {
 // LoadAuthority opens the authority in directory.
 func LoadAuthority(directory string) (*Authority, error) {
 	path := filepath.Join(directory, authorityFileName)
-	certificate, err := tls.LoadX509KeyPair(path, path)
+	authority := &Authority{directory: directory}
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		authority.certificate, err = tls.X509KeyPair(encoded, encoded)
+	}
+	if err == nil {
+		authority.trust, err = parseTrust(authority.certificate.Leaf, encoded)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority %s: %w", path, err)
 	}
-	return &Authority{directory: directory, certificate: certificate}, nil
+	return authority, nil
 }
 
 // Issue writes a new identity file, with mode 0600, to path.
 func (a *Authority) Issue(name string, role Role, path string) (*Identity, error) {
+	return a.IssueWithScope(name, role, "", path)
+}
+
+// IssueWithScope is Issue for a reader who may be limited.
+func (a *Authority) IssueWithScope(name string, role Role, scope Scope, path string) (*Identity, error) {
+	if scope != "" && role != RoleReader {
+		return nil, fmt.Errorf("role %q cannot be limited to hosts or labels, only %q", role, RoleReader)
+	}
 	if _, err := ParseRole(string(role)); err != nil {
 		return nil, err
 	}
@@ -79,7 +99,7 @@ func (a *Authority) Issue(name string, role Role, path string) (*Identity, error
 		return nil, fmt.Errorf("certificate name %q must be 1 to %d printable ASCII characters without spaces", name, maxNameSize)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
+		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: append(scope.listLimits(), string(role))},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -95,12 +115,14 @@ func (a *Authority) Issue(name string, role Role, path string) (*Identity, error
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate %q: %w", name, err)
 	}
+	encoded = append(encoded, a.trust.encodeHistory()...)
 	identity, err := ParseIdentity(encoded)
 	if err != nil {
 		return nil, err
 	}
 	// The serial is listed first, so that no certificate exists that Revoke cannot find.
-	line := fmt.Appendf(nil, "%s %s %s\n", identity.Serial, role, name)
+	fields := append([]string{identity.Serial, string(role), name}, scope.listLimits()...)
+	line := []byte(strings.Join(fields, " ") + "\n")
 	if err := writePrivateFile(filepath.Join(a.directory, issuedFileName), os.O_APPEND, line); err != nil {
 		return nil, err
 	}
@@ -111,15 +133,15 @@ func (a *Authority) Issue(name string, role Role, path string) (*Identity, error
 // file and returns their serials. Stores on other machines learn of them
 // through quorum.Client.Revoke.
 func (a *Authority) Revoke(nameOrSerial string) ([]string, error) {
-	issued, err := os.ReadFile(filepath.Join(a.directory, issuedFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	issued, err := a.listIssued()
+	if err != nil {
 		return nil, err
 	}
 	var serials []string
 	serial := NormalizeSerial(nameOrSerial)
-	for line := range strings.Lines(string(issued)) {
-		if fields := strings.Fields(line); len(fields) == 3 && (fields[0] == serial || fields[2] == nameOrSerial) {
-			serials = append(serials, fields[0])
+	for _, holder := range issued {
+		if holder.Serial == serial || holder.Name == nameOrSerial {
+			serials = append(serials, holder.Serial)
 		}
 	}
 	if len(serials) == 0 {

@@ -4,18 +4,18 @@
 // name (its common name) and a Role (its organizational unit). Clients check a
 // server's name and role, not its address, so a node can move without a new
 // certificate. An identity file is PEM: the holder's certificate, the
-// authority's certificate and the holder's private key.
+// authority's certificate and the holder's private key, and after a rotation the blocks of trust.go.
 package pki
 
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -46,32 +46,43 @@ type Principal struct {
 	Serial string // hexadecimal
 	// Issuance is the earliest revocation by name that applies to the certificate.
 	Issuance string
+	// Authority identifies the issuer, and is the revocation of all its certificates.
+	Authority string
+	// Scope is empty unless the certificate is limited to hosts or labels.
+	Scope Scope
 }
 
 // GetPrincipal describes the holder of certificate. The role is empty if it has none.
 func GetPrincipal(certificate *x509.Certificate) Principal {
 	principal := Principal{Name: certificate.Subject.CommonName, Serial: certificate.SerialNumber.Text(16)}
 	principal.Issuance = formatIssuance(principal.Name, certificate.NotBefore.Add(clockTolerance))
-	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
-		principal.Role = Role(units[0])
-	}
+	principal.Authority = formatAuthority(certificate.AuthorityKeyId)
+	principal.Role, principal.Scope = parseUnits(certificate.Subject.OrganizationalUnit)
 	return principal
 }
 
-// Identity is a certificate with its private key and its authority.
+// Identity is a certificate with its private key and its authority. One from LoadIdentity follows its file.
 type Identity struct {
+	// Principal describes the first certificate. Its Name and Role never change.
 	Principal
-	certificate        tls.Certificate
-	authority          *x509.CertPool
-	authorityStartTime time.Time
-	// signers has the *x509.Certificate of each encoded one that VerifySignature has accepted.
+	path        string
+	credentials atomic.Pointer[credentials]
+	reloadTime  atomic.Pointer[time.Time]
+	reloadMutex sync.Mutex
+}
+
+// credentials are the content of an identity file.
+type credentials struct {
+	trust
+	encoded     string
+	principal   Principal
+	certificate tls.Certificate
+	// signers has the *x509.Certificate of each encoded chain that VerifySignature has accepted.
 	signers sync.Map
 }
 
-// GetAuthorityID returns a text that is the same for all certificates of one authority.
-func (i *Identity) GetAuthorityID() string {
-	return hex.EncodeToString(i.certificate.Leaf.AuthorityKeyId)
-}
+// GetFleetID returns a text that is the same for all certificates of one authority and of its successors.
+func (i *Identity) GetFleetID() string { return i.credentials.Load().getFleetID() }
 
 // LoadIdentity reads an identity file.
 func LoadIdentity(path string) (*Identity, error) {
@@ -83,6 +94,7 @@ func LoadIdentity(path string) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load identity %s: %w", path, err)
 	}
+	identity.path = path
 	return identity, nil
 }
 
@@ -99,17 +111,29 @@ func ParseIdentity(encoded []byte) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
+	trusted, err := parseTrust(authority, encoded)
+	if err != nil {
+		return nil, err
+	}
 	certificate.Certificate = certificate.Certificate[:1]
-	identity := &Identity{Principal: GetPrincipal(certificate.Leaf), certificate: certificate, authority: x509.NewCertPool(), authorityStartTime: authority.NotBefore}
-	identity.authority.AddCert(authority)
+	for _, endorsement := range trusted.endorsements {
+		certificate.Certificate = append(certificate.Certificate, endorsement.Raw)
+	}
+	identity := &Identity{Principal: GetPrincipal(certificate.Leaf)}
+	identity.credentials.Store(&credentials{
+		trust: trusted, encoded: string(encoded), principal: identity.Principal, certificate: certificate,
+	})
+	identity.reloadTime.Store(new(time.Now()))
 	return identity, nil
 }
 
 // NewServerConfig returns a TLS configuration that requires a client certificate of the same authority.
 func (i *Identity) NewServerConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{i.certificate},
+		MinVersion: tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &i.loadCredentials().certificate, nil
+		},
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -122,8 +146,10 @@ func (i *Identity) NewServerConfig() *tls.Config {
 // the given role and, unless name is empty, the given name.
 func (i *Identity) NewClientConfig(role Role, name string) *tls.Config {
 	return &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		Certificates:       []tls.Certificate{i.certificate},
+		MinVersion: tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &i.loadCredentials().certificate, nil
+		},
 		ServerName:         getServerName(role),
 		InsecureSkipVerify: true, // VerifyConnection checks the chain
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -138,15 +164,12 @@ func (i *Identity) NewClientConfig(role Role, name string) *tls.Config {
 	}
 }
 
-// verifyPeer is the check of package tls, except that no certificate is too new. The authority never postdates
-// one, so that would only show a wrong clock, and cut off a node that has started without the time.
 func (i *Identity) verifyPeer(state tls.ConnectionState, options x509.VerifyOptions) error {
 	if len(state.PeerCertificates) == 0 {
 		return errors.New("peer sent no certificate")
 	}
-	leaf := state.PeerCertificates[0]
-	options.Roots, options.CurrentTime = i.authority, slices.MaxFunc([]time.Time{time.Now(), leaf.NotBefore, i.authorityStartTime}, time.Time.Compare)
-	if _, err := leaf.Verify(options); err != nil {
+	options.CurrentTime = time.Now()
+	if err := i.loadCredentials().verifyChain(state.PeerCertificates, nil, options); err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 	}
 	return nil

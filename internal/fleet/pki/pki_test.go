@@ -30,7 +30,10 @@ func TestIssueLoadAndRevoke(t *testing.T) {
 			t.Fatal(err)
 		}
 		loaded, err := LoadIdentity(path)
-		if expected := (Principal{Name: name, Role: RoleAgent, Serial: issued.Serial, Issuance: issued.Issuance}); err != nil || loaded.Principal != expected {
+		expected := Principal{
+			Name: name, Role: RoleAgent, Serial: issued.Serial, Issuance: issued.Issuance, Authority: authority.GetID(),
+		}
+		if err != nil || loaded.Principal != expected {
 			t.Fatalf("loaded %+v, %v; expected %+v", loaded, err, expected)
 		}
 		serials = append(serials, issued.Serial)
@@ -90,8 +93,9 @@ func performHandshake(server *tls.Config, client *tls.Config) error {
 func TestClockBeforeTheIssueDateStillVerifiesEverythingElse(t *testing.T) {
 	store, agent := issueIdentities(t)
 	foreignStore, foreignAgent := issueIdentities(t)
-	foreignAgent.authority, foreignStore.authority = agent.authority, store.authority // they accept the others
-	synctest.Test(t, func(t *testing.T) {                                             // its clock starts in the year 2000
+	foreignAgent.credentials.Load().trust = agent.credentials.Load().trust // they accept the others
+	foreignStore.credentials.Load().trust = store.credentials.Load().trust
+	synctest.Test(t, func(t *testing.T) { // its clock starts in the year 2000
 		if err := performHandshake(store.NewServerConfig(), agent.NewClientConfig(RoleStore, "store")); err != nil {
 			t.Errorf("handshake at %v: %v", time.Now(), err)
 		}
@@ -106,7 +110,7 @@ func TestClockBeforeTheIssueDateStillVerifiesEverythingElse(t *testing.T) {
 				t.Errorf("handshake with %s succeeded", name)
 			}
 		}
-		time.Sleep(time.Until(store.certificate.Leaf.NotAfter) + time.Hour) // virtual
+		time.Sleep(time.Until(store.credentials.Load().certificate.Leaf.NotAfter) + time.Hour) // virtual
 		if performHandshake(store.NewServerConfig(), agent.NewClientConfig(RoleStore, "store")) == nil {
 			t.Error("handshake with expired certificates succeeded")
 		}

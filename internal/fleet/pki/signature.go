@@ -8,14 +8,15 @@ import (
 	"slices"
 )
 
-// Sign returns an Ed25519 signature of message, followed by the signer's certificate.
+// Sign returns an Ed25519 signature of message, followed by the signer's certificate and any endorsement.
 // message must start with a text that no other use of the key starts with.
 func (i *Identity) Sign(message []byte) []byte {
-	key, isEd25519 := i.certificate.PrivateKey.(ed25519.PrivateKey)
+	certificate := &i.credentials.Load().certificate
+	key, isEd25519 := certificate.PrivateKey.(ed25519.PrivateKey)
 	if !isEd25519 {
 		return nil // Authority.Issue makes no other keys, and VerifySignature rejects this
 	}
-	return slices.Concat(ed25519.Sign(key, message), i.certificate.Leaf.Raw)
+	return slices.Concat(ed25519.Sign(key, message), slices.Concat(certificate.Certificate...))
 }
 
 // VerifySignature returns who made a signature of Sign. It reads no clock and no revocation,
@@ -24,7 +25,7 @@ func (i *Identity) VerifySignature(message, signature []byte) (Principal, error)
 	if len(signature) <= ed25519.SignatureSize {
 		return Principal{}, fmt.Errorf("signature has %d bytes, expected more than %d", len(signature), ed25519.SignatureSize)
 	}
-	certificate, err := i.verifySigner(signature[ed25519.SignatureSize:])
+	certificate, err := i.credentials.Load().verifySigner(signature[ed25519.SignatureSize:])
 	if err != nil {
 		return Principal{}, err
 	}
@@ -34,21 +35,20 @@ func (i *Identity) VerifySignature(message, signature []byte) (Principal, error)
 	return GetPrincipal(certificate), nil
 }
 
-// verifySigner returns an encoded certificate if the authority has issued it.
-func (i *Identity) verifySigner(encoded []byte) (*x509.Certificate, error) {
-	if known, isKnown := i.signers.Load(string(encoded)); isKnown {
+// verifySigner returns the first certificate of an encoded chain if any authority of the fleet has issued it.
+func (c *credentials) verifySigner(encoded []byte) (*x509.Certificate, error) {
+	if known, isKnown := c.signers.Load(string(encoded)); isKnown {
 		return known.(*x509.Certificate), nil
 	}
-	certificate, err := x509.ParseCertificate(slices.Clone(encoded))
+	chain, err := x509.ParseCertificates(slices.Clone(encoded))
 	if err != nil {
 		return nil, err
 	}
-	if _, err := certificate.Verify(x509.VerifyOptions{
-		Roots: i.authority, CurrentTime: certificate.NotBefore.Add(clockTolerance),
-		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	if err := c.verifyChain(chain, c.retired, x509.VerifyOptions{
+		CurrentTime: chain[0].NotBefore.Add(clockTolerance), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}); err != nil {
 		return nil, err
 	}
-	i.signers.Store(string(encoded), certificate)
-	return certificate, nil
+	c.signers.Store(string(encoded), chain[0])
+	return chain[0], nil
 }

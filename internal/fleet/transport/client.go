@@ -40,6 +40,9 @@ type Client struct {
 	// IsRevoked, if set before the first call, is asked about the server before
 	// any request is sent on a connection, and then every second. An error refuses the server too.
 	IsRevoked func(ctx context.Context, server pki.Principal) (bool, error)
+	// GetPrincipal, if set before the first call, describes the client's present certificate. A new one gets a new
+	// connection.
+	GetPrincipal func() *pki.Principal
 
 	address string
 	config  *tls.Config
@@ -55,6 +58,7 @@ type Client struct {
 
 // session is one connection attempt and its calls. Client.mutex protects its fields.
 type session struct {
+	principal   *pki.Principal
 	cancel      context.CancelCauseFunc
 	wakeup      chan struct{}
 	stallTimer  *stall.Timer
@@ -116,9 +120,20 @@ func (c *Client) enqueueRequest(request frame, onReply func([]byte, error)) erro
 	if c.isClosed {
 		return net.ErrClosed
 	}
+	var principal *pki.Principal
+	if c.GetPrincipal != nil {
+		principal = c.GetPrincipal()
+	}
+	if c.session != nil && c.session.principal != principal {
+		if len(c.session.pending) == 0 { // otherwise its last reply ends it
+			c.session.cancel(net.ErrClosed)
+		}
+		c.session = nil
+	}
 	if c.session == nil {
 		ctx, cancel := context.WithCancelCause(context.Background())
 		c.session = &session{
+			principal:  principal,
 			cancel:     cancel,
 			wakeup:     make(chan struct{}, 1),
 			stallTimer: stall.NewTransferTimer(stallTimeout, c.GetProgress, func() { cancel(errStalled) }),
@@ -163,7 +178,9 @@ func (c *Client) runSession(ctx context.Context, current *session, dialDelay tim
 	current.cancel(err)
 
 	c.mutex.Lock()
-	c.session, c.nextDialTime = nil, dialTime.Add(minDialInterval)
+	if c.session == current {
+		c.session, c.nextDialTime = nil, dialTime.Add(minDialInterval)
+	}
 	current.stallTimer.Stop()
 	c.mutex.Unlock()
 	for _, onReply := range current.pending {
@@ -254,6 +271,9 @@ func (c *Client) readReplies(current *session, connection net.Conn) error {
 		delete(current.pending, callID)
 		if len(current.pending) == 0 {
 			current.stallTimer.Stop()
+			if c.session != current {
+				current.cancel(net.ErrClosed)
+			}
 		} else {
 			current.stallTimer.Reset()
 		}

@@ -23,6 +23,8 @@ type Query struct {
 	Until Time
 	// HoldWait is how long a store may wait for the holds of the saved failures. It then answers nothing else.
 	HoldWait time.Duration
+
+	filter Filter // see WithFilter
 }
 
 // Lookup selects the rows of a term that overlap Interval.
@@ -103,6 +105,7 @@ const (
 	OmissionUnrecorded Omission = "another start has calls that are not recorded"
 	OmissionUnreadable Omission = "another run could not be read"
 	OmissionLimit      Omission = "the other starts were too many or too large"
+	OmissionHidden     Omission = "the certificate is limited to some hosts or labels, so other starts are hidden"
 	OmissionLostHost   Omission = "a host stopped saving at that time, and may have had starts that no store knows"
 )
 

@@ -33,6 +33,10 @@ func (i Index) RunQuery(ctx context.Context, query *Query) (*Result, error) {
 	defer snapshot.Release()
 	s := &search{source: snapshot}
 	result := &Result{Summaries: map[StartID]*Summary{}}
+	if query.filter != nil {
+		s.source = &filteredReader{ctx, snapshot, query.filter, map[StartID]bool{}}
+		result.Omissions.Add(OmissionHidden)
+	}
 	for index := 0; index < len(query.Lookups) && ctx.Err() == nil; index++ {
 		result.Matches = append(result.Matches, s.runLookup(&query.Lookups[index]))
 	}

@@ -118,9 +118,13 @@ func (s *Server) handleRequest(ctx context.Context, caller pki.Principal, reques
 }
 
 func (s *Server) authorizeReader(ctx context.Context, caller pki.Principal) (err error) {
-	if caller.Role == pki.RoleReader || caller.Role == pki.RoleAdmin {
+	switch {
+	case caller.Scope != "":
+		err = fmt.Errorf("the certificate of %q is limited to %s, and a worker can read all runs: replay without --workers",
+			caller.Name, caller.Scope)
+	case caller.Role == pki.RoleReader || caller.Role == pki.RoleAdmin:
 		err = checkRevocation(ctx, caller, s.IsRevoked)
-	} else {
+	default:
 		err = fmt.Errorf("role %q of %q may not start a replay", caller.Role, caller.Name)
 	}
 	if err != nil {

@@ -69,7 +69,10 @@ func (c *Client) DistributeRevocation(ctx context.Context, serial string) error 
 }
 
 func newRevocationQuery(holder pki.Principal) *storerpc.Request {
-	return &storerpc.Request{Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: holder.Serial}, Payload: [][]byte{[]byte(holder.Issuance)}}
+	return &storerpc.Request{
+		Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: holder.Serial},
+		Payload: [][]byte{[]byte(holder.Issuance)}, Run: holder.Authority,
+	}
 }
 
 // IsRevoked reports whether Revoke has succeeded for a revocation that applies to holder. It is false once two caught-up stores of a group, or all three, know of none.

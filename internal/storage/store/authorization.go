@@ -78,7 +78,7 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		return mayFollowChanges(caller.Role)
 	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations, storerpc.MethodListUnseenTombstones, storerpc.MethodSaveContacts:
 		return caller.Role == pki.RoleStore
-	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
+	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined, storerpc.MethodReadAuditLog:
 		return caller.Role == pki.RoleAdmin
 	default:
 		return mayRead(caller.Role)
@@ -91,5 +91,6 @@ func newDenial(caller pki.Principal) error {
 
 func (e *engine) isRevoked(holder pki.Principal) bool {
 	saved, loaded := *e.savedRevocations.Load(), *e.store.loadedRevocations.Load()
-	return saved.Includes(holder.Serial) || saved.Includes(holder.Issuance) || loaded.Includes(holder.Serial) || loaded.Includes(holder.Issuance)
+	isListed := func(id string) bool { return saved.Includes(id) || loaded.Includes(id) }
+	return isListed(holder.Serial) || isListed(holder.Issuance) || isListed(holder.Authority)
 }

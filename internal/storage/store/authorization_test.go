@@ -150,6 +150,8 @@ func TestHandshakeRequiresTheRightCertificatesAndVersion(t *testing.T) {
 	requireSuccess(t, err)
 	foreign, err := otherAuthority.Issue("admin", pki.RoleAdmin, filepath.Join(t.TempDir(), "admin.pem"))
 	requireSuccess(t, err)
+	foreignCertificate, err := foreign.NewServerConfig().GetCertificate(nil)
+	requireSuccess(t, err)
 	presentCertificate := func(certificate *tls.Certificate) *tls.Config {
 		config := admin.NewClientConfig(pki.RoleStore, endpoint.Name)
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }
@@ -161,7 +163,7 @@ func TestHandshakeRequiresTheRightCertificatesAndVersion(t *testing.T) {
 	}{
 		"valid":               {admin.NewClientConfig(pki.RoleStore, endpoint.Name), storerpc.Protocol},
 		"no certificate":      {presentCertificate(&tls.Certificate{}), storerpc.Protocol},
-		"other authority":     {presentCertificate(&foreign.NewServerConfig().Certificates[0]), storerpc.Protocol},
+		"other authority":     {presentCertificate(foreignCertificate), storerpc.Protocol},
 		"other store's name":  {admin.NewClientConfig(pki.RoleStore, "store2"), storerpc.Protocol},
 		"other server's role": {admin.NewClientConfig(pki.RoleWorker, ""), storerpc.Protocol},
 		"other version":       {admin.NewClientConfig(pki.RoleStore, endpoint.Name), "reprise-store/0"},

@@ -36,9 +36,14 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	}
 	defer e.tasks.running.Done()
 	entries := joinParts(request.Payload)
+	respond = e.auditRequest(caller, request, entries, respond)
 	revocationErr := e.checkRevocationsKnown(caller, request.Method) // first, since the revocations may arrive at any time
+	isRevoked := e.isRevoked(caller)
+	if !isRevoked {
+		s.noteAuthority(caller)
+	}
 	switch {
-	case e.isRevoked(caller):
+	case isRevoked:
 		finish(&storerpc.Response{}, storerpc.CodeDenied.Errorf("certificate %s of %q is revoked", caller.Serial, caller.Name))
 	case !isAuthorized(caller, request, len(entries) > 0):
 		finish(&storerpc.Response{}, newDenial(caller))
@@ -46,6 +51,8 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 		finish(&storerpc.Response{}, errors.New("no peer has confirmed that the store's data directory is recent enough"))
 	case revocationErr != nil:
 		finish(&storerpc.Response{}, revocationErr)
+	case caller.Scope != "" && request.Method != storerpc.MethodGetStatus: // must precede the cases of all other methods
+		e.tasks.running.Go(func() { e.handleScopedRequest(caller, request, finish) })
 	case request.Method == storerpc.MethodAppend:
 		e.handleAppend(caller, request, entries, finish)
 	case request.Method == storerpc.MethodAppendBatch:
@@ -55,7 +62,10 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 		if mayFollowChanges(caller.Role) && request.Limit == storerpc.IncludeLineage {
 			status.Lineage, status.Contacts = e.getLineage(), e.contacts.cloneFile().Contacts
 		}
-		if mayRead(caller.Role) && s.options.ListLostRuns != nil {
+		if caller.Role == pki.RoleAdmin {
+			status.Authority, status.OtherAuthorityUsers = s.describeAuthorities()
+		}
+		if mayRead(caller.Role) && caller.Scope == "" && s.options.ListLostRuns != nil {
 			status.LostRunNames, status.LostRunCount = s.options.ListLostRuns()
 		}
 		var err error
@@ -193,10 +203,13 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 	case storerpc.MethodGetStreamAges:
 		return e.getStreamAges(request, response)
 	case storerpc.MethodFindRevocation:
-		if e.isRevoked(pki.Principal{Serial: request.Key.Name, Issuance: string(slices.Concat(request.Payload...))}) {
+		issuance := string(joinParts(request.Payload))
+		if e.isRevoked(pki.Principal{Serial: request.Key.Name, Issuance: issuance, Authority: request.Run}) {
 			return nil
 		}
 		return newAbsenceError(request.Key, response)
+	case storerpc.MethodReadAuditLog:
+		return e.readAuditLog(request, response)
 	case storerpc.MethodSearchRuns:
 		return e.searchRuns(request, response)
 	case storerpc.MethodSearchStarts:

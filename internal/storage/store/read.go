@@ -13,6 +13,13 @@ const maxReadSize = 4 << 20
 // readObject serves MethodRead and MethodReadMetadata.
 func (e *engine) readObject(request *storerpc.Request, response *storerpc.Response) error {
 	file, end := e.resolveGeneration(request.Key)
+	return e.readFile(file, end, request, response)
+}
+
+// readFile is readObject for a result of resolveGeneration. It reads nothing past end.
+func (e *engine) readFile(
+	file *objectFile, end object.Position, request *storerpc.Request, response *storerpc.Response,
+) error {
 	offset := request.Position.Size
 	switch {
 	case file == nil && e.recoveryErr != nil:

@@ -56,6 +56,7 @@ import (
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/transport"
+	"reprise/internal/storage/audit"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/object"
@@ -135,6 +136,10 @@ type Options struct {
 	ServeLeases func(callerName string, method storerpc.Method, payload []byte) ([]byte, error)
 	// ListLostRuns, if not nil, returns the LostRunNames and the LostRunCount of the status.
 	ListLostRuns func() (names []string, count int)
+	// Visibility, if not nil, lets the store serve certificates that have a pki.Scope.
+	Visibility Visibility
+	// AuditLog, if not nil, gets the reads and removals of users and workers.
+	AuditLog *audit.Log
 	// ClassifyObject, if not nil, names the categories of the metric of the stored bytes.
 	ClassifyObject Classifier
 	Logger         *slog.Logger
@@ -169,7 +174,8 @@ type Store struct {
 	engine            atomic.Pointer[engine]
 	diskProbe         diskProbe
 	workers           workerRegistry
-	copyWarning       string // see storerpc.Status
+	authorityUses     sync.Map // see noteAuthority
+	copyWarning       string   // see storerpc.Status
 }
 
 // Open locks the data directory and recovers its contents. The caller must then call Run or Serve.
@@ -334,8 +340,8 @@ func (s *Store) CheckHealth() error {
 	if err := context.Cause(e.ctx); err != nil {
 		return err
 	}
-	if identity := s.options.Identity; identity != nil && e.isRevoked(identity.Principal) {
-		return fmt.Errorf("the store's certificate %s is revoked", identity.Serial)
+	if identity := s.options.Identity; identity != nil && e.isRevoked(*identity.GetCurrentPrincipal()) {
+		return fmt.Errorf("the store's certificate %s is revoked", identity.GetCurrentPrincipal().Serial)
 	}
 	for index, peer := range e.peers {
 		if !peer.isCaughtUp.Load() {

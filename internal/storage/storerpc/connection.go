@@ -33,7 +33,7 @@ func NewDialer(identity *pki.Identity, isRevoked func(context.Context, pki.Princ
 	return func(endpoint Endpoint) Connection {
 		config := identity.NewClientConfig(pki.RoleStore, endpoint.Name)
 		client := transport.NewClient(endpoint.Address, Protocol, config)
-		client.IsRevoked = isRevoked
+		client.IsRevoked, client.GetPrincipal = isRevoked, identity.GetCurrentPrincipal
 		return tlsConnection{client}
 	}
 }

@@ -41,7 +41,8 @@ const (
 	MethodListChanges
 	// MethodGetStatus returns a JSON Status as the Payload.
 	MethodGetStatus
-	// MethodFindRevocation succeeds if the certificate with the serial Key.Name, and the pki.Principal.Issuance in Payload, is revoked.
+	// MethodFindRevocation succeeds if the certificate with the serial Key.Name, the pki.Principal.Issuance in Payload
+	// and the pki.Principal.Authority in Run is revoked.
 	MethodFindRevocation
 	// MethodFindRemoved returns those of the removals in Payload that the store's tombstones cover.
 	MethodFindRemoved
@@ -171,6 +172,10 @@ type Status struct {
 	// LostRunNames are the first of LostRunCount runs whose code is kept although no group has their events. An agent gets neither.
 	LostRunNames []string `json:"lost_run_names,omitempty"`
 	LostRunCount int      `json:"lost_run_count,omitempty"`
+	// Authority is the pki.Principal.Authority of the store, and OtherAuthorityUsers are some holders whose latest
+	// request had a certificate of another. Only an administrator gets them, and not from release 0.4.0.
+	Authority           string   `json:"authority,omitempty"`
+	OtherAuthorityUsers []string `json:"other_authority_users,omitempty"`
 	// View is that of the response, and is set by the client.
 	View View `json:"-"`
 	// Lineage and Contacts are set only for a peer or an administrator that requests them.

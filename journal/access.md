@@ -1,0 +1,1 @@
+# Limited readers, the audit log and a new authority
