@@ -126,7 +126,37 @@ func (c *Client) findRemovals(ctx context.Context, target *listing, listings []l
 			}
 		}
 	}
-	return c.findRemoved(ctx, target.member, candidates, target.view.Own)
+	found, err := c.findRemoved(ctx, target.member, candidates, target.view.Own)
+	if err != nil || len(found) == 0 {
+		return found, err
+	}
+	// The tombstone may have arrived after the store's listing. Without the rest of it, a part of the run would remain.
+	rest, err := c.findRemoved(ctx, target.member, listRestOfRuns(listings, object.NewRemovals(found)), target.view.Own)
+	return append(found, rest...), err
+}
+
+// listRestOfRuns returns the encoded removals of the listed objects that remain in the runs of the removed ones.
+func listRestOfRuns(listings []listing, removed object.Removals) (candidates []byte) {
+	isAffected, isAdded := map[string]bool{}, map[object.Removal]bool{}
+	for _, answer := range listings {
+		for _, listed := range answer.objects {
+			if removed.Covers(listed.GetFingerprint(), listed.Length) {
+				isAffected[listed.Run] = true
+			}
+		}
+	}
+	for _, answer := range listings {
+		for _, listed := range answer.objects {
+			if !isAffected[listed.Run] || !slices.Contains(copiedKinds, listed.Kind) { // the others have later tombstones
+				continue
+			}
+			removal := object.NewRemoval(listed.Info)
+			if !isAdded[removal] && !removed.Covers(removal.Fingerprint, listed.Length) {
+				isAdded[removal], candidates = true, object.AppendRemoval(candidates, removal)
+			}
+		}
+	}
+	return candidates
 }
 
 // findRemoved returns the encoded candidates for which a store has a tombstone. The store must have the given incarnation, unless that is 0.
