@@ -1,0 +1,192 @@
+// Command startload measures what a repeated Python start costs the stores. It starts the stores of any reprise binary,
+// records a real start through an agent, and saves copies of it at a fixed rate, as agents would. A real start costs
+// its host about 0.3 s of CPU time, so a few cores cannot produce the load otherwise.
+//
+// sites.sh runs it with the stores of each group in three sites.
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"reprise/internal/fleet/config"
+	"reprise/internal/storage/quorum"
+)
+
+var (
+	binary     = flag.String("reprise", "bin/reprise", "path of the reprise binary")
+	home       = flag.String("home", "", "directory of the cluster, which must not exist")
+	groupCount = flag.Int("groups", 1, "number of groups")
+	rate       = flag.Float64("rate", 100, "starts per second")
+	duration   = flag.Duration("duration", 20*time.Second, "length of the load")
+	retention  = flag.Duration("retention", 40*time.Second, "store.retention; with 10m or more, no expiry is awaited")
+	timeout    = flag.Duration("timeout", 3*time.Minute, "time for the stores' work after the load")
+	hasSites   = flag.Bool("sites", false, "start the stores in the network namespaces of sites.sh")
+	staysUp    = flag.Bool("stay", false, "keep the stores running until standard input ends")
+)
+
+const job = "import redis, requests, psycopg2, argparse, json, logging, subprocess"
+
+// fleet is the processes that the command has started.
+type fleet struct {
+	client *quorum.Client
+	stores []*exec.Cmd
+	agent  *exec.Cmd
+}
+
+func main() {
+	flag.Parse()
+	var started fleet
+	err := started.measureLoad(context.Background())
+	for _, process := range append(started.stores, started.agent) {
+		stopProcess(process)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func stopProcess(process *exec.Cmd) {
+	if process != nil && process.Process != nil {
+		_, _ = process.Process.Signal(syscall.SIGTERM), process.Wait()
+	}
+}
+
+func getStoreName(index int) string { return fmt.Sprint("store", index+1) }
+
+func newCommand(node string, arguments ...string) *exec.Cmd {
+	command := exec.Command(*binary, arguments...)
+	command.Env = append(os.Environ(), "REPRISE_HOME="+filepath.Join(*home, node))
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+func runCommand(node string, arguments ...string) error {
+	if output, err := newCommand(node, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w: %s", arguments, err, output)
+	}
+	return nil
+}
+
+func issueHomes() error {
+	arguments, text := []string{"cluster", "init"}, "version = 1\n"
+	for index := range *groupCount * quorum.GroupSize {
+		if index%quorum.GroupSize == 0 {
+			text += fmt.Sprintf("[[groups]]\nname = \"group%d\"\n", 1+index/quorum.GroupSize)
+		}
+		address := fmt.Sprint("127.0.0.1:", 17401+index)
+		arguments = append(arguments, getStoreName(index)+"="+address)
+		text += fmt.Sprintf("[[groups.stores]]\nname = %q\naddress = %q\nmetrics_address = \"127.0.0.1:%d\"\n",
+			getStoreName(index), address, 17501+index)
+		if *hasSites {
+			text += fmt.Sprintf("listen_address = \":%d\"\n", 17401+index)
+		}
+	}
+	text += fmt.Sprintf("[store]\nretention = %q\nminimum_retention = %[1]q\n", *retention)
+	err := runCommand("admin", arguments...)
+	err = errors.Join(err, os.WriteFile(filepath.Join(*home, "admin", "reprise.toml"), []byte(text), 0o600))
+	for index := range *groupCount * quorum.GroupSize {
+		name := getStoreName(index)
+		err = errors.Join(err, runCommand("admin", "cluster", "issue", "store", name, "-o", filepath.Join(*home, name)))
+	}
+	return errors.Join(err, runCommand("admin", "cluster", "issue", "agent", "host", "-o", filepath.Join(*home, "host")))
+}
+
+func startDaemon(node string, command *exec.Cmd) error {
+	logs, err := os.Create(filepath.Join(*home, node+".log"))
+	command.Stderr = logs
+	return errors.Join(err, command.Start(), logs.Close())
+}
+
+func (f *fleet) startDaemons(ctx context.Context) error {
+	for index := range *groupCount * quorum.GroupSize {
+		name := getStoreName(index)
+		command := newCommand(name, "store", "--name", name)
+		if *hasSites {
+			site := fmt.Sprint("site", 1+index%quorum.GroupSize)
+			command.Path = "/usr/bin/env"
+			command.Args = slices.Concat([]string{"env", "nsenter", "--net=/run/netns/" + site}, command.Args)
+		}
+		f.stores = append(f.stores, command)
+		if err := startDaemon(name, command); err != nil {
+			return err
+		}
+	}
+	for index, deadline := 0, time.Now().Add(time.Minute); index < len(f.stores); time.Sleep(50 * time.Millisecond) {
+		if status, _ := f.client.GetStatus(ctx, getStoreName(index)); status.IsCaughtUp && status.IsWritable {
+			index++
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("%s is not ready; see its log", getStoreName(index))
+		}
+	}
+	f.agent = newCommand("host", "agent")
+	return startDaemon("host", f.agent)
+}
+
+// recordSample returns the last of several real starts, by which the agent has a template.
+func (f *fleet) recordSample(ctx context.Context) (*sample, error) {
+	const warmUpCount = 4
+	time.Sleep(time.Second)
+	for index := range warmUpCount + 1 {
+		name := getRunName(index - warmUpCount - 1)
+		if err := runCommand("host", "record", "--required", "--run", name, "--", "/usr/bin/python3", "-c", job); err != nil {
+			return nil, err
+		}
+		time.Sleep(1500 * time.Millisecond)
+	}
+	stopProcess(f.agent)
+	if err := runCommand("admin", "pin", getRunName(-1)); err != nil { // it keeps the code
+		return nil, err
+	}
+	return readSample(ctx, f.client, getRunName(-1))
+}
+
+func (f *fleet) measureLoad(ctx context.Context) (err error) {
+	if _, err := os.Stat(*home); err == nil || *home == "" {
+		return errors.New("-home must name a directory that does not exist")
+	}
+	if err = errors.Join(issueHomes(), os.Setenv("REPRISE_HOME", filepath.Join(*home, "admin"))); err != nil {
+		return err
+	}
+	configuration, err := config.Load()
+	if err == nil {
+		f.client, err = quorum.DialCluster(configuration, config.ClientName)
+	}
+	if err == nil {
+		err = f.startDaemons(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	recorded, err := f.recordSample(ctx)
+	if err != nil {
+		return err
+	}
+	if err = f.reportProgress(ctx, recorded); err == nil && *staysUp {
+		_, err = new(bytes.Buffer).ReadFrom(os.Stdin)
+	}
+	return err
+}
+
+func (f *fleet) countExpiredRuns() (count int) {
+	for index := range f.stores {
+		text, _ := os.ReadFile(filepath.Join(*home, getStoreName(index)+".log"))
+		for line := range strings.Lines(string(text)) {
+			if strings.Contains(line, "run expired") && strings.Contains(line, copyPrefix) {
+				count++
+			}
+		}
+	}
+	return count
+}
