@@ -61,6 +61,12 @@ func TestMixedRunOnSeveralMachines(t *testing.T) {
 		"ok        10 machines", "ok        replay10_cold", "ok        replay2_cold", "ok        verify: ")
 }
 
+func TestStartsOnSeveralMachines(t *testing.T) {
+	arguments := []string{"testbed.workloads.distributed.rehearsal", "--starts", "--tools", buildTools(t),
+		"--reprise", testcluster.GetBinary(t)}
+	runModule(t, arguments, "ok        12 of 12 starts: recorded", "replays have the original output []")
+}
+
 func TestComparisonsDetectWrongResults(t *testing.T) {
 	runModule(t, []string{"unittest", "testbed.workloads.comparisons_test"}, "\nOK\n")
 }

@@ -17,16 +17,33 @@ NODES = ["store1", "store2", "store3", "host1", "host2", "host3", "services1", "
 # Seconds for which the step run may take to reach all machines.
 START_DELAY = 5
 STEP_COMMAND = [sys.executable, "-m", __package__]
+STARTS_COMMAND = [sys.executable, "-m", f"{__package__}.starts"]
 
 
-def run_step(fleet: Fleet, nodes: list[str], step: str, *arguments: str) -> None:
+def run_step(fleet: Fleet, nodes: list[str], step: str, *arguments: str, command: list[str] = STEP_COMMAND) -> None:
     """Runs the step on the nodes at once. NODE in an argument stands for the node's name."""
     processes = [subprocess.Popen(
-        [*fleet.get_namespace_prefix(node), "env", "-C", os.getcwd(), *STEP_COMMAND, step, f"{node}.test",
+        [*fleet.get_namespace_prefix(node), "env", "-C", os.getcwd(), *command, step, f"{node}.test",
          f"--fleet={fleet.directory}/fleet", f"--state={fleet.directory}/{node}",
          *(argument.replace("NODE", node) for argument in arguments)]) for node in nodes]
     if failed := [node for node, process in zip(nodes, processes) if process.wait()]:
         sys.exit(f"the step {step} failed on {failed}")
+
+
+def rehearse_starts(fleet: Fleet) -> int:
+    nodes = [node for node in NODES if node.startswith(("store", "host", "engineer"))]
+    subprocess.run([*STARTS_COMMAND, "retention", "600", f"--fleet={fleet.directory}/fleet"], check=True)
+    run_step(fleet, nodes, "install")
+    run_step(fleet, nodes[:3], "status", "--timeout=120")
+    run_step(fleet, nodes, "agents", "--count=2", "--warm-up=1", command=STARTS_COMMAND)
+    for arguments in (["--name=steady", "--rate=3", "--duration=2"], ["--name=burst", "--failure-interval=2"]):
+        run_step(fleet, nodes, "run", f"--start-time={time.time() + START_DELAY}", *arguments, command=STARTS_COMMAND)
+        run_step(fleet, nodes, "wait", command=STARTS_COMMAND)
+    run_step(fleet, nodes, "time", command=STARTS_COMMAND)
+    run_step(fleet, nodes, "observe", "--sample=2", command=STARTS_COMMAND)
+    run_step(fleet, nodes, "collect", f"{fleet.directory}/results/NODE")
+    run_step(fleet, nodes, "stop")
+    return subprocess.call([*STARTS_COMMAND, "report", str(fleet.directory / "results")])
 
 
 def rehearse_steps(directory: Path, options: argparse.Namespace, run_arguments: list[str]) -> int:
@@ -41,6 +58,8 @@ def rehearse_steps(directory: Path, options: argparse.Namespace, run_arguments: 
     subprocess.run([*STEP_COMMAND, "prepare", str(directory / "list"), f"--fleet={directory}/fleet", "--no-packages",
                     f"--reprise={options.reprise}", f"--tools={options.tools}",
                     '--agent-setting=admission_timeout = "1m"'], check=True)
+    if options.starts:
+        return rehearse_starts(fleet)
     run_step(fleet, NODES, "install")
     run_step(fleet, NODES, "status", "--timeout=120")
     run_step(fleet, NODES, "run", f"--start-time={time.time() + START_DELAY}", *run_arguments)
@@ -59,6 +78,7 @@ def main() -> int:
     parser.add_argument("--tools", default="build/testbed", help="written by make workload-tools")
     parser.add_argument("--directory", type=Path, help="keep the machines' files in this directory")
     parser.add_argument("--checks", nargs="+", default=CHECKS, choices=CHECKS, help="of the step check")
+    parser.add_argument("--starts", action="store_true", help="run the steps of the module starts instead")
     options, run_arguments = parser.parse_known_args()
     if DIRECTORY_VARIABLE not in os.environ:
         return run_in_namespaces(f"{__package__}.rehearsal", options.directory)
