@@ -75,7 +75,8 @@ func (r *scriptReader) readProcess(ctx context.Context, summarizer *Summarizer, 
 	defer reader.Close()
 	process, connections, table := &summarizer.processes[processIndex], map[descriptor.ID][]activity.Use{},
 		reader.GetTable()
-	decoder := traffic.NewDecoder(processIndex, r.script, summarizer.resolver, traffic.Handler{OnRequest: r.addRequest})
+	handler := traffic.Handler{OnRequest: r.addRequest, SkipsCheck: isPythonImport}
+	decoder := traffic.NewDecoder(processIndex, r.script, summarizer.resolver, handler)
 	table.OnRelease = func(description *descriptor.Description) {
 		decoder.Release(description, reader.GetLastEntry())
 		if uses := connections[description.ID]; uses != nil {
@@ -99,6 +100,11 @@ func (r *scriptReader) readProcess(ctx context.Context, summarizer *Summarizer, 
 	}
 	r.finishProcess(process, reader.ListPending(), connections)
 	return decoder.Close(ctx, reader.ListPending(), table)
+}
+
+// isPythonImport selects most checks of a Python start, none of which addFileRequest would keep.
+func isPythonImport(path string) bool {
+	return strings.Contains(path, "/lib/python") && !resource.IsSharedFile(path, false)
 }
 
 // addAccess takes an access at its Entry and at its Exit.

@@ -155,6 +155,8 @@ type Handler struct {
 	OnClose   func(*Connection)
 	// OnExcessCheck, which may be nil, takes a check before entry that becomes no request. device and inode are those of a regular file, or 0.
 	OnExcessCheck func(path string, device, inode uint64, entry *event.Event)
+	// SkipsCheck, which may be nil, says that no check of a path's status is needed.
+	SkipsCheck func(path string) bool
 	// OnServerClose gets the receive at which the client of a database learns that the server has ended the connection, and a time at which it had not.
 	OnServerClose func(connection *Connection, receive protocol.Tag, openTime int64)
 }
@@ -279,7 +281,9 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 	case current.Kind == event.KindInput:
 		d.sessions.addInput(current)
 		d.files.inputTime = d.lastTime
-		d.files.addInput(current, table, d.directoryTimes)
+		if !d.isSkippedCheck(current) {
+			d.files.addInput(current, table, d.directoryTimes)
+		}
 		d.kernel.addInput(current, table)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
 		for len(d.pendingSends) > 0 {

@@ -56,6 +56,14 @@ func getStatusChangeTime(status event.FileStatus) int64 {
 	return status.ChangeTime
 }
 
+func (d *Decoder) isSkippedCheck(input *event.Event) bool {
+	if d.handler.SkipsCheck == nil || input.GetEffects().Paths[0] != event.FileCheck {
+		return false
+	}
+	path := input.Buffers.Find(event.RolePath)
+	return len(path) > 0 && path[0] == '/' && d.handler.SkipsCheck(string(path))
+}
+
 func (f *fileState) addInput(input *event.Event, table *descriptor.Table, times directoryTimes) {
 	effects := input.GetEffects()
 	if effects.Paths[0] == event.FileNone && effects.File == event.FileNone {
