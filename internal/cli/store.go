@@ -60,6 +60,9 @@ group has joined the others, which it does by itself.`,
 					return serveSummaries(ctx, name, catalog)
 				})
 			default:
+				// A pass of the maintenance allocates many times the live heap. These pages are never touched.
+				const minCollectionInterval = 128 << 20
+				defer runtime.KeepAlive(make([]byte, minCollectionInterval))
 				return runStore(command, name)
 			}
 		},
@@ -162,7 +165,7 @@ func runStore(command *cobra.Command, name string) error {
 			return err
 		}
 		listener, err := node.ListenTCP(cmp.Or(member.ListenAddress, member.Address))
-		if err != nil {
+		if err = cmp.Or(err, client.UseLocalStore(opened.HandleOwnRequest)); err != nil {
 			return fmt.Errorf("store %s: %w", name, err)
 		}
 		running.SetHealthCheck(opened.CheckHealth)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"reprise/internal/base/glob"
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
@@ -161,7 +162,12 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 				batch = append(batch, RunStatus{Name: run.Name, Summary: alias, IsAlias: true, IsSealed: true, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned})
 			}
 		}
-		_ = forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
+		concurrency, unsealedCount := runConcurrency, countSmallUnsealedRuns(runs)
+		if unsealedCount > maxListingSealCount { // the stores are about to seal them
+			concurrency = smallScanConcurrency
+			hasSaveFailed.Store(true)
+		}
+		_ = parallel.RunWithLimit(ctx, len(runs), concurrency, func(ctx context.Context, index int) (err error) {
 			// One unreadable run must not hide the others.
 			if batch[index], err = c.getCurrentStatus(ctx, runs[index], &hasSaveFailed); err != nil && ctx.Err() == nil {
 				hasOmission.Store(true)
@@ -177,6 +183,18 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 		return nil, false, err
 	}
 	return statuses, !hasOmission.Load(), nil
+}
+
+// A batch of a listing with more than maxListingSealCount unsealed runs of one script each seals none of its runs.
+const maxListingSealCount, smallScanConcurrency = 64, 256
+
+func countSmallUnsealedRuns(runs []*quorum.Run) (count int) {
+	for _, run := range runs {
+		if len(run.Streams) > 0 && !IsJoinable(run.Name, 1) && !HasSeal(run) {
+			count++
+		}
+	}
+	return count
 }
 
 // getCurrentStatus is getRunStatus, but lists run again if one of its objects has expired meanwhile.

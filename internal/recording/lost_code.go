@@ -26,6 +26,8 @@ type codeLoss struct {
 	// starts name an unlinked or absent blob.
 	starts               [][]*streamScan
 	isUnlinked, isAbsent map[event.Hash]bool
+	// isDecided says that the stores could tell which blobs are absent.
+	isDecided bool
 }
 
 // findCodeLoss compares the blobs of the scanned starts with the links of the snapshot run, and with the blobs in the stores.
@@ -44,7 +46,8 @@ func (c *Catalog) findCodeLoss(ctx context.Context, run *quorum.Run, starts [][]
 			}
 		}
 	}
-	absent, _ := c.client.SelectAbsentBlobs(ctx, run.Name, slices.Collect(maps.Keys(isNamed))) // CheckCode decides once the stores can
+	absent, err := c.client.SelectAbsentBlobs(ctx, run.Name, slices.Collect(maps.Keys(isNamed)))
+	loss.isDecided = err == nil // otherwise CheckCode decides once the stores can
 	for _, hash := range absent {
 		loss.isAbsent[event.Hash(hash)] = true
 	}

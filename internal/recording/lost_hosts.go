@@ -7,7 +7,6 @@ package recording
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +15,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/storage/lease"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 const (
@@ -29,14 +29,9 @@ const (
 	maxLeaseAge = time.Second
 )
 
-// getGeneratedNamePattern returns an expression for the unique names that `reprise record` gives by default.
-var getGeneratedNamePattern = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`-\d{8}-\d{6}-[a-z2-7]{6}$`)
-})
-
-// isJoinable reports whether other hosts may know the name of a run that has scripts on hostCount hosts.
-func isJoinable(runName string, hostCount int) bool {
-	return hostCount > 1 || !getGeneratedNamePattern().MatchString(runName)
+// IsJoinable reports whether other hosts may know the name of a run that has scripts on hostCount hosts.
+func IsJoinable(runName string, hostCount int) bool {
+	return hostCount > 1 || !storerpc.IsGeneratedRunName(runName)
 }
 
 // leaseCache holds the latest listing of the leases, which may be in progress.
@@ -149,14 +144,14 @@ func (m *Manifest) getJoinablePeriod() Interval {
 	}
 	var moments []Interval
 	for _, stream := range m.Streams {
-		if lastTime := time.Unix(0, stream.LastTime); isJoinable(stream.Run, hostCounts[stream.Run]) {
+		if lastTime := time.Unix(0, stream.LastTime); IsJoinable(stream.Run, hostCounts[stream.Run]) {
 			moments = append(moments, Interval{lastTime, lastTime})
 		}
 	}
 	period := computeSpan(moments)
 	for _, script := range m.Scripts {
 		isEarlier := !script.StartTime.IsZero() && script.StartTime.Before(period.Start)
-		if isEarlier && isJoinable(script.Run, hostCounts[script.Run]) {
+		if isEarlier && IsJoinable(script.Run, hostCounts[script.Run]) {
 			period.Start = script.StartTime
 		}
 	}
@@ -181,7 +176,7 @@ func (c *Catalog) hasOtherLostHosts(ctx context.Context, manifest *Manifest) boo
 
 // updateLostHosts makes the status of a sealed run unsealed if hasOtherLostHosts holds for its recording.
 func (c *Catalog) updateLostHosts(ctx context.Context, status *RunStatus) {
-	if !status.IsSealed || !isJoinable(status.Name, len(status.Hosts)) {
+	if !status.IsSealed || !IsJoinable(status.Name, len(status.Hosts)) {
 		return
 	}
 	hosts, isKnown := c.listLostHosts(ctx, Interval{status.StartTime, status.EndTime})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 // Search asks the index that each store keeps of the runs. The answer only selects the runs to list, so what a reader shows comes from a quorum.
@@ -60,6 +61,32 @@ type SearchResult struct {
 	Paged   []string `json:",omitempty"`
 	// NextKey is the FirstKey of the next Page, or nil.
 	NextKey []byte `json:",omitempty"`
+	// IsPreview says that the runs from NextKey on may be incomplete, and that the next Page starts at the top again.
+	IsPreview bool `json:"-"`
+}
+
+// omitOlderStarts keeps about count of the unindexed runs whose names tell their start. A busy fleet has thousands,
+// each of which may have to be read. A name with a wrong time only moves its run to a later row.
+func (r *SearchResult) omitOlderStarts(count int) {
+	var times []time.Time
+	for _, name := range r.Unindexed {
+		if startTime, isGenerated := storerpc.ParseGeneratedRunName(name); isGenerated {
+			times = append(times, startTime)
+		}
+	}
+	if !r.IsPaged || len(times) <= 2*count {
+		return
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	firstTime := times[len(times)-count]
+	r.Names = slices.DeleteFunc(r.Names, func(name string) bool {
+		startTime, isGenerated := storerpc.ParseGeneratedRunName(name)
+		return isGenerated && startTime.Before(firstTime) && !r.IsRunIndexed(name)
+	})
+	if key := GetOrderKey(firstTime, ""); r.NextKey == nil || key < string(r.NextKey) {
+		r.NextKey = []byte(key)
+	}
+	r.IsPreview = true
 }
 
 // isInPage reports whether a run that matches belongs to this result, and not to that of another Page.
@@ -134,6 +161,9 @@ func (c *Catalog) ListRunsWithContext(
 ) (listed, all []RunStatus, result SearchResult, err error) {
 	listStored := func() ([]RunStatus, error) {
 		result = c.searchRuns(ctx, Search{Filter: filter, NeedsRelations: !filter.OnlyFailed, Page: page})
+		if page.FirstKey == nil && page.Size > 0 {
+			result.omitOlderStarts(page.Size)
+		}
 		statuses, err := c.listResult(ctx, result, &Filter{})
 		if err != nil || !result.IsIndexed {
 			return statuses, err

@@ -3,10 +3,11 @@ package recording
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -354,9 +355,11 @@ func (m *Manifest) getLifetime(processes []event.Process, index int) Interval {
 }
 
 func hashInput(streams []Stream) Hash {
-	digest := sha256.New()
+	digest, line := sha256.New(), make([]byte, 0, 256)
 	for _, stream := range streams {
-		_, _ = fmt.Fprintf(digest, "%q %q %s\n", stream.Run, stream.Name, stream.Head)
+		line = append(strconv.AppendQuote(line[:0], stream.Run), ' ')
+		line = append(strconv.AppendQuote(line, stream.Name), ' ')
+		_, _ = digest.Write(append(hex.AppendEncode(line, stream.Head[:]), '\n'))
 	}
 	return Hash(digest.Sum(nil))
 }
@@ -379,8 +382,10 @@ func HashRun(run *quorum.Run) Hash { return hashSnapshot([]*quorum.Run{run}) }
 // malformed ones: without its summary a run is sealed again, and never expires.
 func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
 	for _, record := range run.Records {
-		var summary Summary
-		if strings.HasPrefix(record.Name, prefix) && json.Unmarshal(record.Data, &summary) == nil && len(summary.Runs) > 0 {
+		if !strings.HasPrefix(record.Name, prefix) {
+			continue
+		}
+		if summary, isValid := decodeSummary(record.Data); isValid {
 			if last := len(summaries) - 1; last >= 0 && summaries[last].Recording == summary.Recording { // of an earlier version
 				summaries = summaries[:last]
 			}

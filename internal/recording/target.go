@@ -168,7 +168,7 @@ func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error
 
 // getFlushedRun takes a snapshot that includes all that this host's scripts have done so far.
 func (c *Catalog) getFlushedRun(ctx context.Context, name string) (*quorum.Run, error) {
-	if c.flushAgent(ctx, globEscaper.Replace(name)); isJoinable(name, 1) {
+	if c.flushAgent(ctx, globEscaper.Replace(name)); IsJoinable(name, 1) {
 		c.startLeaseListing()
 	}
 	return c.client.GetRun(ctx, name)

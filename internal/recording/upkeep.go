@@ -44,6 +44,28 @@ func (c *Catalog) AdvanceRun(ctx context.Context, run *quorum.Run, isUnchanged b
 	return err
 }
 
+// SealIfEnded seals a run all of whose processes have ended. checked is the recording if CheckCode would have nothing
+// to add, and otherwise zero.
+func (c *Catalog) SealIfEnded(ctx context.Context, run *quorum.Run) (isSealed bool, checked Hash, _ error) {
+	sealer := c.newSealer(1)
+	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil || sealer.hasOpenScript() {
+		return false, Hash{}, err
+	}
+	manifest := sealer.buildManifest(isAlwaysLive)
+	if len(manifest.Scripts) == 0 || manifest.countOpenProcesses() > 0 {
+		return false, Hash{}, nil
+	}
+	sealed, err := sealer.saveManifest(ctx, manifest)
+	if err != nil {
+		return false, Hash{}, err
+	}
+	c.cache.RemoveRecording(sealed.id)
+	if loss := &sealer.scanners[0].loss; loss.code.isDecided && !loss.affectsRun() && sealed.getLostHostDetail() == "" {
+		checked = Hash(sealed.id)
+	}
+	return true, checked, nil
+}
+
 // Start is a part of a run that can expire by itself: the streams of scripts that share no stream with any other script.
 type Start struct {
 	// Summary has all peers, and no Recording.
@@ -150,17 +172,21 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return nil, err
 	}
-	ages, err := c.client.GetStreamAges(ctx, run)
-	if err != nil {
-		return nil, err
-	}
+	getAges := sync.OnceValues(func() (quorum.StreamAges, error) { return c.client.GetListedStreamAges(ctx, run) })
 	groups := groupByScript(sealer.scanners[0].listScans())
 	for _, scans := range groups {
 		state := runState{name: run.Name, isVerified: run.IsVerified}
 		if sealer.scanners[0].loss.affectsStart(scans) {
 			state.loss = storeLossDetail
 		}
-		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: c.newLivenessTest(ages.Saved)})
+		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: isAlwaysLive})
+		if manifest.countGaps(event.GapStillRunning) > 0 {
+			ages, err := getAges()
+			if err != nil {
+				return nil, err
+			}
+			manifest = buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: c.newLivenessTest(ages.Saved)})
+		}
 		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs, Uptimes: computeUptimes(scans)}
 		if needsResources && len(groups) > 1 { // a single start has the fate of its run
 			if err := c.addLegacyResources(ctx, manifest, &start.Summary); err != nil {

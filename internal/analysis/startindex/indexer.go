@@ -39,6 +39,8 @@ const (
 	// costlyFactor replaces urgentFactor for one whose reading takes maxAwaitedDuration.
 	costlyFactor = 20
 	batchLength  = 256
+	// maxTakenCount runs share the three round trips of a pass. Each start changes its run about three times.
+	maxTakenCount = 8 * batchLength
 	// maxQueueLength stops the reading of changes, which the stores remember.
 	maxQueueLength            = 100_000
 	quickTimeout, slowTimeout = 2 * time.Minute, 20 * time.Minute
@@ -178,9 +180,9 @@ func (x *Indexer) runPass(ctx context.Context) error {
 	}
 	isScanning, scanErr := x.continueScan(ctx)
 	x.queueDueRuns()
-	batch := x.takeDueRuns(batchLength, false)
+	batch := x.takeDueRuns(maxTakenCount, false)
 	err := errors.Join(scanErr, x.examineRuns(ctx, batch, false), x.commitIfDue(false))
-	if err == nil && (len(batch) == batchLength || isScanning) {
+	if err == nil && (len(batch) == maxTakenCount || isScanning) {
 		return errMoreWork
 	}
 	return err
@@ -262,7 +264,7 @@ func (x *Indexer) queueDueRuns() {
 		x.queue.waiting[name].needsDueKey = true
 		x.tree.Load().Set(key, "")
 		count++
-		return count < 2*batchLength
+		return count < maxTakenCount
 	})
 }
 

@@ -116,7 +116,7 @@ func adoptGroups(
 func (x *Indexer) copyRuns(names []string) *activity.Result {
 	result, useCount := &activity.Result{Summaries: map[activity.StartID]*activity.Summary{},
 		RunStates: map[string]string{}}, 0
-	for _, name := range names[:min(len(names), batchLength)] {
+	for _, name := range names[:min(len(names), maxTakenCount)] {
 		state := x.loadRunState(name) // before the summaries, which are written first
 		for _, id := range listStartIDs(slices.DeleteFunc(slices.Clone(state.Groups),
 			func(group Group) bool { return group.IsOpen })) {

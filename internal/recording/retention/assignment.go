@@ -1,6 +1,6 @@
 package retention
 
-// Each run has one group of stores that seals and expires it. The other groups only index it, since its failure may
+// The group that gets the records of a run seals and expires it. The other groups only index it, since its failure may
 // keep theirs.
 
 import (
@@ -16,6 +16,7 @@ import (
 
 // assignment divides the runs among the stores for one pass.
 type assignment struct {
+	client *quorum.Client
 	// storeNames are those of the groups that maintain runs.
 	storeNames []string
 	// ownGroup has the stores of this store's group, and available those of them that can work.
@@ -29,7 +30,7 @@ func (a *assignment) isOwnRun(name string) bool {
 	if len(a.storeNames) == quorum.GroupSize {
 		return slices.Contains(a.ownGroup, a.storeNames[0])
 	}
-	return slices.Contains(a.ownGroup, rankStores(a.storeNames, name)[0])
+	return slices.Contains(a.ownGroup, a.client.SelectStoresOfRun(a.storeNames, name)[0])
 }
 
 // getRank returns the position of a store among those that are responsible for an own run, or -1.
@@ -60,7 +61,7 @@ func (m *Maintainer) assignRuns(ctx context.Context) assignment {
 	probes.Wait()
 	lowSpaceCount := countStatuses(statuses, func(status *quorum.Status) bool { return !status.HasSpareSpace })
 	m.isSpaceLow.Store(lowSpaceCount >= m.minLowSpaceCount)
-	result := assignment{isFull: true}
+	result := assignment{client: m.client, isFull: true}
 	for first := 0; first < len(names); first += quorum.GroupSize {
 		group, answers := names[first:][:quorum.GroupSize], statuses[first:][:quorum.GroupSize]
 		mayHaveRoom := func(status quorum.Status) bool { return status.Incarnation == 0 || status.IsWritable }

@@ -306,7 +306,7 @@ func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.R
 	if !next.HasSummary || next.HasTimes && !next.HasPartialTimes || !m.needsTimes(status, startTime) {
 		return nil
 	}
-	ages, err := m.client.GetStreamAges(ctx, run)
+	ages, err := m.client.GetListedStreamAges(ctx, run)
 	values, now := slices.DeleteFunc(slices.Collect(maps.Values(getMaxSavedAges(ages))), func(age time.Duration) bool { return age == 0 }), m.getTime()
 	if err != nil || len(values) == 0 {
 		next.NeedsTimes = true

@@ -62,6 +62,8 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 	return all, nil
 }
 
+func getListingKey(status *recording.RunStatus) string { return fmt.Sprint(status.IsAlias, status.Name) }
+
 // listPage omits the runs in isListed, and adds its own to that.
 func listPage(
 	ctx context.Context, catalog *recording.Catalog, filter recording.Filter, page recording.Page,
@@ -71,13 +73,11 @@ func listPage(
 	if err != nil {
 		return nil, nil, err
 	}
-	getKey := func(status *recording.RunStatus) string {
-		return fmt.Sprint(status.IsAlias, status.Name)
-	}
-	listed = slices.DeleteFunc(listed, func(status recording.RunStatus) bool { return isListed[getKey(&status)] })
+	isRepeated := func(status recording.RunStatus) bool { return isListed[getListingKey(&status)] }
+	listed = slices.DeleteFunc(listed, isRepeated)
 	for index := range listed {
 		if !listed[index].IsImported {
-			isListed[getKey(&listed[index])] = true
+			isListed[getListingKey(&listed[index])] = true
 		}
 	}
 	current := newListing(ctx, catalog, all)

@@ -31,6 +31,8 @@ const (
 	takeoverDelay = 30 * time.Second
 	// refusalWarningDelay is how long proposals must be refused before that is logged. Stores that agree still differ for a pass or two.
 	refusalWarningDelay = time.Minute
+	// maxEarlySealCount bounds the looks that scan a growing run to see whether it has ended.
+	maxEarlySealCount = 2
 	// lossDelay is how long each pass looks for the tombstones of a run's absent streams, before only the slow scan does.
 	lossDelay = time.Minute
 	// uploadTimeout is how long a link waits for its stream. The upload of its blobs lies between them, and starts over if they are removed.
@@ -86,6 +88,9 @@ type runNotes struct {
 	cleanState  string
 	refusalTime time.Time // of the first refusal in a row
 	orphanTime  time.Time // of the first look at which it had no streams and no garbage
+	// earlySealCount counts the calls of recording.Catalog.SealIfEnded, and checkedRecording is the latest result.
+	earlySealCount   int
+	checkedRecording recording.Hash
 }
 
 // Options configure a Maintainer.
@@ -209,11 +214,15 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 	if isUnsealed && look.rank != 0 {
 		return nil, false, firstErr
 	}
-	isClean, garbageErr := m.collectGarbage(ctx, current, look)
+	var isClean bool
+	var garbageErr error
+	if isFirstLook := !look.known.HasStreams; !isUnsealed || !isFirstLook || recording.IsJoinable(run.Name, 1) {
+		isClean, garbageErr = m.collectGarbage(ctx, current, look)
+	}
 	isGrowing := isUnsealed && look.known.HasStreams && look.known.Input != look.next.Input
 	isFollowed := look.rank == 0 && m.followRun(run, isGrowing, !isUnsealed && m.publisher.PrefersFollower(run, &status))
 	if firstErr = cmp.Or(firstErr, garbageErr); isUnsealed {
-		return nil, false, cmp.Or(m.catalog.AdvanceRun(ctx, run, look.known.Input == look.next.Input), firstErr)
+		return nil, false, cmp.Or(m.advanceRun(ctx, look), firstErr)
 	}
 	if isFollowed {
 		return nil, false, firstErr
@@ -222,6 +231,30 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 		return !m.canStartTask(getPublicationTaskName(&next)) // the slow scan returns to it
 	})
 	return publications, isClean && !isPending && !run.HasExpiryIntent(), firstErr
+}
+
+// advanceRun seals a run that no other script can join as soon as it has ended, and any other once it has stopped growing.
+func (m *Maintainer) advanceRun(ctx context.Context, look runLook) (err error) {
+	if look.notes.earlySealCount < maxEarlySealCount && !recording.IsJoinable(look.run.Name, 1) && isSmallRun(look.run) {
+		var isSealed bool
+		look.notes.earlySealCount++
+		if isSealed, look.notes.checkedRecording, err = m.catalog.SealIfEnded(ctx, look.run); isSealed || err != nil {
+			return err
+		}
+	}
+	return m.catalog.AdvanceRun(ctx, look.run, look.known.Input == look.next.Input)
+}
+
+// checkCode is recording.Catalog.CheckCode, unless the seal in the previous look has made the same check.
+func (m *Maintainer) checkCode(ctx context.Context, look runLook, run *quorum.Run) (isCurrent bool, _ error) {
+	checked, status := look.notes.checkedRecording, recording.DescribeRun(run)
+	if status.IsSealed {
+		look.notes.checkedRecording = recording.Hash{}
+	}
+	if status.IsSealed && status.Recording == checked {
+		return true, nil
+	}
+	return m.catalog.CheckCode(ctx, run)
 }
 
 // expireRun sets isPending if this store has proposed an expiry in vain. It scans a run that keeps changing, as one that cron starts does, only once in each step.
@@ -284,7 +317,7 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	if !look.next.HasStreams && look.known.Objects != look.next.Objects || state == notes.cleanState {
 		return state == notes.cleanState, nil
 	}
-	if len(run.Records) > 1 { // a listing of many runs lacks the data of deltas
+	if slices.ContainsFunc(run.Records, lacksData) && len(run.Records) > 1 { // a listing of many runs lacks the data of deltas
 		if run, err = m.client.GetRun(ctx, run.Name); err != nil || !run.IsVerified {
 			return false, err
 		}
@@ -308,7 +341,7 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	case len(remainders) > 0:
 		return false, m.classifyError(notes, m.client.Expire(ctx, run, remainders))
 	case look.rank == 0:
-		isCurrent, codeErr := m.catalog.CheckCode(ctx, run)
+		isCurrent, codeErr := m.checkCode(ctx, look, run)
 		isPending, err = isPending || !isCurrent, cmp.Or(codeErr, m.saveWitnesses(ctx, look.next, run), m.catalog.SaveDeltas(ctx, run))
 	}
 	var isLost bool
@@ -326,6 +359,8 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	}
 	return isClean, err
 }
+
+func lacksData(record quorum.Object) bool { return int64(len(record.Data)) != record.GetContentSize() }
 
 // classifyError returns nil for the failure of a removal that is no fault: a pin, new data, or a brief disagreement.
 func (m *Maintainer) classifyError(notes *runNotes, err error) error {

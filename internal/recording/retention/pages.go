@@ -52,6 +52,16 @@ func visitPages(
 		}
 		postponed = slices.Clone(statuses[count:])
 		page = recording.Page{FirstKey: search.NextKey, Size: min(pageGrowthFactor*page.Size, maxPageSize)}
+		if search.IsPreview {
+			page.FirstKey = []byte{0}
+			postponed = slices.DeleteFunc(postponed, func(status Status) bool { // an omitted failure may keep it
+				isRepeated := !status.IsAlias && !status.IsImported
+				if isRepeated {
+					delete(isListed, getListingKey(&status.RunStatus))
+				}
+				return isRepeated
+			})
+		}
 	}
 }
 

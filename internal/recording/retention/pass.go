@@ -28,7 +28,7 @@ const (
 	feedGraceTime = 200 * time.Millisecond
 	// An expiry or a seal is a sequence of about ten round trips, so smallRunConcurrency of them share the stores' syncs.
 	// A run of more than maxSmallRunSize counts as much as lets runConcurrency of those proceed.
-	smallRunConcurrency = 256
+	smallRunConcurrency = 1024
 	maxSmallRunSize     = 1 << 20
 )
 
@@ -137,15 +137,20 @@ func (p *pass) continueScan(ctx context.Context) (isScanned bool, err error) {
 	}
 }
 
+func isSmallRun(run *quorum.Run) bool {
+	var size uint64
+	for _, stream := range run.Streams {
+		size += stream.Size
+	}
+	return size <= maxSmallRunSize
+}
+
 // forEachRun calls visit concurrently with the index of each run.
 func forEachRun(ctx context.Context, runs []*quorum.Run, visit func(ctx context.Context, index int)) {
 	slots := semaphore.NewWeighted(smallRunConcurrency)
 	_ = parallel.RunWithLimit(ctx, len(runs), smallRunConcurrency, func(ctx context.Context, index int) error {
-		weight, size := int64(1), uint64(0)
-		for _, stream := range runs[index].Streams {
-			size += stream.Size
-		}
-		if size > maxSmallRunSize {
+		weight := int64(1)
+		if !isSmallRun(runs[index]) {
 			weight = smallRunConcurrency / runConcurrency
 		}
 		if err := slots.Acquire(ctx, weight); err != nil {
@@ -238,6 +243,19 @@ func (p *pass) hasChanged(ctx context.Context, run *quorum.Run) bool {
 	return err == nil && (!current.IsVerified || hashObjects(current) != hashObjects(run))
 }
 
+// getLookDelay returns how long after its time this store looks at a run that may expire. Normally one look by one store
+// then suffices: it follows the saving of the run's end, and the run is gone before the turn of the others.
+func (p *pass) getLookDelay(run *quorum.Run, next *entry) (delay time.Duration) {
+	if next.HasTimes || next.Status.ScriptCount != 1 || recording.IsJoinable(run.Name, len(next.Status.Hosts)) {
+		return 0
+	}
+	if p.assignment.getRank(p.storeName, run.Name) != 0 {
+		delay = takeoverDelay
+	}
+	const maxSlack = 20 * time.Second // for the two stores' passes and the holdClock
+	return delay + next.Status.EndTime.Sub(next.Status.StartTime) + min(p.retention/2, maxSlack)
+}
+
 // scheduleRun arranges for the next look at a run with which nothing is left to do now. It returns false if that has to be in the next pass.
 func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 	status := recording.DescribeRun(run)
@@ -257,7 +275,7 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 		scheduled.DueTime = getEarlier(next.RevivalTime.Add(p.retention), p.startTime.Add(p.getScanPeriod()))
 	case p.retention == 0 || !next.HasStreams || !next.Status.HasRepeatedScript && !next.Status.IsClean():
 	case !oldestTime.Before(p.startTime.Add(-p.getExpiryAge(run))):
-		scheduled.DueTime = oldestTime.Add(p.retention)
+		scheduled.DueTime = oldestTime.Add(p.retention + p.getLookDelay(run, next))
 	case p.startTime.Before(next.MinExpiryTime):
 		scheduled.DueTime = next.MinExpiryTime
 	case !p.current.isUsable():

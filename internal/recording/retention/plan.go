@@ -46,7 +46,7 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 	if <-result.done; result.err != nil {
 		return nil, result.err
 	}
-	ages, err := m.client.GetStreamAges(ctx, run)
+	ages, err := m.client.GetListedStreamAges(ctx, run)
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +88,26 @@ func (m *Maintainer) mayExpire(current *index, known *entry, run *quorum.Run, de
 	return !isKept
 }
 
+// findEntryWithTimes is findEntry, and adds the times to the entry of a run that this store has not looked at since it
+// became due (getLookDelay). If they change which runs are its neighbors, it leaves them to the next pass.
+func (m *Maintainer) findEntryWithTimes(ctx context.Context, current *index, run *quorum.Run) *entry {
+	known := current.findEntry(run.Name)
+	if known == nil || known.HasTimes || !known.IsCurrent || known.Input != recording.HashRun(run) ||
+		recording.IsJoinable(run.Name, len(known.Status.Hosts)) {
+		return known
+	}
+	timed := *known
+	if m.updateTimes(ctx, &timed, run, m.getTime()) != nil || timed.getSubject().Encode() != known.getSubject().Encode() {
+		current.addDueRuns([]string{run.Name})
+		return known
+	}
+	return &timed
+}
+
 // planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.
 func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
 	age := m.getExpiryAge(run)
-	deadline, known := m.getTime().Add(-age), current.findEntry(run.Name)
+	deadline, known := m.getTime().Add(-age), m.findEntryWithTimes(ctx, current, run)
 	if !m.mayExpire(current, known, run, deadline) {
 		return nil, nil
 	}

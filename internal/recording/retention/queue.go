@@ -24,7 +24,7 @@ import (
 const (
 	indexDirectory = "index"
 	// indexVersion changes with the keys, or with the rules that decide when a run needs a look.
-	indexVersion = 6
+	indexVersion = 7
 	// maxDueCount bounds the runs that become due in one pass, so that a backlog of expiries delays no seal.
 	maxDueCount    = 16384
 	commitInterval = 30 * time.Second

@@ -47,14 +47,13 @@ const (
 	indexedIDLength = 12
 )
 
-// listKeys returns all keys and values that describe e, which may be nil.
+// listKeys returns the keys and values by which e, which may be nil, is found.
 func (e *entry) listKeys() map[string]string {
 	if e == nil {
 		return nil
 	}
-	encoded, _ := json.Marshal(e) // its times have been JSON before, or are this store's
 	name, run := e.Status.Name, e.getSubject()
-	keys := map[string]string{entryPrefix + name: string(encoded)}
+	keys := make(map[string]string, 8)
 	if !e.DueTime.IsZero() {
 		keys[duePrefix+related.EncodeSeconds(related.GetSeconds(e.DueTime))+name] = name
 	}
@@ -109,9 +108,19 @@ func (i *index) findEntry(name string) *entry {
 // replaceEntry changes the keys of a run from those of previous to those of next. Either may be nil.
 func (i *index) replaceEntry(name string, previous, next *entry) {
 	previousKeys, nextKeys := previous.listKeys(), next.listKeys()
+	if previous != nil {
+		stored, err := i.tree.Get(entryPrefix + name)
+		previousKeys[entryPrefix+name] = stored
+		i.noteError(err)
+	}
+	if next != nil {
+		encoded, _ := json.Marshal(next) // its times have been JSON before, or are this store's
+		nextKeys[entryPrefix+name] = string(encoded)
+	}
 	if maps.Equal(previousKeys, nextKeys) {
 		return
 	}
+	isFactChanged := previous.getFacts() != next.getFacts()
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for key := range previousKeys {
@@ -126,7 +135,7 @@ func (i *index) replaceEntry(name string, previous, next *entry) {
 	}
 	i.state.RunCount += min(len(nextKeys), 1) - min(len(previousKeys), 1)
 	delete(i.members, name)
-	if previous.getFacts() != next.getFacts() {
+	if isFactChanged {
 		delete(i.failures, name)
 		for _, topic := range append(previous.listTopics(), next.listTopics()...) {
 			i.tree.Set(noticePrefix+topic, "1")

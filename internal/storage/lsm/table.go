@@ -17,10 +17,12 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"weak"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/snappy"
 
+	"reprise/internal/base/memo"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 )
@@ -51,6 +53,7 @@ type table struct {
 	disk   disk.Disk
 	path   string
 	blocks []blockInfo
+	self   weak.Pointer[table]
 	// Tree.mutex protects userCount, the number of snapshots that have the table.
 	userCount int
 }
@@ -115,6 +118,7 @@ func readBlock(source disk.Disk, path string, start, end int64) (string, error) 
 
 // loadBlocks reads the description of the table's blocks.
 func (t *table) loadBlocks() error {
+	t.self = weak.Make(t)
 	content, err := readBlock(t.disk, t.path, t.IndexOffset, t.Size)
 	for endOffset := int64(0); content != "" && err == nil; {
 		var block blockInfo
@@ -163,6 +167,34 @@ type tableCursor struct {
 	start     string
 	nextBlock int
 	content   string
+	hasBlock  bool // it has read one
+}
+
+// blockCache has the blocks at which lookups have begun. Maintenance looks up each run several times in a row.
+var blockCache = memo.Cache[blockKey, string]{MaxWeight: 8 << 20}
+
+type blockKey struct {
+	table weak.Pointer[table]
+	index int
+}
+
+// getBlock returns the content of a block. A scan reads its further blocks without isCached, so that it evicts nothing.
+func (t *table) getBlock(index int, isCached bool) (string, error) {
+	key := blockKey{t.self, index}
+	if isCached {
+		if content, isFound := blockCache.Get(key); isFound {
+			return content, nil
+		}
+	}
+	var offset int64
+	if index > 0 {
+		offset = t.blocks[index-1].endOffset
+	}
+	content, err := readBlock(t.disk, t.path, offset, t.blocks[index].endOffset)
+	if err == nil && isCached {
+		blockCache.Add(key, content, len(content))
+	}
+	return content, err
 }
 
 func (t *table) newCursor(start string) *tableCursor {
@@ -175,14 +207,10 @@ func (c *tableCursor) readNext() (key, value string, err error) {
 			if c.nextBlock == len(t.blocks) {
 				return "", "", nil
 			}
-			var offset int64
-			if c.nextBlock > 0 {
-				offset = t.blocks[c.nextBlock-1].endOffset
-			}
-			if c.content, err = readBlock(t.disk, t.path, offset, t.blocks[c.nextBlock].endOffset); err != nil {
+			if c.content, err = t.getBlock(c.nextBlock, !c.hasBlock); err != nil {
 				return "", "", err
 			}
-			c.nextBlock++
+			c.nextBlock, c.hasBlock = c.nextBlock+1, true
 		}
 		var isValid bool
 		key, c.content, _ = cutString(c.content)

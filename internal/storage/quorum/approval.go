@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -92,44 +93,55 @@ func (c *Client) removeWithApproval(ctx context.Context, run string, objects []O
 // askGroups returns the payloads of at least two stores of each of groups, and whether all stores have answered. It waits for
 // graceTime for the third, unless needsMajority is set and the first two payloads differ: without the third it then fails.
 func (c *Client) askGroups(ctx context.Context, groups []*group, request storerpc.Request, graceTime time.Duration, needsMajority bool) (payloads [][]byte, isComplete bool, err error) {
+	answers := make([][][]byte, len(groups))
+	err = parallel.RunWithLimit(ctx, len(groups), len(groups), func(ctx context.Context, index int) (err error) {
+		answers[index], err = c.askGroup(ctx, groups[index], request, graceTime, needsMajority)
+		return err
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	payloads = slices.Concat(answers...)
+	return payloads, len(payloads) == GroupSize*len(groups), nil
+}
+
+func (c *Client) askGroup(
+	ctx context.Context, group *group, request storerpc.Request, graceTime time.Duration, needsMajority bool,
+) (payloads [][]byte, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
 		response *storerpc.Response
 		err      error
 	}
-	for _, group := range groups {
-		outcomes := make(chan outcome, GroupSize)
-		for _, member := range group.members {
-			go func() {
-				response, err := c.callMember(ctx, member, new(request))
-				outcomes <- outcome{response, member.wrapError(err)}
-			}()
-		}
-		var failures []error
-		var deadline <-chan time.Time
-		var needsThird bool
-		for answerCount := 0; answerCount+len(failures) < GroupSize; {
-			select {
-			case next := <-outcomes:
-				if next.err != nil {
-					failures = append(failures, next.err)
-					continue
+	outcomes := make(chan outcome, GroupSize)
+	for _, member := range group.members {
+		go func() {
+			response, err := c.callMember(ctx, member, new(request))
+			outcomes <- outcome{response, member.wrapError(err)}
+		}()
+	}
+	var failures []error
+	var deadline <-chan time.Time
+	var needsThird bool
+	for len(payloads)+len(failures) < GroupSize {
+		select {
+		case next := <-outcomes:
+			if next.err != nil {
+				failures = append(failures, next.err)
+			} else if payloads = append(payloads, next.response.Payload); len(payloads) == 2 {
+				if needsThird = needsMajority && !bytes.Equal(payloads[0], payloads[1]); !needsThird {
+					deadline = time.After(graceTime)
 				}
-				if payloads, answerCount = append(payloads, next.response.Payload), answerCount+1; answerCount == 2 {
-					if needsThird = needsMajority && !bytes.Equal(payloads[len(payloads)-2], next.response.Payload); !needsThird {
-						deadline = time.After(graceTime)
-					}
-				}
-			case <-deadline:
-				answerCount = GroupSize
 			}
-		}
-		if len(failures) >= 2 || needsThird && len(failures) > 0 {
-			return nil, false, fmt.Errorf("group %q: %w: %w", group.name, ErrNoQuorum, joinErrors(failures))
+		case <-deadline:
+			return payloads, nil
 		}
 	}
-	return payloads, len(payloads) == GroupSize*len(groups), nil
+	if len(failures) >= 2 || needsThird && len(failures) > 0 {
+		return nil, fmt.Errorf("group %q: %w: %w", group.name, ErrNoQuorum, joinErrors(failures))
+	}
+	return payloads, nil
 }
 
 // StreamAges says, by name, for how long the stores have had each stream of a run as it was listed, each by its own clock.
@@ -149,7 +161,23 @@ func (c *Client) GetStreamAges(ctx context.Context, run *Run) (StreamAges, error
 
 // GetStreamAgesWithin is GetStreamAges that waits for graceTime for the third store of each group.
 func (c *Client) GetStreamAgesWithin(ctx context.Context, run *Run, graceTime time.Duration) (StreamAges, error) {
-	payloads, isComplete, err := c.askGroups(ctx, c.getGroups(), storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name}, graceTime, false)
+	return c.getStreamAgesIn(ctx, c.getGroups(), run, graceTime)
+}
+
+// GetListedStreamAges is GetStreamAges that asks only the groups in which the listing has found a stream.
+func (c *Client) GetListedStreamAges(ctx context.Context, run *Run) (StreamAges, error) {
+	groups := listGroupsOf(run.selectObjects(object.KindStream))
+	if len(groups) == 0 {
+		return c.GetStreamAges(ctx, run)
+	}
+	return c.getStreamAgesIn(ctx, groups, run, hedgeDelay)
+}
+
+func (c *Client) getStreamAgesIn(
+	ctx context.Context, groups []*group, run *Run, graceTime time.Duration,
+) (StreamAges, error) {
+	request := storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name}
+	payloads, isComplete, err := c.askGroups(ctx, groups, request, graceTime, false)
 	if err != nil {
 		return StreamAges{}, fmt.Errorf("get the age of run %q: %w", run.Name, err)
 	}
@@ -172,11 +200,6 @@ func (c *Client) GetStreamAgesWithin(ctx context.Context, run *Run, graceTime ti
 		}
 	}
 	return ages, nil
-}
-
-// SelectRemoved returns those of objects for which two stores have a tombstone. It fails if that depends on a store that does not answer.
-func (c *Client) SelectRemoved(ctx context.Context, objects []object.Info) ([]object.Info, error) {
-	return c.selectRemovedIn(ctx, c.getGroups(), objects)
 }
 
 func (c *Client) selectRemovedIn(ctx context.Context, groups []*group, objects []object.Info) ([]object.Info, error) {

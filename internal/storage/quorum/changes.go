@@ -7,14 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
 
-// namedRunCount is the number of runs in one request of ScanNamedRuns.
-const namedRunCount = 512
+// ScanNamedRuns has namedRequestCount requests in flight, each for namedRunCount runs.
+const namedRunCount, namedRequestCount = 512, 4
 
 // ChangeCursors say, by the name of each store, up to where its changes have been read.
 type ChangeCursors map[string]storerpc.ChangeCursor
@@ -129,21 +130,35 @@ func (c *Client) readFeed(ctx context.Context, member *member, cursor storerpc.C
 
 // ScanNamedRuns is ScanRuns for the runs with the given sorted names. A run without any object is empty.
 func (c *Client) ScanNamedRuns(ctx context.Context, names, recordPrefixes []string, visit func(runs []*Run, isVerified bool)) error {
-	for names := range slices.Chunk(names, namedRunCount) {
-		request := listRequest{Request: storerpc.Request{Prefixes: recordPrefixes}, names: names, allowsAbsentGroups: c.allowsAbsentGroups}
-		batch, err := c.listRuns(ctx, request)
-		if err != nil {
-			return err
+	for chunks := range slices.Chunk(slices.Collect(slices.Chunk(names, namedRunCount)), namedRequestCount) {
+		batches, errs := make([]listBatch, len(chunks)), make([]error, len(chunks))
+		var requests sync.WaitGroup
+		for index, names := range chunks {
+			request := listRequest{names: names, allowsAbsentGroups: c.allowsAbsentGroups}
+			request.Prefixes = recordPrefixes
+			requests.Go(func() { batches[index], errs[index] = c.listRuns(ctx, request) })
 		}
-		runs := make([]*Run, len(names))
-		for index, name := range names {
-			if runs[index] = (&Run{Name: name, IsVerified: batch.isAnswered, AbsentGroups: batch.absentGroups}); len(batch.runs) > 0 && batch.runs[0].Name == name {
-				runs[index], batch.runs = batch.runs[0], batch.runs[1:]
+		requests.Wait()
+		for index, batch := range batches {
+			if errs[index] != nil {
+				return errs[index]
 			}
+			visit(batch.listNamedRuns(chunks[index]), batch.isVerified)
 		}
-		visit(runs, batch.isVerified)
 	}
 	return nil
+}
+
+func (b listBatch) listNamedRuns(names []string) []*Run {
+	runs := make([]*Run, len(names))
+	for index, name := range names {
+		if len(b.runs) > 0 && b.runs[0].Name == name {
+			runs[index], b.runs = b.runs[0], b.runs[1:]
+		} else {
+			runs[index] = &Run{Name: name, IsVerified: b.isAnswered, AbsentGroups: b.absentGroups}
+		}
+	}
+	return runs
 }
 
 // ListRunsFrom returns one batch of ScanRuns, from the name first on, and the name at which the next begins, or "".

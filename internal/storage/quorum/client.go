@@ -228,6 +228,11 @@ func (c *Client) getReadMembers(group *group, key object.Key) []*member {
 		return []*member{c.onlyStore}
 	}
 	first := group.getPreference(key).Load()
+	for index, member := range group.members {
+		if member.name == c.groupSet.localName { // the others may be in other sites
+			first = int32(index)
+		}
+	}
 	members := slices.Concat(group.members[first:], group.members[:first])
 	if spareIndex := group.findSpare(key); spareIndex >= 0 {
 		spare := group.members[spareIndex]

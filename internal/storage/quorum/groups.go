@@ -33,6 +33,9 @@ type groupSet struct {
 	formerNames atomic.Pointer[[]string]
 	// absentNames is the result of GetAbsentGroups, or nil.
 	absentNames atomic.Pointer[[]string]
+	// localName is that of the store whose identity the client has, or "".
+	localName      string
+	removalQueries removalQueries
 
 	mutex sync.Mutex
 	// all also has the groups that only a store's file names. Such a group may be a mistake in that
@@ -89,10 +92,32 @@ type memberConnection struct {
 	groups  *groupSet
 	dialer  storerpc.Dialer
 	current atomic.Pointer[storerpc.Connection]
+	// sendLocally is nil unless UseLocalStore has named this store.
+	sendLocally atomic.Pointer[SendFunc]
+}
+
+// SendFunc is storerpc.Connection.Send, except that requests may take effect in any order.
+type SendFunc = func(request *storerpc.Request, onResponse func(*storerpc.Response, error))
+
+// UseLocalStore replaces the connection to the store whose identity the client has, for all but appends to streams.
+func (c *Client) UseLocalStore(send SendFunc) error {
+	member, err := c.findMember(c.groupSet.localName)
+	if err == nil {
+		member.connection.sendLocally.Store(&send)
+		member.uploadConnection.sendLocally.Store(&send)
+	}
+	return err
 }
 
 func (c *memberConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
-	(*c.current.Load()).Send(request.WithGroupCount(len(*c.groups.writable.Load())), onResponse)
+	request = request.WithGroupCount(len(*c.groups.writable.Load()))
+	isOrdered := request.Method == storerpc.MethodAppendBatch ||
+		request.Method == storerpc.MethodAppend && request.Key.Kind == object.KindStream
+	if send := c.sendLocally.Load(); send != nil && !isOrdered {
+		(*send)(request, onResponse)
+	} else {
+		(*c.current.Load()).Send(request, onResponse)
+	}
 }
 
 func (c *memberConnection) GetProgress() uint64 { return storerpc.GetProgress(*c.current.Load()) }
@@ -113,6 +138,9 @@ func newGroupSet(config Config) (*groupSet, error) {
 		return nil, errors.New("no group of stores is configured")
 	}
 	s := &groupSet{identity: config.Identity, dialer: config.Dialer, needsPeer: config.NeedsPeer}
+	if config.Identity != nil && config.Identity.Role == pki.RoleStore {
+		s.localName = config.Identity.Name
+	}
 	isSeen := map[string]bool{}
 	for _, configured := range config.Groups {
 		if len(configured.Stores) != GroupSize {
@@ -281,6 +309,17 @@ func rotateGroups(groups []*group, first *group) []*group {
 // writer, or one that knows other groups, may have selected another, so no lookup may rely on it.
 func (c *Client) selectGroup(key object.Key) *group {
 	return selectGroupAmong(*c.groupSet.writable.Load(), key)
+}
+
+// SelectStoresOfRun returns the stores of the group that gets the registrations, links and records of a run, if
+// the groups of storeNames have room. storeNames is a part of GetStoreNames, with whole groups.
+func (c *Client) SelectStoresOfRun(storeNames []string, run string) (selected []string) {
+	isOmitted := func(g *group) bool { return !slices.Contains(storeNames, g.members[0].name) }
+	groups := slices.DeleteFunc(slices.Clone(c.getGroups()), isOmitted)
+	for _, member := range selectGroupAmong(groups, object.Key{Run: run, Kind: object.KindRecord}).members {
+		selected = append(selected, member.name)
+	}
+	return selected
 }
 
 func selectGroupAmong(groups []*group, key object.Key) *group {

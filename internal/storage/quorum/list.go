@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -233,8 +235,23 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 	}
 	members := c.getReadMembers(group, request.Key)
 	outcomes := make(chan outcome, len(members))
-	for _, member := range members {
+	if request.names != nil && c.groupSet.localName != "" {
+		members = sortByRecentAnswer(members)
+	}
+	needsThird := make(chan struct{})
+	askThird := sync.OnceFunc(func() { close(needsThird) })
+	for index, member := range members {
 		go func() {
+			// The third answer is rarely used, and each store lists each changed run of the fleet.
+			if index == GroupSize-1 && request.names != nil && c.groupSet.localName != "" {
+				select {
+				case <-needsThird:
+				case <-time.After(c.disputeTimeout / 2):
+				case <-ctx.Done():
+					outcomes <- outcome{err: member.wrapError(stall.GetError(ctx))}
+					return
+				}
+			}
 			result, err := c.listMember(ctx, group, member, request)
 			outcomes <- outcome{result, member.wrapError(err)}
 		}()
@@ -242,6 +259,9 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 	var listings []listing
 	var failures []error
 	addOutcome := func(next outcome) {
+		if next.err != nil || !next.listing.isCaughtUp {
+			askThird()
+		}
 		if next.err != nil {
 			failures = append(failures, next.err)
 		} else {
@@ -256,6 +276,7 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 	}
 	completed, removalFailures := c.addRemovals(ctx, listings, nil)
 	for deadline := time.Now().Add(c.disputeTimeout); hasDispute(completed) && time.Now().Before(deadline) && ctx.Err() == nil; {
+		askThird()
 		select {
 		case <-time.After(c.disputeTimeout / disputePollCount): // a store copies a valid tombstone from its peer
 		case next := <-outcomes:
@@ -267,6 +288,19 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 		return nil, joinErrors(append(failures, removalFailures...))
 	}
 	return completed, nil
+}
+
+// sortByRecentAnswer moves those of members to the end that have not answered the latest GetStatus.
+func sortByRecentAnswer(members []*member) []*member {
+	var answered, silent []*member
+	for _, next := range members {
+		if next.statusTime.Load() != nil {
+			answered = append(answered, next)
+		} else {
+			silent = append(silent, next)
+		}
+	}
+	return append(answered, silent...)
 }
 
 // isDenied reports whether the stores that gave listings have missed a revocation. One denial

@@ -70,8 +70,11 @@ func (c *Client) newStreamWriter(group *group, key object.Key, start Position) *
 func (c *Client) OpenUniqueStream(run, name string) (*StreamWriter, error) {
 	writer, err := c.OpenStream(run, name, Position{})
 	if err == nil {
-		writer.group, writer.window.isRemovalFinal = selectGroupAmong(c.listGroupsWithRoom(), writer.window.key), true
 		writer.placementKey, writer.needsRoomCheck = writer.window.key, true
+		if storerpc.IsGeneratedRunName(run) { // one group then does all the work for its only script
+			writer.placementKey = object.Key{Run: run, Kind: object.KindRecord}
+		}
+		writer.group, writer.window.isRemovalFinal = selectGroupAmong(c.listGroupsWithRoom(), writer.placementKey), true
 	}
 	return writer, err
 }

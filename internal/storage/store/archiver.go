@@ -75,7 +75,8 @@ func (r *repository) selectCandidates(files []*objectFile) (candidates []archive
 		file.mutex.Lock()
 		r.mutex.Lock()
 		// A short new stream is archived in place of its first sync, since most never grow again.
-		if r.isClosableLocked(file) && (file.isIdle() || file.archived == nil && !file.hasDirectoryEntry && file.durable.Size < flushSize) {
+		isShort := file.archived == nil && !file.hasDirectoryEntry && file.durable.Size < maxUnfiledSize
+		if r.isClosableLocked(file) && (file.isIdle() || isShort) {
 			switch next := (archiveCandidate{file: file, end: file.durable, hasFile: file.hasDirectoryEntry}); {
 			case file.isArchivedInFull():
 			case next.hasFile:

@@ -3,16 +3,27 @@ package store
 import (
 	"io"
 	"sync"
+	"sync/atomic"
 )
 
 const (
 	// flushSize is the size at which a write buffer is queued for runFlusher.
 	flushSize = 16 << 10
+	// An object of at most maxUnfiledSize, such as the stream of a short script, goes from its buffer to a bundle and never
+	// gets a file. That holds for the first maxUnfiledTotal bytes after each checkpoint.
+	maxUnfiledSize, maxUnfiledTotal = 256 << 10, 192 << 20
 	// maxBufferSize is the size at which an append waits until the buffer is written.
 	maxBufferSize = 512 << 10
 	// flushQueueLength bounds the buffers that wait for runFlusher.
 	flushQueueLength = 1 << 14
 )
+
+// flushQueue has the buffers that runFlusher is to write.
+type flushQueue struct {
+	files chan *bufferedFile
+	// unfiledBytes counts the appends since the last checkpoint that a full buffer has taken without being queued.
+	unfiledBytes atomic.Int64
+}
 
 // bufferedFile is a file whose last bytes may be in memory only. The journal
 // makes those durable, so a small append opens and creates no file.
@@ -29,7 +40,7 @@ type bufferedFile struct {
 
 // appendBytes adds data at offset, which must be the end of the previous append. If
 // flushQueue is nil it writes data at once. After an error the call can be repeated.
-func (f *bufferedFile) appendBytes(disk Disk, data []byte, offset int64, flushQueue chan<- *bufferedFile) error {
+func (f *bufferedFile) appendBytes(disk Disk, data []byte, offset int64, flushQueue *flushQueue) error {
 	if flushQueue != nil && len(data) < maxBufferSize/4 && f.tryBuffer(data, offset, flushQueue) {
 		return nil
 	}
@@ -41,15 +52,19 @@ func (f *bufferedFile) appendBytes(disk Disk, data []byte, offset int64, flushQu
 	return disk.WriteAt(f.path, data, offset)
 }
 
-func (f *bufferedFile) tryBuffer(data []byte, offset int64, flushQueue chan<- *bufferedFile) (isBuffered bool) {
+func (f *bufferedFile) tryBuffer(data []byte, offset int64, queue *flushQueue) (isBuffered bool) {
 	f.bufferMutex.Lock()
 	defer f.bufferMutex.Unlock()
 	if len(f.buffer) >= maxBufferSize {
 		return false
 	}
 	if f.bufferLocked(data, offset); len(f.buffer) >= flushSize && !f.isQueued {
+		if f.bufferOffset == 0 && len(f.buffer) <= maxUnfiledSize &&
+			queue.unfiledBytes.Add(int64(len(data))) <= maxUnfiledTotal {
+			return true
+		}
 		select {
-		case flushQueue <- f:
+		case queue.files <- f:
 			f.isQueued = true
 		default:
 		}
@@ -69,7 +84,7 @@ func (f *bufferedFile) bufferLocked(data []byte, offset int64) {
 		f.bufferOffset = offset
 	}
 	if size := len(f.buffer) + len(data); size > cap(f.buffer) { // append would grow by a quarter at a time
-		f.buffer = append(make([]byte, 0, max(size, min(4*len(f.buffer), size+flushSize/4*5))), f.buffer...)
+		f.buffer = append(make([]byte, 0, max(size, min(4*len(f.buffer), size+max(flushSize/4*5, size/2)))), f.buffer...)
 	}
 	f.buffer = append(f.buffer, data...)
 }
@@ -117,7 +132,7 @@ func (r *repository) runFlusher() {
 		select {
 		case <-r.ctx.Done():
 			return
-		case file := <-r.flushQueue:
+		case file := <-r.flushQueue.files:
 			_ = r.checkWriteError(file.flushBuffer(r.disk)) // an append or the checkpoint tries again
 		}
 	}

@@ -35,6 +35,9 @@ const (
 	minPacedFileCount = 16
 	pacedSyncInterval = 10 * time.Millisecond
 	maxPacedSize      = 64 << 10
+	// While a busy journal's syncs are shared, all other records wait for sharedSyncInterval, or for maxSharedSize.
+	sharedSyncInterval = 4 * time.Millisecond
+	maxSharedSize      = 1 << 20
 )
 
 // journal makes small appends to any number of files durable with one sync.
@@ -59,6 +62,8 @@ type journal struct {
 	spareWaiters []journalWaiter
 	// nextSyncTime is until when the next flush waits, unless it is urgent.
 	nextSyncTime time.Time
+	// minSyncTime is until when it waits even then.
+	minSyncTime time.Time
 
 	checkpointed []*objectFile // the files of the previous checkpoint, which have kept their buffers
 }
@@ -147,6 +152,12 @@ func (r *repository) markDirtyLocked(file *objectFile) {
 }
 
 func (j *journal) waitUntilSyncIsDue() {
+	j.mutex.Lock()
+	isLarge := len(j.buffer) >= maxSharedSize
+	j.mutex.Unlock()
+	if !isLarge {
+		time.Sleep(time.Until(j.minSyncTime))
+	}
 	if delay := time.Until(j.nextSyncTime); delay > 0 {
 		select {
 		case <-j.urgentWakeup:
@@ -182,6 +193,9 @@ func (j *journal) flushRecords() {
 		j.mutex.Unlock()
 		if fileCount >= minPacedFileCount {
 			j.nextSyncTime = time.Now().Add(pacedSyncInterval)
+		}
+		if fileCount >= minBusyFileCount && len(waiters) > 1 && len(buffer) < maxSharedSize {
+			j.minSyncTime = time.Now().Add(sharedSyncInterval)
 		}
 		if target.err == nil {
 			target.err = cmp.Or(context.Cause(j.repository.ctx), j.writeRecords(target, buffer))
@@ -248,6 +262,7 @@ func (j *journal) writeCheckpoint(mayArchive bool) error {
 		file.isDirty = false
 	}
 	r.dirty, r.addedCount = nil, 0
+	r.flushQueue.unfiledBytes.Store(0)
 	r.mutex.Unlock()
 	j.current = &journalFile{number: max(j.current.number+1, r.getFirstJournalNumber())}
 	currentPath := getJournalPath(j.current.number)

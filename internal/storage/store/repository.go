@@ -47,7 +47,7 @@ type repository struct {
 	// savedRevocations is revocations in parsed form.
 	savedRevocations atomic.Pointer[pki.Revocations]
 
-	flushQueue       chan *bufferedFile
+	flushQueue       *flushQueue
 	scrubWakeup      signal
 	compactionWakeup signal
 	archiveWakeup    signal
@@ -94,7 +94,8 @@ type repository struct {
 
 func newRepository(shared *environment) *repository {
 	r := &repository{
-		environment: shared, incarnation: rand.Uint64() | 1, flushQueue: make(chan *bufferedFile, flushQueueLength),
+		environment: shared, incarnation: rand.Uint64() | 1,
+		flushQueue:  &flushQueue{files: make(chan *bufferedFile, flushQueueLength)},
 		scrubWakeup: newSignal(), compactionWakeup: newSignal(), archiveWakeup: newSignal(), listingSlots: newListingSlots(),
 		files:              btree.NewBTreeGOptions(isOrderedBefore, btree.Options{NoLocks: true}),
 		filesByFingerprint: map[object.Fingerprint]*objectFile{}, incomplete: fileSet{}, suspects: fileSet{}, unmergedLists: fileSet{},

@@ -42,6 +42,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -265,7 +266,7 @@ func (s *Store) recoverEngine() {
 func (s *Store) Serve(ctx context.Context, listener net.Listener) {
 	server := transport.Server{
 		Identity: s.options.Identity, Protocol: storerpc.Protocol, Logger: s.logger,
-		Handler: s.handleMessage, HasSmallReply: storerpc.IsAppend, Streams: s.options.Tasks,
+		Handler: s.handleMessage, HasSmallReply: storerpc.HasSmallReply, Streams: s.options.Tasks,
 	}
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(ctx, listener) })
@@ -280,6 +281,14 @@ func (s *Store) handleMessage(caller pki.Principal, message []byte, reply func(p
 	} else {
 		s.HandleRequest(caller, request, respond)
 	}
+}
+
+// HandleOwnRequest is storerpc.Connection.Send for a client in this process that has the store's identity.
+// Requests may take effect in any order.
+func (s *Store) HandleOwnRequest(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	go s.handleMessage(s.options.Identity.Principal, joinParts(request.Encode()), func(parts ...[]byte) {
+		onResponse(storerpc.DecodeResponse(bytes.Join(parts, nil)))
+	})
 }
 
 // Run replicates, scrubs and checkpoints until ctx ends, and then closes the

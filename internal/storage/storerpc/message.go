@@ -243,10 +243,11 @@ func (r *Request) Encode() [][]byte {
 	return append([][]byte{encoder.Buffer}, r.Payload...)
 }
 
-// IsAppend reports whether encoded is a MethodAppend or MethodAppendBatch request.
-func IsAppend(encoded []byte) bool {
+// HasSmallReply reports whether encoded is an append or a MethodApproveRemoval. Each may wait for long, and thousands
+// of them must not keep other requests from being read.
+func HasSmallReply(encoded []byte) bool {
 	method := Method((&object.Decoder{Buffer: encoded}).GetUint())
-	return method == MethodAppend || method == MethodAppendBatch
+	return method == MethodAppend || method == MethodAppendBatch || method == MethodApproveRemoval
 }
 
 // DecodeRequest parses a request. Its payload aliases encoded.
