@@ -62,7 +62,9 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 	return all, nil
 }
 
-func getListingKey(status *recording.RunStatus) string { return fmt.Sprint(status.IsAlias, status.Name) }
+func getListingKey(status *recording.RunStatus) string {
+	return fmt.Sprint(status.IsAlias, status.Name)
+}
 
 // listPage omits the runs in isListed, and adds its own to that.
 func listPage(
