@@ -233,7 +233,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 	return publications, isClean && !isPending && !run.HasExpiryIntent(), firstErr
 }
 
-// advanceRun seals a run that no other script can join as soon as it has ended, and any other once it has stopped growing.
+// advanceRun seals a run that no other script can join as soon as it has ended, and any other once it is unchanged.
 func (m *Maintainer) advanceRun(ctx context.Context, look runLook) (err error) {
 	if look.notes.earlySealCount < maxEarlySealCount && !recording.IsJoinable(look.run.Name, 1) && isSmallRun(look.run) {
 		var isSealed bool
@@ -317,7 +317,7 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	if !look.next.HasStreams && look.known.Objects != look.next.Objects || state == notes.cleanState {
 		return state == notes.cleanState, nil
 	}
-	if slices.ContainsFunc(run.Records, lacksData) && len(run.Records) > 1 { // a listing of many runs lacks the data of deltas
+	if slices.ContainsFunc(run.Records, lacksData) && len(run.Records) > 1 { // a listing of many runs omits deltas
 		if run, err = m.client.GetRun(ctx, run.Name); err != nil || !run.IsVerified {
 			return false, err
 		}

@@ -243,8 +243,8 @@ func (p *pass) hasChanged(ctx context.Context, run *quorum.Run) bool {
 	return err == nil && (!current.IsVerified || hashObjects(current) != hashObjects(run))
 }
 
-// getLookDelay returns how long after its time this store looks at a run that may expire. Normally one look by one store
-// then suffices: it follows the saving of the run's end, and the run is gone before the turn of the others.
+// getLookDelay returns how long after its time this store looks at a run that may expire. Normally one look then
+// suffices: it follows the saving of the run's end, and the run is gone before the turn of the other stores.
 func (p *pass) getLookDelay(run *quorum.Run, next *entry) (delay time.Duration) {
 	if next.HasTimes || next.Status.ScriptCount != 1 || recording.IsJoinable(run.Name, len(next.Status.Hosts)) {
 		return 0

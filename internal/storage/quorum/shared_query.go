@@ -32,7 +32,8 @@ type removalQuery struct {
 	err     error
 }
 
-// SelectRemoved returns those of objects for which two stores have a tombstone. It fails if that depends on a store that does not answer.
+// SelectRemoved returns those of objects for which two stores have a tombstone. It fails if that depends on a store
+// that does not answer.
 func (c *Client) SelectRemoved(ctx context.Context, objects []object.Info) ([]object.Info, error) {
 	if len(objects) == 0 || len(objects) > maxSharedObjectCount {
 		return c.selectRemovedIn(ctx, c.getGroups(), objects)

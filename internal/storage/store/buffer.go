@@ -9,8 +9,8 @@ import (
 const (
 	// flushSize is the size at which a write buffer is queued for runFlusher.
 	flushSize = 16 << 10
-	// An object of at most maxUnfiledSize, such as the stream of a short script, goes from its buffer to a bundle and never
-	// gets a file. That holds for the first maxUnfiledTotal bytes after each checkpoint.
+	// An object of at most maxUnfiledSize, such as the stream of a short script, goes from its buffer to a bundle and
+	// never gets a file. That holds for the first maxUnfiledTotal bytes after each checkpoint.
 	maxUnfiledSize, maxUnfiledTotal = 256 << 10, 192 << 20
 	// maxBufferSize is the size at which an append waits until the buffer is written.
 	maxBufferSize = 512 << 10

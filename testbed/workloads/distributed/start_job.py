@@ -7,8 +7,8 @@ import subprocess
 import time
 
 import psycopg2
-import redis
-import requests
+import redis  # type: ignore[import]
+import requests  # type: ignore[import]
 
 parser = argparse.ArgumentParser()
 parser.add_argument("outcome")

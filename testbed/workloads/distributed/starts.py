@@ -23,8 +23,7 @@ from .steps import read_rows
 JOB_PATH = Path(__file__).resolve().with_name("start_job.py")
 SCRIPT_COUNT = 3000
 REFUSED_STATUS = 125
-TIMED_COMMANDS = {"ls": [], "ls --failed": ["--failed"], "ls of a window": ["--since", "62s", "--until", "60s"],
-                  "failures": []}
+TIMED_COMMANDS = ["ls", "ls --failed", "ls --since 62s --until 60s", "failures"]
 
 
 def set_retention(options: argparse.Namespace) -> None:
@@ -116,8 +115,8 @@ def wait_for_load(node: Node, options: argparse.Namespace) -> None:
 
 def time_commands(node: Node, options: argparse.Namespace) -> None:
     """Takes the time until the first line of ls, and until the end of the others."""
-    for label, arguments in TIMED_COMMANDS.items() if node.name == "engineer1" else ():
-        start_time, command = time.time(), ["reprise", label.split()[0], "--json", *arguments]
+    for label in TIMED_COMMANDS if node.name == "engineer1" else []:
+        start_time, command = time.time(), ["reprise", *label.split(), "--json"]
         with subprocess.Popen(["timeout", str(options.timeout), *command], env=node.get_environment(),
                               stdout=subprocess.PIPE) as process:
             assert process.stdout
