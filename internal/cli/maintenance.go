@@ -110,7 +110,7 @@ func runAsChildProcess(storeName string, run func(*recording.Catalog) error) err
 // followRun extends the pack, the list of secrets and the index of a run until that has ended.
 func followRun(ctx context.Context, catalog *recording.Catalog, storeName, runName string) error {
 	// By default the heap grows to twice its live size, which is mostly arrays without pointers and so costs little to mark.
-	const gcPercent, heapLimit = 40, 3 << 30
+	const gcPercent, heapLimit = 40, 3400 << 20
 	debug.SetGCPercent(gcPercent)
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heapLimit))
 	inference, err := loadInferenceConfig()

@@ -90,8 +90,7 @@ type followedFile struct {
 	// states are those to which late events can take the builder back, the oldest first. stateCount counts all that have been added.
 	states     []spilledState
 	stateCount int
-	// backlog is the result of extendFile in the last Follower.extendWindows.
-	backlog time.Duration
+	pipeline   filePipeline
 }
 
 func (f *followedFile) discardBuilder() {

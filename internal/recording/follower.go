@@ -13,12 +13,8 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
 	"reprise/internal/base/retry"
 	"reprise/internal/model/event"
-	"reprise/internal/model/growing"
-	"reprise/internal/model/task"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
@@ -26,7 +22,7 @@ import (
 const (
 	// windowInterval is how often a follower extends the pack and the derived files. It bounds the work that is left when a reader asks.
 	windowInterval = 10 * time.Second
-	// timeSlice is how long a derived file that is behind may hold up the pack, the other files and the requests.
+	// timeSlice is how long a derived file that is behind may hold up its requests and the saving of its state.
 	timeSlice = windowInterval
 	// followerPollInterval is how often a follower lists the run for requests.
 	followerPollInterval = 100 * time.Millisecond
@@ -56,12 +52,20 @@ type Follower struct {
 	maxWindowSize, maxLocalSize int64
 	minDividedSize              uint64
 
-	// packFile lacks the blocks before localStart, which are read through windowCache.
-	packFile    *os.File
-	localStart  atomic.Int64
-	windowCache *windowCache
-	pack        *pack.Growing
-	// packWindows is changed under mutex.
+	// packMutex protects the following four fields.
+	packMutex sync.Mutex
+	pack      *pack.Growing
+	uploads   []*windowUpload
+	// hasUploadFailed says that one has failed during the current extension.
+	hasUploadFailed bool
+	// extensionSize is about the most by which a recent extension has enlarged the pack.
+	extensionSize int64
+	// packFile lacks the blocks before localStart, which are read through windowCache. releaseMutex protects both.
+	releaseMutex sync.RWMutex
+	packFile     *os.File
+	localStart   atomic.Int64
+	windowCache  *windowCache
+	// packWindows is changed under packMutex and mutex.
 	packWindows packWindows
 	// isInherited has the windows of earlier followers that this one uses. It next saves its state
 	// after stateTime, once the pack has statePackSize.
@@ -75,7 +79,17 @@ type Follower struct {
 	// probeDisk returns once the disk of the follower's files has completed or failed a write.
 	probeDisk func()
 
+	pipelines sync.WaitGroup
+	// wakeup tells FollowRun that a pipeline has done a step, or that further requests wait.
+	wakeup chan struct{}
+
 	mutex sync.Mutex
+	// fileErr has the errors of the pipelines that have not been logged.
+	fileErr error
+	// finishTime is when the last request was finished.
+	finishTime time.Time
+	// isStarted has the pending requests that the pipelines are working on.
+	isStarted map[followerRequest]bool
 	// requests has the recordings that are to be published. The value is nil once that has been tried.
 	requests map[followerRequest]*Summary
 	// interruptIdleWork, if not nil, is called for each new request of the derived files.
@@ -94,6 +108,7 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 		maxWindowSize: maxWindowSize, maxLocalSize: maxLocalSize, windowCache: catalog.newWindowCache(runName),
 		packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[followerRequest]*Summary{},
 		sweep: windowSweep{delay: supersededDelay, isOwnRemoved: map[string]bool{}}, minDividedSize: minDividedSize,
+		wakeup: make(chan struct{}, 1), isStarted: map[followerRequest]bool{},
 	}
 	follower.lastRun.Store(&quorum.Run{Name: runName})
 	follower.probeDisk = func() {
@@ -110,6 +125,7 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 
 // Close removes the follower's local files.
 func (f *Follower) Close() error {
+	f.stopWork()
 	for _, file := range f.files {
 		file.discardBuilder()
 		for len(file.states) > 0 {
@@ -138,58 +154,77 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 	var polling sync.WaitGroup
 	defer polling.Wait()
 	defer cancel()
-	defer f.cancelStateUpload()
+	defer f.stopWork()
 	listings := make(chan followerListing, 1)
 	polling.Go(func() { f.pollRun(ctx, listings) })
-	var input, examinedInput, extendedInput Hash
-	var extensionTime, endTime time.Time
-	for growthTime, isFirst := time.Now(), true; ; isFirst = false {
-		var listing followerListing
+	progress := runProgress{growthTime: time.Now()}
+	for isFirst := true; ; {
+		var err error
 		select {
-		case listing = <-listings:
+		case listing := <-listings:
+			if isFirst && f.savedWindowCount.Load() == 0 {
+				f.name = newFollowerName(listing.run, "")
+				f.inheritState(ctx, listing.run)
+			}
+			if isFirst = false; f.isSuperseded(listing) {
+				f.logger.Info("the follower ends, since another has taken over or its windows were removed", "run", f.runName)
+				f.stopWork()
+				return f.removeOwnWindows(ctx)
+			}
+			if err = f.handleListing(ctx, listing, &progress); progress.hasEnded {
+				return err
+			}
+		case <-f.wakeup:
+			err = f.serveRequests(ctx)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		run := listing.run
-		if isFirst && f.savedWindowCount.Load() == 0 {
-			f.name = newFollowerName(run, "")
-			f.inheritState(ctx, run)
-		}
-		if f.isSuperseded(listing) {
-			f.logger.Info("the follower ends, since another has taken over or its windows were removed", "run", f.runName)
-			f.cancelStateUpload()
-			return f.removeOwnWindows(ctx)
-		}
-		// After a request the listing is outdated, so the follower does not end with it.
-		isUnchanged, isRequested := HashRun(run) == input, len(f.listPending()) > 0
-		err := f.publishRequests(ctx)
-		if !isUnchanged || isRequested {
-			input, growthTime = HashRun(run), time.Now()
-		}
-		switch {
-		case err != nil:
-		case isUnchanged && input != examinedInput:
-			examinedInput, err = input, f.sealIfEnded(ctx, run)
-		case f.upload != nil && (listing.time.Sub(growthTime) > FollowerIdleTimeout || len(run.Streams) == 0):
-			f.cancelStateUpload()
-			endTime = time.Now()
-		case listing.time.Before(endTime): // it may lack windows of the canceled upload
-		case listing.time.Sub(growthTime) > FollowerIdleTimeout || len(run.Streams) == 0:
-			return f.removeUnusedWindows(ctx, run, ListWindows(run))
-		case (input != extendedInput || f.getBacklog() > 0) && time.Since(extensionTime) >= windowInterval:
-			extendedInput, extensionTime = input, time.Now()
-			if err = f.extendWindows(ctx, run, listing.time); err == nil {
-				f.logger.Info("run indexed", "run", f.runName, "lag", time.Since(listing.time)+f.getBacklog(),
-					"pack_size", f.pack.GetSize(), "live_heap_size", readLiveHeapSize(), "tasks", task.GetRunner(ctx))
-				err = f.maintainState(ctx, run)
-			}
-		}
+		err = errors.Join(err, f.takeFileError())
 		if _, isFatal := errors.AsType[followerError](err); isFatal {
 			return err
 		} else if err != nil && ctx.Err() == nil {
 			f.logger.Warn("following a run failed and will be retried", "run", f.runName, "error", err)
 		}
 	}
+}
+
+// runProgress is what FollowRun remembers of earlier listings. An input is a result of HashRun.
+type runProgress struct {
+	input, examinedInput, extendedInput Hash
+	growthTime, extensionTime, endTime  time.Time
+	hasEnded                            bool
+}
+
+func (f *Follower) handleListing(ctx context.Context, listing followerListing, progress *runProgress) error {
+	// After a request the listing is outdated, so the follower does not end with it.
+	run, input := listing.run, HashRun(listing.run)
+	f.mutex.Lock()
+	isUnchanged, isRequested := input == progress.input, f.finishTime.After(listing.time)
+	f.mutex.Unlock()
+	isRequested = isRequested || len(f.listPending()) > 0
+	err := f.serveRequests(ctx)
+	if !isUnchanged || isRequested {
+		progress.input, progress.growthTime = input, time.Now()
+	}
+	switch isIdle := listing.time.Sub(progress.growthTime) > FollowerIdleTimeout || len(run.Streams) == 0; {
+	case err != nil:
+	case isUnchanged && input != progress.examinedInput:
+		progress.examinedInput, err = input, f.sealIfEnded(ctx, run)
+	case isIdle && (progress.endTime.Before(progress.growthTime) && len(run.Streams) > 0 || f.isWorking()):
+		f.stopWork()
+		progress.endTime = time.Now()
+	case listing.time.Before(progress.endTime): // it may lack windows of the canceled work
+	case isIdle:
+		progress.hasEnded = true
+		return f.removeUnusedWindows(ctx, run, ListWindows(run))
+	case input != progress.extendedInput && time.Since(progress.extensionTime) >= windowInterval:
+		progress.extendedInput, progress.extensionTime = input, time.Now()
+		if err = f.extendRun(ctx, run, listing.time); err == nil {
+			f.logger.Info("run packed", "run", f.runName, "duration", time.Since(progress.extensionTime))
+			err = f.maintainState(ctx, run)
+		}
+	}
+	return err
 }
 
 func readLiveHeapSize() uint64 {
@@ -270,8 +305,8 @@ func (f *Follower) scanRun(ctx context.Context, run *quorum.Run) error {
 	return f.sealer.repairErr // segments that only one store has may yet be lost
 }
 
-// extendWindows does all that later events cannot change.
-func (f *Follower) extendWindows(ctx context.Context, run *quorum.Run, now time.Time) error {
+// extendRun packs the new segments, and has the pipelines do all that later events cannot change.
+func (f *Follower) extendRun(ctx context.Context, run *quorum.Run, now time.Time) error {
 	if err := f.scanRun(ctx, run); err != nil {
 		return err
 	}
@@ -289,15 +324,8 @@ func (f *Follower) extendWindows(ctx context.Context, run *quorum.Run, now time.
 	if err != nil {
 		return err
 	}
-	var tasks errgroup.Group
-	tasks.Go(func() error { return f.savePackWindows(ctx) })
-	for _, file := range f.files {
-		tasks.Go(func() (err error) {
-			file.backlog, err = file.extendFile(ctx, opened)
-			return err
-		})
-	}
-	return tasks.Wait()
+	f.startExtension(ctx, &extensionTarget{opened, now})
+	return f.savePackWindows(ctx)
 }
 
 // normalizeManifest is sealManifest for a manifest that is never saved, and whose ID and encoding nothing reads.
@@ -322,16 +350,21 @@ func normalizeManifest(manifest *Manifest) (*sealedManifest, error) {
 
 // extendPack returns the recording of manifest, which reads the follower's pack and needs no Close.
 func (f *Follower) extendPack(ctx context.Context, manifest *sealedManifest) (*Recording, error) {
+	f.packMutex.Lock()
+	defer f.packMutex.Unlock()
 	if f.streamTag == "" && len(manifest.Streams) > 0 {
 		f.streamTag = getStreamTag(manifest.Streams[0].Name)
 	}
 	f.releaseSavedBlocks()
+	f.hasUploadFailed = false
 	f.pack.Reader, f.pack.OnBlock = followerPack{ctx, f}, func() error { return f.limitLocalPack(ctx) }
 	f.pack.RunTask = f.selectTaskRunner(ctx, manifest.Manifest)
+	startSize := f.pack.GetSize()
 	index, err := f.pack.Extend(ctx, manifest.describePack(quorumSource{f.catalog, manifest.Manifest}))
 	if err != nil {
 		return nil, followerError{err}
 	}
+	f.extensionSize = max(f.pack.GetSize()-startSize, f.extensionSize-f.extensionSize/8)
 	opened := f.catalog.newRecording(&resolved{manifest: manifest, source: quorumSource{f.catalog, manifest.Manifest}})
 	opened.pack.Store(f.pack.Open(index))
 	return opened, nil
@@ -347,40 +380,21 @@ func (f *Follower) openRequested(ctx context.Context, id Hash) (*Recording, erro
 	return f.extendPack(ctx, manifest)
 }
 
-// publishRecording announces the pack and the derived files of a recording, each as soon as it is complete.
-func (f *Follower) publishRecording(ctx context.Context, id Hash, files []*followedFile) error {
-	startTime := time.Now()
-	opened, err := f.openRequested(ctx, id)
+// openAgain is openRequested for a pipeline, which must not use the sealer's state.
+func (f *Follower) openAgain(ctx context.Context, id Hash) (*Recording, error) {
+	manifest, err := f.catalog.fetchManifest(ctx, event.Hash(id))
 	if err != nil {
+		return nil, err
+	}
+	return f.extendPack(ctx, manifest)
+}
+
+func (f *Follower) publishPack(ctx context.Context, opened *Recording) error {
+	if err := f.savePackWindows(ctx); err != nil {
 		return err
 	}
-	logResult := func(message string, isPublished bool) {
-		if isPublished {
-			f.logger.Info(message, "run", f.runName, "recording", id.String(), "duration", time.Since(startTime))
-		}
-	}
-	var tasks errgroup.Group
-	tasks.Go(func() error {
-		err := f.savePackWindows(ctx)
-		if err == nil {
-			err = opened.announcePack(ctx, locateBlocks(&opened.pack.Load().Index, f.packWindows.names, f.packWindows.starts))
-		}
-		logResult("pack published", err == nil)
-		return err
-	})
-	var publishedCount atomic.Int64
-	for _, file := range files {
-		tasks.Go(func() error {
-			err := file.publishFile(ctx, opened)
-			if errors.Is(err, growing.ErrDeclined) {
-				f.logger.Info("a file is left to the reader", "run", f.runName, "reason", err)
-				return nil
-			}
-			logResult("index published", err == nil && int(publishedCount.Add(1)) == len(f.files))
-			return err
-		})
-	}
-	return tasks.Wait()
+	windows := f.getPackWindows()
+	return opened.announcePack(ctx, locateBlocks(&opened.pack.Load().Index, windows.names, windows.starts))
 }
 
 // adoptLostTails makes the follower agree with a reader, which gives up on a silent host sooner. Otherwise

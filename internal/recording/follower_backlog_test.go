@@ -1,10 +1,12 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
 	"reflect"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,28 +15,34 @@ import (
 	"reprise/internal/recording/recordingtest"
 )
 
-// slowBuilder is behind until it has had sliceCount time slices.
+// slowBuilder is behind until its third time slice, which ends with err. The second ends once isReleased is closed.
 type slowBuilder struct {
 	FileBuilder
-	sliceCount int
-	onSlice    func() error
+	isReleased chan struct{}
+	sliceCount atomic.Int64
+	err        error
 }
 
 func (*slowBuilder) SetStableHandler(func(context.Context) error) {}
 
 func (b *slowBuilder) ExtendUntil(ctx context.Context, log event.Log, _ time.Time) (time.Duration, error) {
-	if err := b.onSlice(); err != nil {
-		return 0, err
+	switch b.sliceCount.Add(1) {
+	case 1:
+	case 2:
+		select {
+		case <-b.isReleased:
+		case <-ctx.Done():
+		}
+	default:
+		return 0, cmp.Or(b.err, b.Extend(ctx, log))
 	}
-	if b.sliceCount--; b.sliceCount > 0 {
-		return time.Minute, nil
-	}
-	return 0, b.Extend(ctx, log)
+	return time.Minute, ctx.Err()
 }
 
-// startLateFollower returns a follower whose file "counted" is behind, and whose file "quick" is not.
+// startLateFollower returns a follower whose file "counted" is behind and within a time slice, and whose file "quick"
+// is not.
 func (r *growingRun) startLateFollower() (*Follower, *slowBuilder) {
-	follower, slow := r.newFollower(), &slowBuilder{sliceCount: 4, onSlice: func() error { return nil }}
+	follower, slow := r.newFollower(), &slowBuilder{isReleased: make(chan struct{})}
 	quick := &followedFile{FollowedFile: FollowedFile{"quick", follower.files[0].NewBuilder}, follower: follower}
 	follower.files[0].NewBuilder = func(file *os.File) (FileBuilder, error) {
 		slow.FileBuilder = &countingBuilder{file: file}
@@ -42,8 +50,8 @@ func (r *growingRun) startLateFollower() (*Follower, *slowBuilder) {
 	}
 	follower.files = append(follower.files, quick)
 	r.saveEvents(func() int { return 10 })
-	r.extendWindows(follower)
-	requireEqual(r.t, "backlog", follower.getBacklog(), time.Minute)
+	requireNoError(r.t, follower.extendRun(r.ctx, r.listRun(), time.Now()))
+	r.WaitUntil("the second time slice has begun", func() bool { return slow.sliceCount.Load() == 2 })
 	return follower, slow
 }
 
@@ -59,24 +67,25 @@ func TestFileThatIsBehindHoldsUpNoOtherPublication(t *testing.T) {
 	t.Parallel()
 	run := newGrowingRun(t)
 	follower, slow := run.startLateFollower()
-	first := run.requestRecording(follower, "")
-	var second, packOnly event.Hash
+	first, second := run.requestRecording(follower, ""), run.requestRecording(follower, "")
+	packOnly := run.requestRecording(follower, packOnlySuffix)
+	requireNoError(t, follower.serveRequests(run.ctx))
 	hasFile := func(id event.Hash, name string) bool {
 		return hasRecord(run.listRun(), getDerivedRecordPrefix(id, name))
 	}
 	hasPack := func(id event.Hash) bool { return hasRecord(run.listRun(), getPackRecordPrefix(id)) }
-	slow.onSlice = func() error {
-		switch slow.sliceCount {
-		case 3:
-			requireEqual(t, "early parts", hasPack(first) && hasFile(first, "quick") && !hasFile(first, "counted"), true)
-			second, packOnly = run.requestRecording(follower, ""), run.requestRecording(follower, packOnlySuffix)
-		case 2:
-			requireEqual(t, "later requests", hasPack(second) && hasFile(second, "quick") && hasPack(packOnly), true)
-		}
-		return nil
-	}
-	requireNoError(t, follower.publishRequests(run.ctx))
-	requireEqual(t, "slices used", slow.sliceCount <= 0, true)
+	requireEqual(t, "packs", hasPack(first) && hasPack(second) && hasPack(packOnly), true)
+	run.WaitUntil("the other file is published", func() bool { return hasFile(first, "quick") && hasFile(second, "quick") })
+	requireEqual(t, "late file", hasFile(first, "counted"), false)
+	requireEqual(t, "done record", hasRecord(run.listRun(), repackPrefix+Hash(first).String()+doneSuffix), false)
+
+	packSize := follower.getPackWindows().size
+	run.saveEvents(func() int { return 10 })
+	requireNoError(t, follower.extendRun(run.ctx, run.listRun(), time.Now()))
+	requireEqual(t, "whether the newest events are packed", follower.getPackWindows().size > packSize, true)
+	close(slow.isReleased)
+	requireNoError(t, follower.waitForFiles(nil))
+	requireEqual(t, "pending requests", len(follower.listPending()), 0)
 	for _, id := range []event.Hash{first, second} {
 		opened, err := run.newCatalog().OpenRecording(run.ctx, Hash(id).String())
 		requireNoError(t, err)
@@ -90,8 +99,10 @@ func TestFailedTimeSliceEndsItsRequest(t *testing.T) {
 	run, expected := newGrowingRun(t), errors.New("the slice failed")
 	follower, slow := run.startLateFollower()
 	id := run.requestRecording(follower, "")
-	slow.onSlice = func() error { return expected }
-	requireEqual(t, "error", errors.Is(follower.publishRequests(run.ctx), expected), true)
+	requireNoError(t, follower.serveRequests(run.ctx))
+	slow.err = expected
+	close(slow.isReleased)
+	requireEqual(t, "error", errors.Is(follower.waitForFiles(nil), expected), true)
 	requireEqual(t, "done record", hasRecord(run.listRun(), repackPrefix+Hash(id).String()+doneSuffix), true)
 }
 

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"sort"
@@ -8,9 +9,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxLocalSize is how much of the end of its pack a follower keeps on its disk, and how much of the pack or of
-// a derived file it writes before it saves that. The scan of the index reads the last seconds of the pack.
-const maxLocalSize = 128 << 20
+const (
+	// maxLocalSize is how much of the end of its pack a follower keeps on its disk, and how much of the pack or of
+	// a derived file may be unsaved. The scan of the index reads the last seconds of the pack.
+	maxLocalSize = 128 << 20
+	// For a run that grows quickly it keeps the blocks of localExtensionCount extensions, up to maxLocalFactor times that.
+	localExtensionCount, maxLocalFactor = 4, 8
+	// maxUploadCount bounds the windows of the pack that are saved at once. There is one more than groups of stores.
+	maxUploadCount = 4
+)
 
 // packWindows hold the first size bytes of a follower's pack. starts has the offset of each.
 type packWindows struct {
@@ -19,18 +26,66 @@ type packWindows struct {
 	size   int64
 }
 
-// savePackWindows saves the blocks that no window has, in windows of about maxWindowSize.
+// windowUpload is a window that is being saved. name and err are set once isDone is closed.
+type windowUpload struct {
+	end    int64
+	isDone chan struct{}
+	name   string
+	err    error
+}
+
+func (f *Follower) getPackWindows() packWindows {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.packWindows
+}
+
+// savePackWindows saves the blocks that no window has.
 func (f *Follower) savePackWindows(ctx context.Context) error {
-	for f.packWindows.size < f.pack.GetSize() {
-		end := f.pack.FindBlockEnd(f.packWindows.size + f.maxWindowSize)
-		name, err := f.saveWindow(ctx, "", newFileContent(f.packFile, f.packWindows.size, end))
-		if err != nil {
+	f.packMutex.Lock()
+	defer f.packMutex.Unlock()
+	return f.savePackWindowsLocked(ctx)
+}
+
+func (f *Follower) savePackWindowsLocked(ctx context.Context) error {
+	if err := f.startUploads(ctx, 1); err != nil {
+		return err
+	}
+	return f.finishUploads(0)
+}
+
+// startUploads saves windows of about maxWindowSize in the background, while minSize bytes are in none.
+func (f *Follower) startUploads(ctx context.Context, minSize int64) error {
+	for {
+		start := f.packWindows.size
+		if len(f.uploads) > 0 {
+			start = f.uploads[len(f.uploads)-1].end
+		}
+		if f.pack.GetSize()-start < minSize {
+			return nil
+		} else if err := f.finishUploads(min(len(f.catalog.client.GetGroups()), maxUploadCount-1)); err != nil {
 			return err
 		}
-		f.pack.ForgetBlockEnds(end)
-		f.addPackWindow(name, end)
+		upload := &windowUpload{end: f.pack.FindBlockEnd(start + f.maxWindowSize), isDone: make(chan struct{})}
+		f.uploads = append(f.uploads, upload)
+		go func() {
+			defer close(upload.isDone)
+			upload.name, upload.err = f.saveWindow(ctx, "", newFileContent(f.packFile, start, upload.end))
+		}()
 	}
-	return nil
+}
+
+// finishUploads waits until at most maxCount remain. After an error none does, and the later ones are left unused.
+func (f *Follower) finishUploads(maxCount int) (err error) {
+	for ; len(f.uploads) > maxCount || err != nil && len(f.uploads) > 0; f.uploads = f.uploads[1:] {
+		upload := f.uploads[0]
+		<-upload.isDone
+		if err = cmp.Or(err, upload.err); err == nil {
+			f.pack.ForgetBlockEnds(upload.end)
+			f.addPackWindow(upload.name, upload.end)
+		}
+	}
+	return err
 }
 
 func (f *Follower) addPackWindow(name string, end int64) {
@@ -53,22 +108,36 @@ func (f *Follower) inheritWindows(windows packWindows) {
 	f.localStart.Store(windows.size)
 }
 
-// limitLocalPack follows each block that is written, so that a follower that is far behind does not fill its disk.
+// limitLocalPack follows each block that is written, so that windows are saved while the next ones are packed, and
+// a follower that is far behind does not fill its disk.
 func (f *Follower) limitLocalPack(ctx context.Context) error {
-	if f.pack.GetSize()-f.packWindows.size < f.maxLocalSize {
+	isFull := f.pack.GetSize()-f.packWindows.size >= f.maxLocalSize
+	if f.hasUploadFailed && !isFull { // the end of the extension tries again
 		return nil
 	}
-	err := f.savePackWindows(ctx)
-	f.releaseSavedBlocks()
-	return err
+	windowCount := len(f.packWindows.names)
+	err := f.startUploads(ctx, f.maxWindowSize)
+	if isFull && err == nil {
+		err = f.savePackWindowsLocked(ctx)
+	}
+	if len(f.packWindows.names) > windowCount {
+		f.releaseSavedBlocks()
+	}
+	if f.hasUploadFailed = err != nil; isFull {
+		return err
+	}
+	return nil
 }
 
-// releaseSavedBlocks frees the disk space of the saved windows that precede the last maxLocalSize bytes. No block may be being read.
+// releaseSavedBlocks frees the disk space of the saved windows that the pipelines have probably read.
 func (f *Follower) releaseSavedBlocks() {
+	keptSize := min(max(localExtensionCount*f.extensionSize, f.maxLocalSize), maxLocalFactor*f.maxLocalSize)
 	starts := f.packWindows.starts
-	count := sort.Search(len(starts), func(index int) bool { return starts[index] > f.packWindows.size-f.maxLocalSize })
+	count := sort.Search(len(starts), func(index int) bool { return starts[index] > f.packWindows.size-keptSize })
 	if count > 0 && starts[count-1] > f.localStart.Load() {
+		f.releaseMutex.Lock()
 		f.localStart.Store(starts[count-1])
+		f.releaseMutex.Unlock()
 		releasePrefix(f.packFile, starts[count-1])
 	}
 }
@@ -87,12 +156,12 @@ type followerPack struct {
 // ReadAt implements io.ReaderAt for one block.
 func (p followerPack) ReadAt(buffer []byte, offset int64) (int, error) {
 	f := p.follower
-	if offset >= f.localStart.Load() {
+	if f.releaseMutex.RLock(); offset >= f.localStart.Load() {
+		defer f.releaseMutex.RUnlock()
 		return f.packFile.ReadAt(buffer, offset)
 	}
-	f.mutex.Lock()
-	windows := f.packWindows
-	f.mutex.Unlock()
+	f.releaseMutex.RUnlock()
+	windows := f.getPackWindows()
 	index := sort.Search(len(windows.starts), func(window int) bool { return windows.starts[window] > offset }) - 1
 	return windowReader{p.ctx, f.windowCache, windows.names, index}.ReadAt(buffer, offset-windows.starts[index])
 }

@@ -64,73 +64,58 @@ func (f *Follower) listPending() []followerRequest {
 	return append(pending[false], pending[true]...)
 }
 
-// getBacklog returns how far the slowest file was behind after the last extension.
-func (f *Follower) getBacklog() (backlog time.Duration) {
-	for _, file := range f.files {
-		backlog = max(backlog, file.backlog)
+// selectRequest returns the first pending request that is not started. A seal waits for the files that are about to be
+// published, so that the commands which arrive meanwhile share it.
+func (f *Follower) selectRequest() (request followerRequest, segmentCount uint64, isFound bool) {
+	pending := f.listPending()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isPublishing := slices.ContainsFunc(f.files, func(file *followedFile) bool {
+		return len(file.pipeline.publications) > 0 && file.pipeline.backlog == 0
+	})
+	for _, request := range pending {
+		if summary := f.requests[request]; summary != nil && !f.isStarted[request] && (!request.isSeal || !isPublishing) {
+			return request, summary.SegmentCount, true
+		}
 	}
-	return backlog
+	return request, 0, false
 }
 
-// publishRequests serves the pending requests. If a file is behind, each first gets the pack and the other files, with
-// which a command can already list, show or replay one process, and a worker can save checkpoints.
-func (f *Follower) publishRequests(ctx context.Context) error {
-	// isDeferred has the requests that await the files that are behind, and hasCaughtUp those that they have reached.
-	isDeferred, hasCaughtUp := map[followerRequest]bool{}, map[followerRequest]bool{}
-	for pending := f.listPending(); len(pending) > 0; pending = f.listPending() {
-		request := pending[max(slices.IndexFunc(pending, func(other followerRequest) bool { return !isDeferred[other] }), 0)]
-		if request.isSeal {
-			if err := f.serveSealRequest(ctx, request); err != nil {
-				return err
-			}
+// serveRequests publishes the pack of each pending request, with which a command can already list, show or replay one
+// process, and leaves the files to the pipelines. It stops after a pack alone, so that those do not starve the files.
+func (f *Follower) serveRequests(ctx context.Context) (err error) {
+	for err == nil {
+		request, segmentCount, isFound := f.selectRequest()
+		if !isFound {
+			return nil
+		} else if request.isSeal {
+			err = f.serveSealRequest(ctx, request)
 			continue
 		}
-		var err error
-		switch {
-		case request.isPackOnly:
-			err = f.finishRequest(ctx, request, f.publishRecording(ctx, request.recording, nil))
-		case f.getBacklog() == 0 || hasCaughtUp[request]:
-			err = f.finishRequest(ctx, request, f.publishRecording(ctx, request.recording, f.files))
-		case isDeferred[request]: // it is the oldest
-			hasCaughtUp[request], err = f.extendLateFiles(ctx, request.recording)
-		default:
-			isLate := func(file *followedFile) bool { return file.backlog > 0 }
-			err = f.publishRecording(ctx, request.recording, slices.DeleteFunc(slices.Clone(f.files), isLate))
-			isDeferred[request] = true
+		f.mutex.Lock()
+		f.isStarted[request] = true
+		f.mutex.Unlock()
+		started := &publication{id: request.recording, segmentCount: segmentCount}
+		started.finish = func(ctx context.Context, err error) error { return f.finishRequest(ctx, request, err) }
+		if request.isPackOnly {
+			defer f.wakeUp()
+			return f.startPublication(ctx, started, nil)
 		}
-		if err != nil && slices.Contains(f.listPending(), request) {
-			err = f.finishRequest(ctx, request, err)
-		}
-		if err != nil {
-			return err
-		}
+		err = f.startPublication(ctx, started, f.files)
 	}
-	return nil
-}
-
-// extendLateFiles gives each file that is behind one time slice, and reports whether all have reached the end of a
-// recording.
-func (f *Follower) extendLateFiles(ctx context.Context, id Hash) (hasCaughtUp bool, err error) {
-	opened, err := f.openRequested(ctx, id)
-	hasCaughtUp = true
-	for index := 0; index < len(f.files) && err == nil; index++ {
-		if file := f.files[index]; file.backlog > 0 {
-			var backlog time.Duration
-			backlog, err = file.extendFile(ctx, opened)
-			hasCaughtUp = hasCaughtUp && backlog == 0
-		}
-	}
-	return hasCaughtUp, err
+	return err
 }
 
 // finishRequest returns workErr, if that is not nil. It saves no doneSuffix for a pack alone, so that its windows go
 // with the follower unless a user has asked too.
 func (f *Follower) finishRequest(ctx context.Context, request followerRequest, workErr error) error {
-	f.mutex.Lock()
-	f.requests[request] = nil
-	f.mutex.Unlock()
-	if request.isPackOnly {
-		return workErr
+	if !request.isPackOnly {
+		name := request.getRecordName() + doneSuffix + f.name
+		workErr = cmp.Or(workErr, f.catalog.client.PutRecord(ctx, f.runName, name, nil))
 	}
-	return cmp.Or(workErr, f.catalog.client.PutRecord(ctx, f.runName, request.getRecordName()+doneSuffix+f.name, nil))
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.requests[request], f.finishTime = nil, time.Now()
+	delete(f.isStarted, request)
+	return workErr
 }

@@ -34,8 +34,9 @@ const (
 // followerState is the saved part of a Follower.
 type followerState struct {
 	streamTag string
-	pack      *pack.Growing
-	windows   packWindows
+	// pack is the snapshot of a pack.Growing.
+	pack    []byte
+	windows packWindows
 	// files has no element for a file whose builder has no state.
 	files map[string]*fileState
 }
@@ -64,12 +65,24 @@ func (s *followerState) listWindows() map[string]bool {
 	return isListed
 }
 
-// stateUpload is a state that is being saved while the follower goes on.
+// stateUpload is a state that is being encoded and saved while the follower goes on.
 type stateUpload struct {
 	cancel context.CancelFunc
-	// err is set once isDone is closed.
-	isDone chan struct{}
-	err    error
+	// The other fields are set once isDone is closed. state has no sizes after an interruption.
+	isDone  chan struct{}
+	endTime time.Time
+	state   encodedState
+	err     error
+}
+
+// encodedState is a followerState, and what the follower needs to know of it.
+type encodedState struct {
+	content []byte
+	// nextPackSize is the size of the pack and of content. duration is the longest for which a pipeline has paused.
+	packSize, nextPackSize int64
+	duration               time.Duration
+	// usedWindows has those of the files, and of the states to which they can go back. It is nil if one has no builder.
+	usedWindows map[string]bool
 }
 
 // runWhileIdle calls work unless a request is pending. A new request interrupts it, which is no error.
@@ -88,7 +101,7 @@ func (f *Follower) runWhileIdle(ctx context.Context, work func(context.Context) 
 	return ctx.Err()
 }
 
-// maintainState follows a successful extendWindows. It completes the last upload of a state, or starts the next if that
+// maintainState follows a successful extendRun. It completes the last upload of a state, or starts the next if that
 // is due.
 func (f *Follower) maintainState(ctx context.Context, run *quorum.Run) error {
 	if f.upload != nil {
@@ -104,36 +117,38 @@ func (f *Follower) maintainState(ctx context.Context, run *quorum.Run) error {
 	if time.Now().Before(f.stateTime) || f.packWindows.size < f.statePackSize {
 		return nil
 	}
-	return f.startStateUpload(ctx, run)
+	f.startStateUpload(ctx, run)
+	return nil
 }
 
-// startStateUpload sets f.upload, unless it fails or a request interrupts the encoding.
-func (f *Follower) startStateUpload(ctx context.Context, run *quorum.Run) error {
-	return f.runWhileIdle(ctx, func(idleContext context.Context) error {
-		content, err := f.encodeState(idleContext)
-		if err != nil {
+// startStateUpload sets f.upload. A request interrupts the encoding.
+func (f *Follower) startStateUpload(ctx context.Context, run *quorum.Run) {
+	ctx, cancel := context.WithCancel(ctx)
+	upload := &stateUpload{cancel: cancel, isDone: make(chan struct{})}
+	f.upload = upload
+	go func() {
+		defer close(upload.isDone)
+		defer cancel()
+		upload.err = f.runWhileIdle(ctx, func(ctx context.Context) (err error) {
+			upload.state, err = f.encodeState(ctx)
 			return err
+		})
+		if content := upload.state.content; content != nil && upload.err == nil {
+			upload.state.content, upload.err = nil, f.uploadState(ctx, run, content, upload.state.packSize)
 		}
-		uploadContext, cancel := context.WithCancel(ctx)
-		upload, packSize := &stateUpload{cancel: cancel, isDone: make(chan struct{})}, f.packWindows.size
-		f.upload, f.statePackSize = upload, packSize+int64(len(content))
-		go func() {
-			defer close(upload.isDone)
-			defer cancel()
-			upload.err = f.uploadState(uploadContext, run, content, packSize)
-		}()
-		return nil
-	})
+		upload.endTime = time.Now()
+	}()
 }
 
 // finishStateUpload waits for f.upload, and then removes the windows to which no state refers any longer.
 func (f *Follower) finishStateUpload(ctx context.Context, run *quorum.Run) error {
 	upload := f.upload
 	<-upload.isDone
-	if f.upload = nil; upload.err != nil {
-		f.statePackSize = 0
+	f.stateTime = upload.endTime.Add(max(minStateInterval, statePauseFactor*upload.state.duration))
+	if f.upload = nil; upload.err != nil || upload.state.nextPackSize == 0 {
 		return upload.err
 	}
+	f.statePackSize, f.sweep.fileWindows = upload.state.nextPackSize, upload.state.usedWindows
 	return f.runWhileIdle(ctx, func(ctx context.Context) error { return f.removeSupersededWindows(ctx, run) })
 }
 
@@ -146,26 +161,56 @@ func (f *Follower) cancelStateUpload() {
 	}
 }
 
-func (f *Follower) encodeState(ctx context.Context) ([]byte, error) {
-	startTime := time.Now()
-	defer func() { f.stateTime = time.Now().Add(max(minStateInterval, statePauseFactor*time.Since(startTime))) }()
-	state := followerState{f.streamTag, f.pack, f.packWindows, map[string]*fileState{}}
+// encodeState takes the state of each file when its pipeline has finished a step, and then that of the pack.
+func (f *Follower) encodeState(ctx context.Context) (encoded encodedState, _ error) {
+	state, usedWindows := followerState{files: map[string]*fileState{}}, map[string]bool{}
 	for _, file := range f.files {
-		added, err := file.saveState(ctx)
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		} else if err != nil {
-			f.logger.Warn("the state of a derived file was not saved", "run", f.runName, "error", file.wrapError(err))
+		var added *fileState
+		var windows []string
+		var hasBuilder bool
+		var duration time.Duration
+		if err := file.callInPipeline(ctx, func() {
+			startTime := time.Now()
+			var err error
+			if added, err = file.saveState(ctx); err != nil && ctx.Err() == nil {
+				f.logger.Warn("the state of a derived file was not saved", "run", f.runName, "error", file.wrapError(err))
+			}
+			windows, hasBuilder, duration = file.listUsedWindows(), file.builder != nil, time.Since(startTime)
+		}); err != nil {
+			return encoded, err
 		}
-		if added != nil {
+		if encoded.duration = max(encoded.duration, duration); added != nil {
 			state.files[file.Name] = added
 		}
+		if !hasBuilder {
+			usedWindows = nil
+		}
+		for index := 0; index < len(windows) && usedWindows != nil; index++ {
+			usedWindows[windows[index]] = true
+		}
+	}
+	startTime := time.Now()
+	err := f.encodePack(ctx, &state)
+	if encoded.duration = max(encoded.duration, time.Since(startTime)); err != nil {
+		return encoded, err
 	}
 	content, err := new(snapshot.Codec).EncodeWithSchema(ctx, &state, 0)
 	if err == nil {
-		f.logger.Info("state encoded", "run", f.runName, "size", len(content), "duration", time.Since(startTime))
+		encoded.content, encoded.usedWindows = content, usedWindows
+		encoded.packSize, encoded.nextPackSize = state.windows.size, state.windows.size+int64(len(content))
+		f.logger.Info("state encoded", "run", f.runName, "size", len(content), "duration", encoded.duration)
 	}
-	return content, err
+	return encoded, err
+}
+
+func (f *Follower) encodePack(ctx context.Context, state *followerState) error {
+	f.packMutex.Lock()
+	defer f.packMutex.Unlock()
+	err := f.savePackWindowsLocked(ctx)
+	if state.streamTag, state.windows = f.streamTag, f.packWindows; err == nil {
+		state.pack, err = new(snapshot.Codec).EncodeWithSchema(ctx, f.pack, 0)
+	}
+	return err
 }
 
 // uploadState saves a result of encodeState, and then removes the states that run has. It may run beside other calls.
@@ -201,17 +246,18 @@ func (f *Follower) inheritState(ctx context.Context, run *quorum.Run) {
 		return cmp.Compare(path.Base(second.Name), path.Base(first.Name))
 	})
 	for _, list := range lists {
-		state, err := f.fetchState(ctx, run, list)
+		inherited := pack.NewGrowing(f.packFile, f.catalog.repackCoreCount)
+		state, err := f.fetchState(ctx, run, list, inherited)
 		if err != nil {
 			f.logger.Info("the state of an earlier follower is not usable", "run", f.runName, "reason", err)
 			continue
 		}
 		f.name = newFollowerName(run, getLineage(getFollowerName(list)))
-		f.streamTag, f.pack, f.isInherited = state.streamTag, state.pack, state.listWindows()
+		f.streamTag, f.pack, f.isInherited = state.streamTag, inherited, state.listWindows()
 		f.inheritWindows(state.windows)
 		for _, file := range f.files {
-			if inherited := state.files[file.Name]; inherited != nil {
-				_ = file.addState(*inherited) // without it the file is built from the start
+			if saved := state.files[file.Name]; saved != nil {
+				_ = file.addState(*saved) // without it the file is built from the start
 			}
 		}
 		f.logger.Info("the follower continues from the state of an earlier one", "run", f.runName, "pack_size", state.windows.size)
@@ -219,7 +265,10 @@ func (f *Follower) inheritState(ctx context.Context, run *quorum.Run) {
 	}
 }
 
-func (f *Follower) fetchState(ctx context.Context, run *quorum.Run, listWindow quorum.Object) (*followerState, error) {
+// fetchState decodes the pack into inherited.
+func (f *Follower) fetchState(
+	ctx context.Context, run *quorum.Run, listWindow quorum.Object, inherited *pack.Growing,
+) (*followerState, error) {
 	encoded := make([]byte, min(listWindow.Size, maxWindowSize))
 	size, err := f.catalog.client.ReadDerived(ctx, f.runName, listWindow.Name, encoded, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -237,12 +286,14 @@ func (f *Follower) fetchState(ctx context.Context, run *quorum.Run, listWindow q
 	if err != nil || sha256.Sum256(content) != list.Hash {
 		return nil, cmp.Or(err, cache.ErrHashMismatch)
 	}
-	state := &followerState{pack: pack.NewGrowing(f.packFile, f.catalog.repackCoreCount)}
+	state := &followerState{}
 	if err := new(snapshot.Codec).DecodeWithSchema(content, state, 0); err != nil {
+		return nil, err
+	} else if err := new(snapshot.Codec).DecodeWithSchema(state.pack, inherited, 0); err != nil {
 		return nil, err
 	}
 	if !hasWindows(run, state.listWindows()) ||
-		slices.ContainsFunc(state.pack.ListStreams(), func(name string) bool { return !hasStream(run, name) }) {
+		slices.ContainsFunc(inherited.ListStreams(), func(name string) bool { return !hasStream(run, name) }) {
 		return nil, errors.New("a window or a stream to which it refers has been removed")
 	}
 	return state, nil

@@ -173,16 +173,15 @@ func TestRequestInterruptsTheSavingOfAState(t *testing.T) {
 }
 
 func (f *Follower) saveState(ctx context.Context, run *quorum.Run) error {
-	content, err := f.encodeState(ctx)
-	if err != nil {
+	state, err := f.encodeState(ctx)
+	if f.pipelines.Wait(); err != nil {
 		return err
 	}
-	return f.uploadState(ctx, run, content, f.packWindows.size)
+	f.sweep.fileWindows = state.usedWindows
+	return f.uploadState(ctx, run, state.content, state.packSize)
 }
 
 func (f *Follower) saveStateWhileIdle(ctx context.Context, run *quorum.Run) error {
-	if err := f.startStateUpload(ctx, run); err != nil || f.upload == nil {
-		return err
-	}
-	return f.finishStateUpload(ctx, run)
+	f.startStateUpload(ctx, run)
+	return f.waitForFiles(f.finishStateUpload(ctx, run))
 }

@@ -30,28 +30,32 @@ type windowSweep struct {
 	delay time.Duration
 	// dueTimes has the time from which each unused window may be removed.
 	dueTimes map[string]time.Time
+	// fileWindows is encodedState.usedWindows of the last state. A later window is not due before the next one has it.
+	fileWindows map[string]bool
 	// isOwnRemoved has the follower's own windows whose removal it has started.
 	isOwnRemoved map[string]bool
 }
 
-// listUsedWindows returns the windows of the pack, of the files, and of the states to which those can go back.
-func (f *Follower) listUsedWindows() map[string]bool {
-	isUsed := (&followerState{windows: f.packWindows}).listWindows()
-	for _, file := range f.files {
-		frames := slices.Clone(file.saved.Ranges)
-		for _, state := range file.states {
-			frames = append(frames, state.saved.Ranges...)
-		}
-		for _, frame := range frames {
-			isUsed[frame.Window] = true
+// listUsedWindows returns the windows of the file, and of the states to which it can go back. Some are repeated.
+func (f *followedFile) listUsedWindows() (names []string) {
+	lists := []chunkList{f.saved}
+	for _, state := range f.states {
+		lists = append(lists, state.saved)
+	}
+	for _, list := range lists {
+		for _, frame := range list.Ranges {
+			if len(names) == 0 || names[len(names)-1] != frame.Window {
+				names = append(names, frame.Window)
+			}
 		}
 	}
-	return isUsed
+	return names
 }
 
 // selectDueWindows returns the windows of run that the follower has not used for sweep.delay.
 func (f *Follower) selectDueWindows(run *quorum.Run) (due []quorum.Object) {
-	isUsed, previous, now := f.listUsedWindows(), f.sweep.dueTimes, time.Now()
+	isUsed, previous, now := (&followerState{windows: f.getPackWindows()}).listWindows(), f.sweep.dueTimes, time.Now()
+	maps.Copy(isUsed, f.sweep.fileWindows)
 	f.sweep.dueTimes = map[string]time.Time{}
 	for _, window := range ListWindows(run) {
 		if isUsed[window.Name] || isStateWindow(window) || f.compareFollower(getFollowerName(window)) > 0 {
@@ -70,8 +74,11 @@ func (f *Follower) selectDueWindows(run *quorum.Run) (due []quorum.Object) {
 
 // removeSupersededWindows follows a successful uploadState. It first removes the publications that need those windows.
 func (f *Follower) removeSupersededWindows(ctx context.Context, run *quorum.Run) error {
+	if f.sweep.fileWindows == nil {
+		return nil
+	}
 	due := f.selectDueWindows(run)
-	if len(due) == 0 || slices.ContainsFunc(f.files, func(file *followedFile) bool { return file.builder == nil }) {
+	if len(due) == 0 {
 		return nil
 	}
 	run, err := f.catalog.getVerifiedRun(ctx, f.runName) // the follower may have published since the listing

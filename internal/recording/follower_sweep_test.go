@@ -94,7 +94,7 @@ func TestPublicationKeepsAFewSupersededWindows(t *testing.T) {
 	run.extendWindows(successor)
 	_, err := successor.saveWindow(run.ctx, "", quorum.NewBytesContent(make([]byte, 1<<20)))
 	requireNoError(t, err)
-	requireNoError(t, successor.removeSupersededWindows(run.ctx, run.listRun()))
+	requireNoError(t, successor.saveStateWhileIdle(run.ctx, run.listRun()))
 	requireEqual(t, "windows of the lost follower", run.countWindowsOf(lost), publishedCount)
 	catalog := run.newCatalog()
 	run.requireEvents(run.openRecording(catalog, id.String()), savedCounts)

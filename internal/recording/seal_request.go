@@ -61,15 +61,19 @@ func (c *Catalog) awaitSeal(ctx context.Context, run *quorum.Run, request string
 			}
 			return id
 		}
-		names, err = c.pollRequest(ctx, run.Name, request, names)
+		names, err = c.pollRequest(ctx, run.Name, request, names, progress)
 	}
 	return Hash{}
 }
 
 // pollRequest saves the record request unless names has it, and returns the next names of the run's records.
-func (c *Catalog) pollRequest(ctx context.Context, runName, request string, names []string) (_ []string, err error) {
+func (c *Catalog) pollRequest(
+	ctx context.Context, runName, request string, names []string, progress *followerProgress,
+) (_ []string, err error) {
 	if slices.Contains(names, request) {
-		err = retry.SleepFor(ctx, requestPollInterval)
+		const waitDivisor = 30 // a listing of a large run has over 100 kB
+		delay := min(max(time.Since(progress.startTime)/waitDivisor, requestPollInterval), maxRequestPollInterval)
+		err = retry.SleepFor(ctx, delay)
 	} else {
 		err = c.client.PutRecord(ctx, runName, request, nil)
 	}
@@ -81,16 +85,16 @@ func (c *Catalog) pollRequest(ctx context.Context, runName, request string, name
 
 // followerProgress observes the records with which a follower shows that it works on a request.
 type followerProgress struct {
-	request                string
-	timeout                time.Duration
-	progressTime, deadline time.Time
-	recordCount            int
+	request                           string
+	timeout                           time.Duration
+	startTime, progressTime, deadline time.Time
+	recordCount                       int
 }
 
 func (c *Catalog) newFollowerProgress(request string, maxDuration time.Duration) *followerProgress {
 	now := time.Now()
 	return &followerProgress{
-		request: request, timeout: c.timeouts.follower, progressTime: now, deadline: now.Add(maxDuration),
+		request: request, timeout: c.timeouts.follower, startTime: now, progressTime: now, deadline: now.Add(maxDuration),
 	}
 }
 

@@ -32,8 +32,8 @@ const (
 	// A store syncs a window at once, and the segments of all runs wait behind that. maxWindowSize keeps it short.
 	maxWindowSize                     = 8 << 20
 	windowPauseFactor, maxWindowPause = 2, 200 * time.Millisecond
-	// requestPollInterval is how often a waiting reader lists the run's records.
-	requestPollInterval = 40 * time.Millisecond
+	// requestPollInterval is how often a waiting reader lists the run's records at first, and the other in the end.
+	requestPollInterval, maxRequestPollInterval = 40 * time.Millisecond, time.Second
 )
 
 // ListWindows returns the windows of a run.
@@ -139,7 +139,7 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		if r.listing.isAbandoned || len(r.runs) > 1 || r.saveErr != nil || len(selectNames(names, request+doneSuffix)) > 0 || len(ListWindows(run)) == 0 {
 			return "", errNotPublished
 		}
-		if names, err = r.catalog.pollRequest(ctx, run.Name, record, names); err != nil {
+		if names, err = r.catalog.pollRequest(ctx, run.Name, record, names, progress); err != nil {
 			r.listing.isAbandoned = true
 			return "", errors.Join(errNotPublished, fmt.Errorf("ask the stores for recording %s: %w", FormatID(r.ID), err))
 		}
