@@ -109,8 +109,6 @@ func TimeFailureAmongManyProcesses(b *testing.B, files []FollowedFile) {
 		b.ReportMetric(float64(len(sealed.encoded))/1e6, "manifest-MB")
 		timeStep("publication", func() error { return follower.publishRecording(ctx, id, follower.files) })
 		requireNoError(b, follower.Close())
-		follower, sealed, startSize = nil, nil, 0
-		startSize = readHeapSize()
 		var opened *Recording
 		timeStep("command", func() (err error) {
 			opened, err = newCatalog().OpenRecording(ctx, id.String())
@@ -121,7 +119,6 @@ func TimeFailureAmongManyProcesses(b *testing.B, files []FollowedFile) {
 			}
 			return err
 		})
-		b.ReportMetric(readHeapSize()-startSize, "command-MB")
 		requireNoError(b, opened.Close())
 	}
 }
