@@ -66,15 +66,18 @@ func buildManifest(set *scanSet) *Manifest {
 		tree.scriptIndex, tree.script.Agent = index, strings.Join(slices.Sorted(maps.Keys(tree.agents)), " ")
 		byScript[index] = tree.listProcesses()
 	})
-	firstIndex := 0
-	for index, processes := range byScript {
-		manifest.Scripts = append(manifest.Scripts, trees[index].script)
-		for processIndex := range processes[1:] {
-			processes[1+processIndex].Parent += firstIndex
-		}
-		firstIndex += len(processes)
+	starts := make([]int, len(trees)+1)
+	for index, tree := range trees {
+		manifest.Scripts, starts[index+1] = append(manifest.Scripts, tree.script), starts[index]+len(byScript[index])
 	}
-	if manifest.Processes = slices.Concat(byScript...); len(manifest.Processes) >= minTableProcessCount {
+	manifest.Processes = slices.Grow(manifest.Processes, starts[len(trees)])[:starts[len(trees)]]
+	parallel.RunForEach(len(trees), func(index int) {
+		for processIndex := range byScript[index][1:] {
+			byScript[index][1+processIndex].Parent += starts[index]
+		}
+		copy(manifest.Processes[starts[index]:], byScript[index])
+	})
+	if len(manifest.Processes) >= minTableProcessCount {
 		manifest.Version = tableManifestVersion
 	}
 	return manifest
@@ -116,7 +119,7 @@ func collectTrees(set *scanSet) []*processTree {
 			if trees[id] == nil {
 				// The name remains only if the registration has been lost.
 				script := event.Script{ID: id, Run: scan.Stream.Run, Name: "unregistered", BootID: scan.Stream.BootID}
-				trees[id] = &processTree{script: script, agents: map[string]bool{}, nodes: map[uint32]*processNode{}, tailGap: set.getTailGap(scan.Stream.Run)}
+				trees[id] = &processTree{script: script, agents: map[string]bool{}, tailGap: set.getTailGap(scan.Stream.Run)}
 				trees[id].isUnverified = trees[id].tailGap.Kind == event.GapUnverified
 			}
 			trees[id].agents[storerpc.GetOwner(scan.Stream.Name)] = true

@@ -43,6 +43,9 @@ type Follower struct {
 	streamTag string
 	logger    *slog.Logger
 	sealer    *sealer
+	// sealTime is that of the follower's last seal. lastSealed is its manifest until that is published.
+	sealTime   time.Time
+	lastSealed *sealedManifest
 	// lastRun is the latest snapshot, which shows the groups of the streams.
 	lastRun atomic.Pointer[quorum.Run]
 	// growthTimes has the time at which each stream last grew, and lengths its length then.
@@ -192,7 +195,9 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 type runProgress struct {
 	input, examinedInput, extendedInput Hash
 	growthTime, extensionTime, endTime  time.Time
-	hasEnded                            bool
+	// checkTime is when sealFailure is next due.
+	checkTime time.Time
+	hasEnded  bool
 }
 
 func (f *Follower) handleListing(ctx context.Context, listing followerListing, progress *runProgress) error {
@@ -205,6 +210,9 @@ func (f *Follower) handleListing(ctx context.Context, listing followerListing, p
 	err := f.serveRequests(ctx)
 	if !isUnchanged || isRequested {
 		progress.input, progress.growthTime = input, time.Now()
+	}
+	if err == nil && time.Since(progress.growthTime) < windowInterval {
+		err = f.sealFailure(ctx, listing, progress)
 	}
 	switch isIdle := listing.time.Sub(progress.growthTime) > FollowerIdleTimeout || len(run.Streams) == 0; {
 	case err != nil:
@@ -281,7 +289,7 @@ func (f *Follower) pollRun(ctx context.Context, listings chan followerListing) {
 
 // sealIfEnded seals a run whose processes have all ended, sooner than the next pass of maintenance would.
 func (f *Follower) sealIfEnded(ctx context.Context, run *quorum.Run) error {
-	if err := f.scanRun(ctx, run); err != nil {
+	if err := f.scanRun(ctx, run); err != nil || f.sealer.hasOpenScript() {
 		return err
 	}
 	if manifest := f.sealer.buildManifest(isAlwaysLive); manifest.countGaps(event.GapStillRunning) == 0 && len(run.Streams) > 0 {
@@ -332,12 +340,15 @@ func (f *Follower) extendRun(ctx context.Context, run *quorum.Run, now time.Time
 // It encodes the processes only if that would change a text.
 func normalizeManifest(manifest *Manifest) (*sealedManifest, error) {
 	isInvalid := func(text string) bool { return !utf8.ValidString(text) }
-	for index := range manifest.Processes {
+	if forEachProcess(len(manifest.Processes), func(index int) error {
 		process := &manifest.Processes[index]
 		if isInvalid(process.Name) || slices.ContainsFunc(process.Argv, isInvalid) ||
 			slices.ContainsFunc(process.Gaps, func(gap GapEntry) bool { return isInvalid(gap.Detail) }) {
-			return sealManifest(manifest)
+			return os.ErrInvalid
 		}
+		return nil
+	}) != nil {
+		return sealManifest(manifest)
 	}
 	header := *manifest
 	header.Processes = nil
@@ -371,8 +382,11 @@ func (f *Follower) extendPack(ctx context.Context, manifest *sealedManifest) (*R
 }
 
 // openRequested is extendPack for a recording that has been saved.
-func (f *Follower) openRequested(ctx context.Context, id Hash) (*Recording, error) {
-	manifest, err := f.catalog.fetchManifest(ctx, event.Hash(id))
+func (f *Follower) openRequested(ctx context.Context, id Hash) (_ *Recording, err error) {
+	manifest := f.lastSealed
+	if f.lastSealed = nil; manifest == nil || Hash(manifest.id) != id {
+		manifest, err = f.catalog.fetchManifest(ctx, event.Hash(id))
+	}
 	if err != nil {
 		return nil, err
 	}

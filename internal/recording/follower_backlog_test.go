@@ -75,7 +75,7 @@ func TestFileThatIsBehindHoldsUpNoOtherPublication(t *testing.T) {
 	}
 	hasPack := func(id event.Hash) bool { return hasRecord(run.listRun(), getPackRecordPrefix(id)) }
 	requireEqual(t, "packs", hasPack(first) && hasPack(second) && hasPack(packOnly), true)
-	run.WaitUntil("the other file is published", func() bool { return hasFile(first, "quick") && hasFile(second, "quick") })
+	run.WaitUntil("the other file is there", func() bool { return hasFile(first, "quick") && hasFile(second, "quick") })
 	requireEqual(t, "late file", hasFile(first, "counted"), false)
 	requireEqual(t, "done record", hasRecord(run.listRun(), repackPrefix+Hash(first).String()+doneSuffix), false)
 

@@ -8,18 +8,21 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
 	"reprise/internal/model/resource"
 	"reprise/internal/recording/pack"
 )
 
 const (
-	// A manifest of tableManifestVersion has ProcessTable instead of Processes.
-	manifestVersion, tableManifestVersion = 1, 2
+	// A manifest of tableManifestVersion has ProcessTable instead of Processes. No release has written version 2.
+	manifestVersion, tableManifestVersion = 1, 3
 	// maxPlainManifestSize is the size beyond which a manifest omits the command line of a process that has its parent's.
 	// Earlier releases cannot seal a larger one, so all other recordings of version 1 have the same ID in every release.
 	maxPlainManifestSize = 128 << 20
@@ -57,8 +60,8 @@ type Manifest struct {
 	Resources []resource.Use `json:"resources,omitempty"`
 	Scripts   []event.Script `json:"scripts"`
 	Processes []ProcessEntry `json:"processes"`
-	// ProcessTable is the stored form of Processes in version 2. It is never set in a parsed manifest.
-	ProcessTable []byte `json:"process_table,omitempty"`
+	// ProcessTable is the stored form of Processes in version 3. It is never set in a parsed manifest.
+	ProcessTable [][]byte `json:"process_pages,omitempty"`
 	// OmittedScriptCount is the number of scripts that an export of selected scripts left out.
 	OmittedScriptCount int `json:"omitted_script_count,omitempty"`
 }
@@ -118,6 +121,16 @@ type sealedManifest struct {
 	encoded []byte
 	// isCompact says that the JSON of its processes would be far larger than encoded, which uses HasParentArgv or a table.
 	isCompact bool
+	// sharedProcesses, unless it is nil, calls Manifest.listProcesses once.
+	sharedProcesses func() []event.Process
+}
+
+// getProcesses is listProcesses for a caller that does not modify the result.
+func (m *sealedManifest) getProcesses() []event.Process {
+	if m.sharedProcesses == nil {
+		return m.listProcesses()
+	}
+	return m.sharedProcesses()
 }
 
 // sealManifest encodes manifest. The result is decoded from those bytes, so that it is the
@@ -193,7 +206,10 @@ func parseManifest(encoded []byte) (*sealedManifest, error) {
 		}
 		process.HasParentArgv = false
 	}
-	return &sealedManifest{Manifest: &manifest, id: sha256.Sum256(encoded), encoded: encoded, isCompact: isCompact}, nil
+	return &sealedManifest{
+		Manifest: &manifest, id: sha256.Sum256(encoded), encoded: encoded, isCompact: isCompact,
+		sharedProcesses: sync.OnceValue(manifest.listProcesses),
+	}, nil
 }
 
 // readManifestRuns reads only the start of content. It returns nil unless that is the start of a manifest.
@@ -216,18 +232,47 @@ func (m *Manifest) validate() error {
 			return fmt.Errorf("blob %d is out of order", index)
 		}
 	}
-	names := make(map[string]bool, len(m.Processes))
-	for index := range m.Processes {
-		process := &m.Processes[index]
+	seed, hashes := maphash.MakeSeed(), make([]uint64, len(m.Processes))
+	if err := forEachProcess(len(m.Processes), func(index int) error {
+		hashes[index] = maphash.String(seed, m.Processes[index].Name)
 		if err := m.validateProcess(index); err != nil {
 			return fmt.Errorf("process %d: %w", index, err)
 		}
-		if names[process.Name] {
-			return fmt.Errorf("two processes are named %q", process.Name)
+		return nil
+	}); err != nil {
+		return err
+	}
+	// A table of indexes with linear probing takes a fifth of the time of a map of names.
+	slots := make([]int32, 2*len(hashes))
+	for index, hash := range hashes {
+		slot := int(hash % uint64(len(slots)))
+		for ; slots[slot] != 0; slot = (slot + 1) % len(slots) {
+			if other := slots[slot] - 1; hashes[other] == hash && m.Processes[other].Name == m.Processes[index].Name {
+				return fmt.Errorf("two processes are named %q", m.Processes[index].Name)
+			}
 		}
-		names[process.Name] = true
+		slots[slot] = int32(index + 1)
 	}
 	return nil
+}
+
+// forEachProcess calls visit for the indexes [0, count) on all cores, and returns the error of the lowest.
+func forEachProcess(count int, visit func(index int) error) error {
+	const chunkLength = 8192
+	errs := make([]error, (count+chunkLength-1)/chunkLength)
+	visitChunk := func(chunk int) {
+		for index := chunk * chunkLength; index < min((chunk+1)*chunkLength, count) && errs[chunk] == nil; index++ {
+			if err := visit(index); err != nil {
+				errs[chunk] = err
+			}
+		}
+	}
+	if len(errs) == 1 {
+		visitChunk(0)
+	} else {
+		parallel.RunForEach(len(errs), visitChunk)
+	}
+	return cmp.Or(errs...)
 }
 
 func (m *Manifest) validateProcess(index int) error {
@@ -248,7 +293,7 @@ func (m *Manifest) validateProcess(index int) error {
 }
 
 func (m *Manifest) validateCoverage(process *ProcessEntry) error {
-	intervals, savedCount := slices.Clone(process.Spans), uint64(0)
+	intervals, savedCount := append(make([]Span, 0, 4), process.Spans...), uint64(0)
 	for index, span := range process.Spans {
 		if span.Stream < 0 || span.Stream >= len(m.Streams) || span.NextIndex <= span.FirstIndex || index > 0 && span.FirstIndex < process.Spans[index-1].NextIndex {
 			return fmt.Errorf("span %+v is empty, out of order or in no stream", span)
@@ -279,18 +324,25 @@ func (m *Manifest) validateCoverage(process *ProcessEntry) error {
 
 func (m *Manifest) listProcesses() []event.Process {
 	processes := make([]event.Process, len(m.Processes))
-	for index, entry := range m.Processes {
-		script := &m.Scripts[entry.Script]
-		processes[index] = event.Process{
-			Key: event.ProcessKey{Script: script.ID, Number: entry.Number}, Name: entry.Name, Script: script,
-			Parent: entry.Parent, ForkAccess: entry.ForkAccess, PID: entry.PID, Argv: entry.Argv, Recorded: entry.Recorded,
-			EventCount: entry.EventCount, AccessCount: entry.AccessCount, WaitStatus: entry.WaitStatus,
-		}
-		for _, gap := range entry.Gaps {
-			processes[index].Gaps = append(processes[index].Gaps, gap.Gap)
-		}
-	}
+	_ = forEachProcess(len(processes), func(index int) error {
+		processes[index] = m.convertProcess(index)
+		return nil
+	})
 	return processes
+}
+
+func (m *Manifest) convertProcess(index int) event.Process {
+	entry := &m.Processes[index]
+	script := &m.Scripts[entry.Script]
+	process := event.Process{
+		Key: event.ProcessKey{Script: script.ID, Number: entry.Number}, Name: entry.Name, Script: script,
+		Parent: entry.Parent, ForkAccess: entry.ForkAccess, PID: entry.PID, Argv: entry.Argv, Recorded: entry.Recorded,
+		EventCount: entry.EventCount, AccessCount: entry.AccessCount, WaitStatus: entry.WaitStatus,
+	}
+	for _, gap := range entry.Gaps {
+		process.Gaps = append(process.Gaps, gap.Gap)
+	}
+	return process
 }
 
 func (m *Manifest) hasBlob(hash event.Hash) bool {

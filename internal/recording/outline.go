@@ -102,6 +102,5 @@ func (c *Catalog) scanOutline(ctx context.Context, run *quorum.Run) (*Manifest, 
 	if err != nil || sealer.hasBacklog(isAlwaysLive) {
 		return nil, err
 	}
-	scanner.scans = reduceToOutline(scanner.scans)
-	return sealer.buildManifest(isAlwaysLive), nil
+	return sealer.buildOutline(isAlwaysLive), nil
 }

@@ -1,32 +1,85 @@
 package recording
 
-// A manifest of version 2 has its processes in a binary table, which is at most a third of their JSON and is
-// quick to parse. No compressor is involved, so the bytes depend on nothing but the processes. docs/internals/recordings.md has the format.
+// A large manifest has its processes in a binary table, which takes about ten bytes for each besides new command lines.
+// Its pages are coded on all cores. No compressor is involved, so the bytes depend on nothing but the processes.
+// docs/internals/recordings.md has the format.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
 )
 
 const (
-	// minTableProcessCount is the number of processes from which a new manifest has version 2.
+	// minTableProcessCount is the number of processes from which a new manifest has a table.
 	minTableProcessCount = 4096
-	// maxInheritedNameLength bounds the part of a name that is not stored, and so the memory that an untrusted table takes.
-	maxInheritedNameLength = 256
+	// A page ends before a script once it has minPageLength processes, and always at maxPageLength.
+	minPageLength, maxPageLength = 4096, 1 << 16
+	// maxTableLength and maxInheritedNameLength, the part of a name that is not stored, bound the memory that an
+	// untrusted table takes.
+	maxTableLength, maxInheritedNameLength = 1 << 24, 256
 	// The least encoded sizes of the elements of lists.
-	minProcessSize, minSpanSize, minGapSize = 14, 3, 6
+	minProcessSize, minSpanSize, minGapSize = 7, 3, 6
 )
+
+// The flags of a process. Each says that something is not stored.
+const (
+	// hasOrdinalName means the parent's name, a slash, and the number of its children so far in the page.
+	hasOrdinalName = 1 << iota
+	hasParentArgv
+	// hasOneSpan means no gap, and one span with all events, in the stream of the page's previous span.
+	hasOneSpan
+	hasPreviousScript
+	hasZeroStatus
+	isRecorded
+	// hasParentName means that the stored name follows the parent's.
+	hasParentName
+)
+
+// pageState is what the encoder and the decoder of a page predict a process from.
+type pageState struct {
+	processes []ProcessEntry
+	// firstIndex is that of processes[0] in the manifest.
+	firstIndex  int
+	childCounts []uint64
+	previous    *ProcessEntry
+	stream      int
+}
+
+func newPageState(processes []ProcessEntry, firstIndex int) pageState {
+	return pageState{processes, firstIndex, make([]uint64, len(processes)), &ProcessEntry{}, 0}
+}
+
+var noParent ProcessEntry
+
+// addChild returns the parent of processes[index] if that precedes it in the page, and the ordinal of the child.
+func (s *pageState) addChild(index int) (parent *ProcessEntry, ordinal uint64) {
+	parentIndex := s.processes[index].Parent - s.firstIndex
+	if uint(parentIndex) >= uint(index) {
+		return &noParent, 0
+	}
+	s.childCounts[parentIndex]++
+	return &s.processes[parentIndex], s.childCounts[parentIndex]
+}
+
+func appendOrdinalName(name []byte, parent *ProcessEntry, ordinal uint64) []byte {
+	return strconv.AppendUint(append(append(name, parent.Name...), '/'), ordinal, 10)
+}
 
 type tableEncoder struct {
 	object.Encoder
-	// textNumbers counts from 1, in order of first use.
-	textNumbers map[string]uint64
+	pageState
+	// textNumbers and argvNumbers count from 1, in order of first use.
+	textNumbers, argvNumbers map[string]uint64
+	scratch                  []byte
 }
 
 func (e *tableEncoder) putInt(value int64) { e.PutUint(uint64(value<<1 ^ value>>63)) }
@@ -49,37 +102,98 @@ func (e *tableEncoder) putText(text string) {
 	}
 }
 
-func encodeProcessTable(processes []ProcessEntry) []byte {
-	e := tableEncoder{textNumbers: map[string]uint64{}}
-	e.PutUint(uint64(len(processes)))
+// putArgv appends the number of a known command line, or else 0 and its texts.
+func (e *tableEncoder) putArgv(argv []string) {
+	key := object.Encoder{Buffer: e.scratch[:0]}
+	for _, argument := range argv {
+		key.PutString(replaceInvalidUTF8(argument))
+	}
+	number := e.argvNumbers[string(key.Buffer)]
+	e.scratch = key.Buffer
+	if e.PutUint(number); number == 0 {
+		e.argvNumbers[string(key.Buffer)] = uint64(len(e.argvNumbers) + 1)
+		e.PutUint(uint64(len(argv)))
+		for _, argument := range argv {
+			e.putText(argument)
+		}
+	}
+}
+
+func encodeProcessTable(processes []ProcessEntry) [][]byte {
+	starts := []int{0}
 	for index := range processes {
-		process, parent := &processes[index], &ProcessEntry{}
-		if uint(process.Parent) < uint(index) {
-			parent = &processes[process.Parent]
+		length := index - starts[len(starts)-1]
+		if length == maxPageLength || length >= minPageLength && processes[index].Parent == event.NoParent {
+			starts = append(starts, index)
 		}
-		e.putInt(int64(process.Parent))
+	}
+	pages := make([][]byte, len(starts))
+	starts = append(starts, len(processes))
+	parallel.RunForEach(len(pages), func(page int) {
+		e := tableEncoder{textNumbers: map[string]uint64{}, argvNumbers: map[string]uint64{}}
+		e.pageState = newPageState(processes[starts[page]:starts[page+1]], starts[page])
+		e.PutUint(uint64(len(e.processes)))
+		for index := range e.processes {
+			e.putProcess(index)
+		}
+		pages[page] = e.Buffer
+	})
+	return pages
+}
+
+func (e *tableEncoder) computeFlags(process, parent *ProcessEntry, ordinal uint64) (flags uint64) {
+	e.scratch = appendOrdinalName(e.scratch[:0], parent, ordinal)
+	mayInherit := len(parent.Name) <= maxInheritedNameLength
+	isSameText := func(first, second string) bool {
+		return first == second || replaceInvalidUTF8(first) == replaceInvalidUTF8(second)
+	}
+	for bit, isSet := range [...]bool{
+		mayInherit && process.Name == string(e.scratch),
+		slices.EqualFunc(process.Argv, parent.Argv, isSameText),
+		len(process.Gaps) == 0 && len(process.Spans) == 1 &&
+			process.Spans[0] == Span{Stream: e.stream, NextIndex: process.EventCount},
+		process.Script == e.previous.Script,
+		process.WaitStatus == 0,
+		process.Recorded,
+	} {
+		if isSet {
+			flags |= 1 << bit
+		}
+	}
+	if flags&hasOrdinalName == 0 && mayInherit && strings.HasPrefix(process.Name, parent.Name) {
+		flags |= hasParentName
+	}
+	return flags
+}
+
+func (e *tableEncoder) putProcess(index int) {
+	process, previous := &e.processes[index], e.previous
+	parent, ordinal := e.addChild(index)
+	flags := e.computeFlags(process, parent, ordinal)
+	e.PutUint(flags)
+	e.putInt(int64(process.Parent - previous.Parent))
+	e.putInt(int64(process.Number) - int64(previous.Number))
+	e.putInt(int64(process.PID) - int64(previous.PID))
+	e.putInt(int64(process.ForkAccess - previous.ForkAccess))
+	e.PutUint(process.EventCount)
+	e.PutUint(process.AccessCount)
+	if flags&hasPreviousScript == 0 {
 		e.putInt(int64(process.Script))
-		name, hasParentName := process.Name, false
-		if len(parent.Name) <= maxInheritedNameLength {
-			name, hasParentName = strings.CutPrefix(name, parent.Name)
-		}
-		e.PutBool(hasParentName)
-		e.PutString(replaceInvalidUTF8(name))
-		hasParentArgv := slices.Equal(process.Argv, parent.Argv)
-		if e.PutBool(hasParentArgv); !hasParentArgv {
-			e.PutUint(uint64(len(process.Argv)))
-			for _, argument := range process.Argv {
-				e.putText(argument)
-			}
-		}
-		for _, value := range [...]uint64{uint64(process.Number), process.ForkAccess, uint64(process.PID), process.EventCount, process.AccessCount} {
-			e.PutUint(value)
-		}
-		e.PutBool(process.Recorded)
+	}
+	if flags&hasZeroStatus == 0 {
 		e.putInt(process.WaitStatus)
+	}
+	if flags&hasParentName != 0 {
+		e.PutString(replaceInvalidUTF8(process.Name[len(parent.Name):]))
+	} else if flags&hasOrdinalName == 0 {
+		e.PutString(replaceInvalidUTF8(process.Name))
+	}
+	if flags&hasParentArgv == 0 {
+		e.putArgv(process.Argv)
+	}
+	if e.previous = process; flags&hasOneSpan == 0 {
 		e.putCoverage(process)
 	}
-	return e.Buffer
 }
 
 func (e *tableEncoder) putCoverage(process *ProcessEntry) {
@@ -88,6 +202,7 @@ func (e *tableEncoder) putCoverage(process *ProcessEntry) {
 		e.putInt(int64(span.Stream))
 		e.PutUint(span.FirstIndex)
 		e.PutUint(span.NextIndex)
+		e.stream = span.Stream
 	}
 	e.PutUint(uint64(len(process.Gaps)))
 	for _, gap := range process.Gaps {
@@ -102,7 +217,13 @@ func (e *tableEncoder) putCoverage(process *ProcessEntry) {
 
 type tableDecoder struct {
 	object.Decoder
+	pageState
 	texts []string
+	argvs [][]string
+	// names and spans hold those of many processes, which saves two allocations for each.
+	names   strings.Builder
+	spans   []Span
+	scratch []byte
 }
 
 func (d *tableDecoder) setError(err error) {
@@ -149,44 +270,100 @@ func allocateList[T any](d *tableDecoder, minElementSize int) []T {
 	return make([]T, length)
 }
 
-// decodeProcessTable treats table as untrusted. The result is not yet validated.
-func decodeProcessTable(table []byte) ([]ProcessEntry, error) {
-	d := &tableDecoder{Decoder: object.Decoder{Buffer: table}}
-	processes := allocateList[ProcessEntry](d, minProcessSize)
-	for index := 0; index < len(processes) && d.Err == nil; index++ {
-		process, parent := &processes[index], &ProcessEntry{}
-		if process.Parent, process.Script = int(d.getInt()), int(d.getInt()); uint(process.Parent) < uint(index) {
-			parent = &processes[process.Parent]
+// decodeProcessTable treats pages as untrusted. The result is not yet validated.
+func decodeProcessTable(pages [][]byte) ([]ProcessEntry, error) {
+	starts := make([]int, 1, len(pages)+1)
+	for index, page := range pages {
+		length := (&object.Decoder{Buffer: page}).GetUint()
+		if length > uint64(min(len(page)/minProcessSize, maxPageLength, maxTableLength-starts[index])) {
+			return nil, fmt.Errorf("process table: page %d of %d bytes cannot have %d processes", index, len(page), length)
 		}
-		if d.GetBool() {
-			if process.Name = parent.Name; len(parent.Name) > maxInheritedNameLength {
-				d.setError(fmt.Errorf("process %d inherits a name of more than %d bytes", index, maxInheritedNameLength))
-			}
-		}
-		process.Name += d.getValidString()
-		if process.Argv = parent.Argv; !d.GetBool() {
-			process.Argv = allocateList[string](d, 1)
-			for argumentIndex := range process.Argv {
-				process.Argv[argumentIndex] = d.getText()
-			}
-		}
-		process.Number, process.ForkAccess, process.PID = uint32(d.GetUint()), d.GetUint(), uint32(d.GetUint())
-		process.EventCount, process.AccessCount, process.Recorded, process.WaitStatus = d.GetUint(), d.GetUint(), d.GetBool(), d.getInt()
-		d.getCoverage(process)
+		starts = append(starts, starts[index]+int(length))
 	}
-	if len(d.Buffer) > 0 {
-		d.setError(fmt.Errorf("%d bytes follow the last process", len(d.Buffer)))
-	}
-	if d.Err != nil {
-		return nil, fmt.Errorf("process table: %w", d.Err)
+	processes, errs := make([]ProcessEntry, starts[len(pages)]), make([]error, len(pages))
+	parallel.RunForEach(len(pages), func(page int) {
+		d := &tableDecoder{Decoder: object.Decoder{Buffer: pages[page]}, spans: make([]Span, starts[page+1]-starts[page])}
+		d.pageState = newPageState(processes[starts[page]:starts[page+1]], starts[page])
+		d.GetUint()
+		for index := 0; index < len(d.processes) && d.Err == nil; index++ {
+			d.getProcess(index)
+		}
+		if len(d.Buffer) > 0 {
+			d.setError(fmt.Errorf("%d bytes follow the last process", len(d.Buffer)))
+		}
+		errs[page] = d.Err
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, fmt.Errorf("process table: %w", err)
 	}
 	return processes, nil
+}
+
+func (d *tableDecoder) getProcess(index int) {
+	process, previous, flags := &d.processes[index], d.previous, d.GetUint()
+	process.Parent = previous.Parent + int(d.getInt())
+	process.Number, process.PID = previous.Number+uint32(d.getInt()), previous.PID+uint32(d.getInt())
+	process.ForkAccess = previous.ForkAccess + uint64(d.getInt())
+	process.EventCount, process.AccessCount, process.Recorded = d.GetUint(), d.GetUint(), flags&isRecorded != 0
+	if process.Script = previous.Script; flags&hasPreviousScript == 0 {
+		process.Script = int(d.getInt())
+	}
+	if flags&hasZeroStatus == 0 {
+		process.WaitStatus = d.getInt()
+	}
+	parent, ordinal := d.addChild(index)
+	process.Name = d.getName(flags, parent, ordinal)
+	if process.Argv = parent.Argv; flags&hasParentArgv == 0 {
+		process.Argv = d.getArgv()
+	}
+	if d.previous = process; flags&hasOneSpan == 0 {
+		d.getCoverage(process)
+	} else {
+		d.spans[index], process.Spans = Span{Stream: d.stream, NextIndex: process.EventCount}, d.spans[index:index+1:index+1]
+	}
+}
+
+func (d *tableDecoder) getName(flags uint64, parent *ProcessEntry, ordinal uint64) string {
+	const chunkSize = 16 << 10
+	switch {
+	case flags&(hasOrdinalName|hasParentName) == 0:
+		return d.getValidString()
+	case len(parent.Name) > maxInheritedNameLength:
+		d.setError(fmt.Errorf("a process inherits a name of more than %d bytes", maxInheritedNameLength))
+		return ""
+	case flags&hasOrdinalName == 0:
+		return parent.Name + d.getValidString()
+	}
+	if d.scratch = appendOrdinalName(d.scratch[:0], parent, ordinal); d.names.Cap()-d.names.Len() < len(d.scratch) {
+		d.names.Reset()
+		d.names.Grow(chunkSize)
+	}
+	d.names.Write(d.scratch)
+	return d.names.String()[d.names.Len()-len(d.scratch):]
+}
+
+func (d *tableDecoder) getArgv() []string {
+	switch number := d.GetUint(); {
+	case number == 0:
+		argv := allocateList[string](d, 1)
+		for index := range argv {
+			argv[index] = d.getText()
+		}
+		d.argvs = append(d.argvs, argv)
+		return argv
+	case number > uint64(len(d.argvs)):
+		d.setError(fmt.Errorf("command line %d does not exist", number))
+		return nil
+	default:
+		return d.argvs[number-1]
+	}
 }
 
 func (d *tableDecoder) getCoverage(process *ProcessEntry) {
 	process.Spans = allocateList[Span](d, minSpanSize)
 	for index := range process.Spans {
 		process.Spans[index] = Span{Stream: int(d.getInt()), FirstIndex: d.GetUint(), NextIndex: d.GetUint()}
+		d.stream = process.Spans[index].Stream
 	}
 	process.Gaps = allocateList[GapEntry](d, minGapSize)
 	for index := range process.Gaps {

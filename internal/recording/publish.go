@@ -28,8 +28,11 @@ func (c *Catalog) needsPublishedPack(summary *Summary, run *quorum.Run) bool {
 // requestPublishedPack asks the stores to publish the pack. If it fails, other hosts merely
 // build their own.
 func (r *Recording) requestPublishedPack(ctx context.Context) {
+	if r.runs == nil || len(r.pack.Load().Windows) > 0 || r.saveErr != nil || !areVerified(r.runs) {
+		return
+	}
 	summary, name := r.GetSummary(), repackPrefix+r.ID.String()
-	if r.runs != nil && len(r.pack.Load().Windows) == 0 && r.saveErr == nil && areVerified(r.runs) && r.catalog.needsPublishedPack(&summary, r.runs[0]) && !hasRecord(r.runs[0], name) {
+	if r.catalog.needsPublishedPack(&summary, r.runs[0]) && !hasRecord(r.runs[0], name) {
 		_ = r.catalog.client.PutRecord(ctx, r.Runs[0], name, nil)
 	}
 }

@@ -140,7 +140,7 @@ func (c *Catalog) openTarget(ctx context.Context, named *target) (*Recording, er
 func (c *Catalog) newRecording(found *resolved) *Recording {
 	return &Recording{
 		ID: found.manifest.id, Runs: found.manifest.Runs, resolved: found, catalog: c,
-		processes: found.manifest.listProcesses(), downloads: c.newDownloader(found.manifest.Runs[0]),
+		processes: found.manifest.getProcesses(), downloads: c.newDownloader(found.manifest.Runs[0]),
 	}
 }
 

@@ -34,6 +34,8 @@ type sealer struct {
 	// repairErr says why segments that were scanned may be on one store only.
 	repairErr      error
 	excludedAgents []string
+	// counted is the last recording whose scripts isFailureSealDue has counted.
+	counted endedScripts
 }
 
 func (c *Catalog) newSealer(runCount int) *sealer {
@@ -135,10 +137,12 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 			backlogTime = elapsed
 		}
 		isOver := elapsed-backlogTime >= timeouts.silence || !areVerified(runs)
-		if isOver || elapsed-backlogTime >= timeouts.settle {
-			manifest := s.buildManifest(hasGrown)
-			if isOver || manifest.countOpenProcesses() == manifest.countGaps(event.GapStillRunning) ||
-				manifest.countGaps(event.GapStillRunning) == s.buildManifest(isAlwaysLive).countGaps(event.GapStillRunning) {
+		if isOver {
+			return s.buildManifest(hasGrown), nil
+		}
+		// An outline that is unsettled proves that the manifest is, at a fraction of its cost.
+		if elapsed-backlogTime >= timeouts.settle && buildIfSettled(s.buildOutline, hasGrown) != nil {
+			if manifest := buildIfSettled(s.buildManifest, hasGrown); manifest != nil {
 				return manifest, nil
 			}
 		}
@@ -150,6 +154,17 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 			return nil, err
 		}
 	}
+}
+
+// buildIfSettled returns nil if a process would be running once a further stream has grown.
+func buildIfSettled(build func(isLive func(*Stream) bool) *Manifest, hasGrown func(*Stream) bool) *Manifest {
+	manifest := build(hasGrown)
+	runningCount := manifest.countGaps(event.GapStillRunning)
+	if runningCount == manifest.countOpenProcesses() ||
+		runningCount == build(isAlwaysLive).countGaps(event.GapStillRunning) {
+		return manifest
+	}
+	return nil
 }
 
 // hasOpenScript reports whether a script's first process is certain to have no end. It costs far less than a manifest.
@@ -211,6 +226,17 @@ func isAlwaysLive(*Stream) bool { return true }
 func isNeverLive(*Stream) bool  { return false }
 
 func (s *sealer) buildManifest(isLive func(*Stream) bool) *Manifest {
+	return buildManifest(s.collectScans(isLive))
+}
+
+// buildOutline is buildManifest without children and references.
+func (s *sealer) buildOutline(isLive func(*Stream) bool) *Manifest {
+	set := s.collectScans(isLive)
+	parallel.RunForEach(len(set.scans), func(index int) { set.scans[index] = set.scans[index].reduceToOutline() })
+	return buildManifest(set)
+}
+
+func (s *sealer) collectScans(isLive func(*Stream) bool) *scanSet {
 	set := scanSet{isLive: isLive}
 	for index, scanner := range s.scanners {
 		set.scans = append(set.scans, scanner.listScans()...)
@@ -220,7 +246,7 @@ func (s *sealer) buildManifest(isLive func(*Stream) bool) *Manifest {
 		}
 		set.runs = append(set.runs, state)
 	}
-	return buildManifest(&set)
+	return &set
 }
 
 // saveManifest returns the sealed manifest also with an error that wraps errNotSaved.

@@ -126,29 +126,43 @@ func (f *Follower) noteSealRequests(run *quorum.Run) {
 
 // serveSealRequest seals the run as a command would, and adds the request to publish the recording.
 func (f *Follower) serveSealRequest(ctx context.Context, request followerRequest) error {
-	summary, err := f.sealForCommands(ctx)
-	f.mutex.Lock()
-	publication := followerRequest{recording: summary.Recording}
-	if _, isKnown := f.requests[publication]; err == nil && !isKnown {
-		f.requests[publication] = &summary
+	var id Hash
+	sealed, err := f.sealForCommands(ctx)
+	if err == nil {
+		id = Hash(sealed.id)
+		f.requestPublication(sealed)
 	}
+	f.mutex.Lock()
 	f.requests[request] = nil
 	f.mutex.Unlock()
-	answer := request.getRecordName() + sealedSuffix + summary.Recording.String()
+	answer := request.getRecordName() + sealedSuffix + id.String()
 	return errors.Join(err, f.catalog.client.PutRecord(ctx, f.runName, answer, nil))
 }
 
-func (f *Follower) sealForCommands(ctx context.Context) (Summary, error) {
+// requestPublication follows a seal by the follower itself.
+func (f *Follower) requestPublication(sealed *sealedManifest) {
+	summary := Summary{Recording: Hash(sealed.id)}
+	for _, stream := range sealed.Streams {
+		summary.SegmentCount += stream.SegmentCount
+	}
+	f.lastSealed, f.sealTime, f.sealer.counted = sealed, time.Now(), newEndedScripts(sealed)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	request := followerRequest{recording: summary.Recording}
+	if _, isKnown := f.requests[request]; !isKnown {
+		if f.requests[request] = &summary; f.interruptIdleWork != nil {
+			f.interruptIdleWork()
+		}
+	}
+}
+
+func (f *Follower) sealForCommands(ctx context.Context) (*sealedManifest, error) {
 	run, err := f.catalog.getVerifiedRun(ctx, f.runName)
 	if err == nil {
 		err = f.scanRun(ctx, run)
 	}
 	if err != nil {
-		return Summary{}, err
+		return nil, err
 	}
-	sealed, err := f.sealer.sealForPublication(ctx, run, true)
-	if err != nil {
-		return Summary{}, err
-	}
-	return sealed.computeSummary(), nil
+	return f.sealer.sealForPublication(ctx, run, true)
 }

@@ -182,8 +182,8 @@ func (m *Manifest) canReplace(current *Manifest) bool {
 }
 
 // meetsRequirements takes the outline current, for which canReplace holds.
-func (m *Manifest) meetsRequirements(current *Manifest, requirements SealRequirements) bool {
-	processes, isRecent := m.listProcesses(), current.getLastTime().Sub(m.getLastTime()) <= maxSharedAge
+func (m *sealedManifest) meetsRequirements(current *Manifest, requirements SealRequirements) bool {
+	processes, isRecent := m.getProcesses(), current.getLastTime().Sub(m.getLastTime()) <= maxSharedAge
 	if requirements.Access != "" {
 		index, access, err := ParseAccessOrEnd(processes, requirements.Access)
 		if err != nil || m.Processes[index].isRunning() && (!isRecent || access == GetLastAccess(&processes[index])) {
@@ -203,9 +203,9 @@ func (m *Manifest) meetsRequirements(current *Manifest, requirements SealRequire
 func (m *Manifest) hasScripts(current *Manifest, patterns []string, allowsRunning bool) bool {
 	isComplete, roots := map[event.ScriptID]bool{}, current.listProcesses()
 	for index := range m.Processes {
-		process := &m.Processes[index]
-		id := m.Scripts[process.Script].ID
-		isComplete[id] = (isComplete[id] || process.Parent == event.NoParent) && !process.isRunning()
+		if process := &m.Processes[index]; process.Parent == event.NoParent || process.isRunning() {
+			isComplete[m.Scripts[process.Script].ID] = !process.isRunning()
+		}
 	}
 	for _, pattern := range patterns {
 		scriptPattern, _, selectsChild := strings.Cut(pattern, "/")
@@ -229,7 +229,11 @@ func (p *ProcessEntry) isRunning() bool {
 }
 
 func (m *Manifest) countEndedScripts() (failedCount, endedCount int) {
-	for index, process := range m.listProcesses() {
+	for index := range m.Processes {
+		if m.Processes[index].Parent != event.NoParent {
+			continue
+		}
+		process := m.convertProcess(index)
 		if process.Parent == event.NoParent && GetOutcome(&process) == OutcomeFailed {
 			failedCount++
 		}

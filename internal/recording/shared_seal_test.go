@@ -251,6 +251,25 @@ func TestPublishedRecordingIsPreferredToALaterOneThatIsPending(t *testing.T) {
 	requireEqual(t, "recording for the script that ended later", run.findShared("passing"), pending)
 }
 
+func TestFollowerSealsAndPublishesAFailureInPlaceOfTheStore(t *testing.T) {
+	t.Parallel()
+	run := newFailingRun(t)
+	run.advanceTime(time.Second, 0)
+	requireNoError(t, run.newCatalog().AdvanceFollowedRun(run.ctx, run.getSnapshot(), false))
+	requireEqual(t, "recording of the store", findLatestSeal(run.getSnapshot()).Recording, Hash{})
+	follower, progress := run.newFollower(), &runProgress{}
+	follower.catalog.timeouts.silence = time.Hour
+	for range 2 { // the second time it finds nothing new
+		listing := followerListing{run: run.getSnapshot(), time: time.Now().Add(time.Minute)}
+		run.advanceTime(2 * time.Second)
+		requireNoError(t, follower.waitForFiles(follower.sealFailure(run.ctx, listing, progress)))
+		sealed := listPreparedSeals(run.getSnapshot())
+		requireEqual(t, "number of recordings", len(sealed), 1)
+		isDone := hasRecord(run.getSnapshot(), repackPrefix+sealed[0].Recording.String()+doneSuffix)
+		requireEqual(t, "whether the failure is published", sealed[0].HasFailed && isDone, true)
+	}
+}
+
 func TestFollowerSealsOnceForAllCommandsThatWait(t *testing.T) {
 	t.Parallel()
 	run := newFailingRun(t)

@@ -158,7 +158,7 @@ func (m *Manifest) LoadTemplate(
 
 // describePack returns what the pack of the manifest is built from.
 func (m *Manifest) describePack(from archive.Source) *pack.Input {
-	input := &pack.Input{Processes: make([]pack.Process, 0, len(m.Processes))}
+	input := &pack.Input{Processes: make([]pack.Process, len(m.Processes))}
 	for index, stream := range m.Streams {
 		input.Streams = append(input.Streams, pack.Stream{
 			Name: stream.Name, BootID: stream.BootID, SegmentCount: stream.SegmentCount, WrapError: stream.WrapError,
@@ -174,9 +174,11 @@ func (m *Manifest) describePack(from archive.Source) *pack.Input {
 			},
 		})
 	}
-	for _, process := range m.Processes {
+	_ = forEachProcess(len(m.Processes), func(index int) error {
+		process := &m.Processes[index]
 		key := event.ProcessKey{Script: m.Scripts[process.Script].ID, Number: process.Number}
-		input.Processes = append(input.Processes, pack.Process{Name: process.Name, Key: key, Spans: process.Spans})
-	}
+		input.Processes[index] = pack.Process{Name: process.Name, Key: key, Spans: process.Spans}
+		return nil
+	})
 	return input
 }

@@ -200,7 +200,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	if detail := m.getLostHostDetail(); detail != "" {
 		return m.summarizeWithLostHost(detail)
 	}
-	processes, peers := m.listProcesses(), m.listPeers()
+	processes, peers := m.getProcesses(), m.listPeers()
 	summary := Summary{
 		Recording: Hash(m.id), Runs: m.Runs, Input: hashInput(m.Streams), ScriptCount: len(m.Scripts), ProcessCount: len(processes),
 		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, RunningCount: m.countGaps(event.GapStillRunning),

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
@@ -42,6 +43,7 @@ type processTree struct {
 	agents         map[string]bool // the owners of its streams
 	scans          []treeScan      // in order of stream
 	nodes          map[uint32]*processNode
+	unusedNodes    []processNode
 	lostChildCount uint32
 	// wholeGap, unless it is nil, says why the script has no events at all.
 	wholeGap *event.Gap
@@ -52,17 +54,23 @@ type processTree struct {
 }
 
 func (t *processTree) getNode(number uint32) *processNode {
-	if t.nodes[number] == nil {
-		t.nodes[number] = &processNode{number: number}
+	node := t.nodes[number]
+	if node == nil {
+		if len(t.unusedNodes) == 0 {
+			t.unusedNodes = make([]processNode, max(len(t.scans)-len(t.nodes), 1))
+		}
+		node, t.unusedNodes = &t.unusedNodes[0], t.unusedNodes[1:]
+		node.number, t.nodes[number] = number, node
 	}
-	return t.nodes[number]
+	return node
 }
 
 // linkNodes adds the expected children and attaches every node to its parent.
 func (t *processTree) linkNodes() {
 	t.getNode(event.RootProcess).fork.PID = t.script.PID
 	unusedNumber := uint32(math.MaxUint32)
-	for _, number := range slices.Sorted(maps.Keys(t.nodes)) {
+	numbers := slices.Sorted(maps.Keys(t.nodes))
+	for _, number := range numbers {
 		node := t.nodes[number]
 		node.removeDuplicates()
 		if start := node.Start; start != nil {
@@ -82,7 +90,10 @@ func (t *processTree) linkNodes() {
 			}
 		}
 	}
-	for _, number := range slices.Sorted(maps.Keys(t.nodes)) {
+	if len(numbers) < len(t.nodes) {
+		numbers = slices.Sorted(maps.Keys(t.nodes))
+	}
+	for _, number := range numbers {
 		if node := t.nodes[number]; number != event.RootProcess {
 			// Numbers are assigned in the order of forks, so this also excludes cycles.
 			if node.parent >= number || node.parent == 0 || t.nodes[node.parent] == nil {
@@ -101,6 +112,8 @@ func (t *processTree) listProcesses() []ProcessEntry {
 		root.Gaps = []GapEntry{newWholeProcessGap(t.wholeGap.Kind, t.wholeGap.Detail)}
 		return []ProcessEntry{root}
 	}
+	t.nodes = make(map[uint32]*processNode, len(t.scans))
+	defer func() { t.nodes, t.unusedNodes = nil, nil }() // the trees of a manifest would together hold all
 	for _, scan := range t.scans {
 		t.getNode(scan.number).addScan(scan.processScan, scan.streamIndex)
 	}
@@ -151,6 +164,9 @@ func (t *processTree) appendSubtree(processes []ProcessEntry, node *processNode,
 	process.Recorded = !program.isUnrecorded && !node.isLost
 	processIndex := len(processes)
 	processes = append(processes, process)
+	if len(node.children) == 0 {
+		return processes
+	}
 
 	program = programState{argv: inheritedArgv, execs: node.Execs}
 	statuses := findChildStatuses(node)
@@ -160,8 +176,8 @@ func (t *processTree) appendSubtree(processes []ProcessEntry, node *processNode,
 		if child.Start != nil {
 			ordinal = max(ordinal, child.Start.Ordinal)
 		}
-		entry := ProcessEntry{Name: fmt.Sprintf("%s/%d", process.Name, ordinal), Script: t.scriptIndex, Number: child.number,
-			Parent: processIndex, ForkAccess: child.fork.Access, WaitStatus: event.UnknownStatus}
+		entry := ProcessEntry{Name: process.Name + "/" + strconv.Itoa(int(ordinal)), Script: t.scriptIndex,
+			Number: child.number, Parent: processIndex, ForkAccess: child.fork.Access, WaitStatus: event.UnknownStatus}
 		if len(entry.Name) > maxProcessNameLength {
 			entry.Name = fmt.Sprintf("%s/#%d", t.name, child.number)
 		}
@@ -186,7 +202,7 @@ func sortChildren(children []*processNode) []*processNode {
 // findChildStatuses returns, by process number, the wait statuses that parent observed. A
 // PID may be reused, so each wait belongs to the latest earlier fork that returned its PID.
 func findChildStatuses(parent *processNode) map[uint32]int64 {
-	statuses, numbers := map[uint32]int64{}, map[uint32]uint32{}
+	statuses, numbers := make(map[uint32]int64, len(parent.Waits)), map[uint32]uint32{}
 	children := slices.SortedStableFunc(slices.Values(parent.children), func(a, b *processNode) int {
 		return cmp.Compare(a.fork.EventIndex, b.fork.EventIndex)
 	})

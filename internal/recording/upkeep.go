@@ -17,9 +17,19 @@ import (
 
 // This file has the steps of a store's maintenance that need the sealer. Package retention schedules them.
 
-// AdvanceRun seals a run that has stopped growing, and checkpoints one that has grown much. It also seals a followed one after a failure.
+// AdvanceRun seals a run that has stopped growing, and checkpoints one that has grown much.
+// After a failure it also seals one that has windows.
 func (c *Catalog) AdvanceRun(ctx context.Context, run *quorum.Run, isUnchanged bool) error {
-	if !isUnchanged && !needsCheckpoint(run, c.checkpointInterval) && len(ListWindows(run)) == 0 {
+	return c.advanceRun(ctx, run, isUnchanged, len(ListWindows(run)) > 0)
+}
+
+// AdvanceFollowedRun is AdvanceRun while a Follower is at work, which seals the failures.
+func (c *Catalog) AdvanceFollowedRun(ctx context.Context, run *quorum.Run, isUnchanged bool) error {
+	return c.advanceRun(ctx, run, isUnchanged, false)
+}
+
+func (c *Catalog) advanceRun(ctx context.Context, run *quorum.Run, isUnchanged, sealsFailures bool) error {
+	if !isUnchanged && !needsCheckpoint(run, c.checkpointInterval) && !sealsFailures {
 		if isNeeded, err := c.needsLossRecord(ctx, run); !isNeeded {
 			return err
 		}
@@ -32,7 +42,8 @@ func (c *Catalog) AdvanceRun(ctx context.Context, run *quorum.Run, isUnchanged b
 		if err := sealer.scanners[0].saveLossRecord(ctx); err != nil { // a busy name is never sealed, and its later starts must expire
 			return err
 		}
-		if err := sealer.scanners[0].saveCheckpoint(ctx, max(c.checkpointInterval, sealer.scanners[0].encodedCheckpointSize)); err != nil {
+		interval := max(c.checkpointInterval, sealer.scanners[0].encodedCheckpointSize)
+		if err := sealer.scanners[0].saveCheckpoint(ctx, interval); err != nil || !sealsFailures {
 			return err
 		}
 		return sealer.sealFailure(ctx, run)

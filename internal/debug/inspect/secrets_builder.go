@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
+	"hash/maphash"
 	"io"
 	"maps"
 	"math"
@@ -13,6 +14,7 @@ import (
 
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/base/parallel"
+	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/model/growing"
 	"reprise/internal/model/task"
@@ -38,6 +40,8 @@ type secretScan struct {
 	collector secretCollector
 	// packed is a result of encodeState that replaces records. The collector then has only the result of listSecrets.
 	packed []byte
+	// plainArgvHash is that of a command line of the process in which there is no secret.
+	plainArgvHash uint64
 }
 
 func newPackedScan(packed []byte, secrets []Secret) *secretScan {
@@ -80,6 +84,7 @@ func (b *SecretsBuilder) dropEndedProcesses() {
 		hasEnded := b.processes[number].hasEnded()
 		if hasEnded {
 			b.log.ReleaseReader(number)
+			b.processes[number].hasPlainArgv(b.engine.Processes[number].Argv) // so that Finish need not search it
 		}
 		return hasEnded
 	})
@@ -160,30 +165,19 @@ func (b *SecretsBuilder) extendProcess(ctx context.Context, number int) error {
 
 // Finish writes the secrets of log, which may also be older than an earlier one.
 func (b *SecretsBuilder) Finish(ctx context.Context, log event.Log) (size int64, err error) {
-	if err := b.Extend(ctx, log); err != nil && !errors.Is(err, growing.ErrDeclined) {
-		return 0, err
-	} else if err != nil && !b.hasRead(log) {
-		return 0, err
-	}
-	scans := make(map[event.ProcessKey]int, len(b.processes))
-	for number := range b.processes {
-		scans[b.engine.Processes[number].Key] = number
-	}
-	var secrets []Secret
-	for index, process := range log.ListProcesses() {
-		collector := newSecretCollector(index, &process)
-		if number, isRead := scans[process.Key]; isRead && process.EventCount > 0 {
-			found, err := b.processes[number].listSecrets(ctx)
-			if err != nil {
-				return 0, err
-			}
-			for _, secret := range found {
-				if secret.Access <= getLastAccess(&process) {
-					collector.addValues(secret.Access, secret.Source, []string{secret.Value})
-				}
-			}
+	getNumber := b.log.GetNumber
+	if err := b.Extend(ctx, log); errors.Is(err, growing.ErrDeclined) {
+		numbers := b.findNumbers(log)
+		if numbers == nil {
+			return 0, err
 		}
-		secrets = append(secrets, collector.secrets...)
+		getNumber = func(index int) int { return numbers[index] }
+	} else if err != nil {
+		return 0, err
+	}
+	secrets, err := b.collectSecrets(ctx, log.ListProcesses(), getNumber)
+	if err != nil {
+		return 0, err
 	}
 	output := io.NewOffsetWriter(b.file, 0)
 	if err := gob.NewEncoder(output).Encode(secrets); err != nil {
@@ -192,15 +186,67 @@ func (b *SecretsBuilder) Finish(ctx context.Context, log event.Log) (size int64,
 	return output.Seek(0, io.SeekCurrent)
 }
 
-// hasRead reports whether the builder has read every event of a log that is older than its own.
-func (b *SecretsBuilder) hasRead(log event.Log) bool {
-	known := map[event.ProcessKey]*event.Process{}
-	for number := range b.engine.Processes {
-		known[b.engine.Processes[number].Key] = &b.engine.Processes[number]
-	}
-	return !slices.ContainsFunc(log.ListProcesses(), func(process event.Process) bool {
-		return process.EventCount > 0 && (known[process.Key] == nil || known[process.Key].EventCount < process.EventCount)
+// collectSecrets takes the number of each process that has events.
+func (b *SecretsBuilder) collectSecrets(
+	ctx context.Context, processes []event.Process, getNumber func(index int) int,
+) ([]Secret, error) {
+	const chunkLength = 4096
+	chunks := make([][]Secret, (len(processes)+chunkLength-1)/chunkLength)
+	err := parallel.RunWithLimit(ctx, len(chunks), runtime.GOMAXPROCS(0), func(ctx context.Context, chunk int) error {
+		for index := chunk * chunkLength; index < min((chunk+1)*chunkLength, len(processes)); index++ {
+			process, scan := &processes[index], &secretScan{}
+			if process.EventCount > 0 {
+				scan = b.processes[getNumber(index)]
+			}
+			found, err := scan.listSecrets(ctx)
+			if err != nil {
+				return err
+			} else if scan.hasPlainArgv(process.Argv) && len(found) == 0 {
+				continue
+			}
+			collector := newSecretCollector(index, process)
+			for _, secret := range found {
+				if secret.Access <= getLastAccess(process) {
+					collector.addValues(secret.Access, secret.Source, []string{secret.Value})
+				}
+			}
+			chunks[chunk] = append(chunks[chunk], collector.secrets...)
+		}
+		return nil
 	})
+	return slices.Concat(chunks...), err
+}
+
+// hasPlainArgv reports whether argv has no secret. It does not search the same one again.
+func (s *secretScan) hasPlainArgv(argv []string) bool {
+	hash := uint64(len(argv) + 1)
+	for _, argument := range argv {
+		hash = maphash.Comparable(argvSeed, [2]uint64{hash, maphash.String(argvSeed, argument)})
+	}
+	if s.plainArgvHash != hash && len(display.ListArgvSecrets(argv)) == 0 {
+		s.plainArgvHash = hash
+	}
+	return s.plainArgvHash == hash
+}
+
+var argvSeed = maphash.MakeSeed()
+
+// findNumbers returns the number of each process of a log that is older than the builder's own, or nil unless the
+// builder has read all its events.
+func (b *SecretsBuilder) findNumbers(log event.Log) (numbers []int) {
+	known := make(map[event.ProcessKey]int, len(b.engine.Processes))
+	for number := range b.engine.Processes {
+		known[b.engine.Processes[number].Key] = number
+	}
+	numbers = []int{}
+	for _, process := range log.ListProcesses() {
+		number, isKnown := known[process.Key]
+		if process.EventCount > 0 && (!isKnown || b.engine.Processes[number].EventCount < process.EventCount) {
+			return nil
+		}
+		numbers = append(numbers, number)
+	}
+	return numbers
 }
 
 // getLastAccess returns the number of the last access of a process that is running, and otherwise no limit.

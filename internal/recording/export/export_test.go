@@ -193,7 +193,7 @@ func TestImportRefusesInconsistentManifests(t *testing.T) {
 	require.NoError(t, err)
 	defer original.Close()
 	for expectedText, change := range map[string]func(*recording.Manifest){
-		"this program reads version": func(m *recording.Manifest) { m.Version += 2 },
+		"this program reads version": func(m *recording.Manifest) { m.Version += 3 },
 		"names no run":               func(m *recording.Manifest) { m.Runs = nil },
 		`name "../x" is invalid`:     func(m *recording.Manifest) { m.Processes[2].Name = "../x" },
 		"two processes are named":    func(m *recording.Manifest) { m.Processes[1].Name = m.Processes[0].Name },

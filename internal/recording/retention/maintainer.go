@@ -222,7 +222,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 	isGrowing := isUnsealed && look.known.HasStreams && look.known.Input != look.next.Input
 	isFollowed := look.rank == 0 && m.followRun(run, isGrowing, !isUnsealed && m.publisher.PrefersFollower(run, &status))
 	if firstErr = cmp.Or(firstErr, garbageErr); isUnsealed {
-		return nil, false, cmp.Or(m.advanceRun(ctx, look), firstErr)
+		return nil, false, cmp.Or(m.advanceRun(ctx, look, isFollowed), firstErr)
 	}
 	if isFollowed {
 		return nil, false, firstErr
@@ -234,13 +234,16 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 }
 
 // advanceRun seals a run that no other script can join as soon as it has ended, and any other once it is unchanged.
-func (m *Maintainer) advanceRun(ctx context.Context, look runLook) (err error) {
+func (m *Maintainer) advanceRun(ctx context.Context, look runLook, isFollowed bool) (err error) {
 	if look.notes.earlySealCount < maxEarlySealCount && !recording.IsJoinable(look.run.Name, 1) && isSmallRun(look.run) {
 		var isSealed bool
 		look.notes.earlySealCount++
 		if isSealed, look.notes.checkedRecording, err = m.catalog.SealIfEnded(ctx, look.run); isSealed || err != nil {
 			return err
 		}
+	}
+	if isFollowed {
+		return m.catalog.AdvanceFollowedRun(ctx, look.run, look.known.Input == look.next.Input)
 	}
 	return m.catalog.AdvanceRun(ctx, look.run, look.known.Input == look.next.Input)
 }
