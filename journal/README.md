@@ -107,6 +107,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Chain clocks, running ahead by default, and idle pollers](replay-gains.md)
 - [Replay from a cut before the failure, and trailing replays](failure-cuts.md)
 - [Workers](workers.md)
+- [A replay as a queue of pieces](pieces.md)
 - [Checking a fix](fix-check.md)
 - [Parallel attempts, private servers and wrong verdicts of `check`](parallel-check.md)
 - [Live replay](live-replay.md)

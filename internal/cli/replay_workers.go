@@ -129,6 +129,6 @@ func (f *replayFlags) newCoordinator(ctx context.Context, opened *recording.Reco
 	}
 	return worker.NewCoordinator(worker.Options{
 		Replay: *options, Recording: opened, RecordingID: opened.ID, Index: index, UsesInferred: !f.omitsInferred, Until: f.untilAccess, Identity: identity, IsRevoked: stores.IsRevoked,
-		Addresses: addresses, UsesAllWorkers: f.usesAllWorkers, Notify: printNotice,
+		Checkpoints: opened, Addresses: addresses, UsesAllWorkers: f.usesAllWorkers, Notify: printNotice,
 	}), nil
 }

@@ -38,9 +38,10 @@ func (s *Session) setHoldTimes(times map[int]int64) {
 	}
 }
 
-// isLate reports whether the hold time precedes an Entry or Exit. No thread has a pending call during the delivery of a signal.
+// isLate reports whether holdTime or holdIndex precedes an event.
+// No thread has a pending call during the delivery of a signal.
 func (p *process) isLate(e *event.Event) bool {
-	return e.Time >= p.holdTime && e.Call != event.CallSignal
+	return (e.Time >= p.holdTime || e.Index >= p.holdIndex) && e.Call != event.CallSignal
 }
 
 // runUntilHeld is runPollers with hold times. It also starts the scripts that those do not hold at their start.

@@ -5,6 +5,7 @@ import (
 
 	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
+	"reprise/internal/replay/shm"
 )
 
 // maxExaminedCodeSize bounds the generated code that is searched after a divergence.
@@ -29,6 +30,9 @@ func (p *process) watchGeneratedCode(call, e *event.Event) {
 	}
 	if !p.memory.hasGeneratedCode {
 		p.memory.hasGeneratedCode = true
+		if p.session.options.AlwaysEmulates { // the shim has answered the loader
+			p.writeUint64(p.channel.GetFrameAddress()+shm.TimestampOffset, 0)
+		}
 		p.sendSystemCall(e, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
 	}
 }

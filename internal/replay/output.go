@@ -58,13 +58,14 @@ type scriptOutput struct {
 }
 
 type outputChunk struct {
-	time      int64
-	endTime   int64 // 0 for a write of an edited script
-	stream    descriptor.Stream
-	content   []byte
-	process   int
-	access    uint64
-	isRelayed bool
+	time         int64
+	endTime      int64 // 0 for a write of an edited script
+	stream       descriptor.Stream
+	content      []byte
+	process      int
+	access       uint64
+	isRelayed    bool
+	enteredCount uint64 // as Output.EnteredCount
 	// mayHaveTimedOut says that the writer may have stopped waiting for the lock of the stream.
 	mayHaveTimedOut bool
 }
@@ -260,7 +261,8 @@ func (o *scriptOutput) writeNext() (isWritten bool) {
 		chunk.content = nil // an OutputQueue expects one write for each notice
 	}
 	if forward := o.options.ForwardOutput; forward != nil {
-		forward(Output{o.scriptIndex, chunk.process, chunk.access, chunk.stream, chunk.content})
+		forward(Output{o.scriptIndex, chunk.process, chunk.access, chunk.stream, chunk.content, chunk.time,
+			chunk.enteredCount})
 	} else if o.sorter != nil {
 		o.sorter.addChunk(o.scriptIndex, &chunk.outputChunk)
 	} else {

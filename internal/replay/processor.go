@@ -69,6 +69,10 @@ func (p *process) startEmulation(image *event.Event) error {
 	if p.emulation == nil {
 		return nil
 	}
+	// the dynamic loader keeps results of rdtsc, so no two checkpoints would be equal
+	if p.session.options.AlwaysEmulates {
+		p.sendSystemCall(image, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
+	}
 	identity := p.emulation.Identity
 	if objects := p.memory.objects; len(p.emulation.MissingFeatures) > 0 && len(objects) > 0 {
 		loader := objects[len(objects)-1]

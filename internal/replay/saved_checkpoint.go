@@ -17,7 +17,7 @@ import (
 
 // GetCheckpointVersion returns the version under which a checkpoint.Store has the checkpoints that this program can
 // restore. They contain the variables and addresses of the replay shim. Release 0.4.0 has no suffix.
-func GetCheckpointVersion() string { return shim.ReplayImage.GetVersion() + ".2" }
+func GetCheckpointVersion() string { return shim.ReplayImage.GetVersion() + ".3" }
 
 // savedCheckpoint is a checkpoint from an earlier replay.
 type savedCheckpoint struct {

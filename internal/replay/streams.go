@@ -31,6 +31,20 @@ type OutputLimits struct {
 	HasRewrittenFile bool
 }
 
+// Add returns the limits of a process that has had l in one part of its replay, and other in another.
+func (l OutputLimits) Add(other OutputLimits) OutputLimits {
+	return OutputLimits{
+		OverlapCount:        l.OverlapCount + other.OverlapCount,
+		HasUnrecordedStdout: l.HasUnrecordedStdout || other.HasUnrecordedStdout,
+		HasUnrecordedStderr: l.HasUnrecordedStderr || other.HasUnrecordedStderr,
+		HasLostOutput:       l.HasLostOutput || other.HasLostOutput,
+		HasPassedStream:     l.HasPassedStream || other.HasPassedStream,
+		HasUnfinishedWrite:  l.HasUnfinishedWrite || other.HasUnfinishedWrite,
+		HasChangedSource:    l.HasChangedSource || other.HasChangedSource,
+		HasRewrittenFile:    l.HasRewrittenFile || other.HasRewrittenFile,
+	}
+}
+
 func (p *process) getOutputLimits() OutputLimits {
 	limits := p.outputLimits
 	limits.HasUnfinishedWrite = p.state == StateEnded && len(p.streamWrites) > 0
@@ -93,6 +107,7 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
 	chunk := outputChunk{time: entry.Time, endTime: exit.Time, stream: stream, content: content[:min(int64(len(content)), exit.Result)], process: p.index, access: exit.Access}
+	chunk.enteredCount = p.enteredCount
 	if start, end, hasInterval := exit.GetOutputInterval(); hasInterval {
 		chunk.time, chunk.endTime, chunk.mayHaveTimedOut = start, end, exceedsOutputTimeout(start-entry.Time)
 	}

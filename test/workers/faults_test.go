@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -169,15 +170,7 @@ func (f *fleet) killCommand() {
 		f.t.Fatalf("the replay ended before the fault; error: %v", err)
 	}
 	testcluster.WaitUntil(f.t, "the workers have no sandbox", func() bool {
-		for _, worker := range f.workers {
-			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", worker.Pid))
-			for _, path := range paths {
-				if children, _ := os.ReadFile(path); len(children) > 0 {
-					return false
-				}
-			}
-		}
-		return true
+		return !slices.ContainsFunc(f.workers, hasSandbox)
 	})
 }
 

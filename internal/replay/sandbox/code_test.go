@@ -9,7 +9,7 @@ import (
 )
 
 func TestCanceledReadOfCodeDoesNotFailLaterReads(t *testing.T) {
-	code, err := newCodeFile()
+	code, err := NewCodeFile()
 	if err != nil {
 		t.Fatal(err)
 	}

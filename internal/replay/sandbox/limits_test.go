@@ -31,7 +31,7 @@ func TestSandboxLimitsMemoryAndProcesses(t *testing.T) {
 	for expected, limits := range map[string]resources{"80 MiB of memory": {80 << 20, 1 << 20}, "3 processes": {1 << 40, 3}} {
 		t.Run(expected, func(t *testing.T) {
 			const memorySize = 32 << 20
-			sandbox, err := startWithLimits(limits)
+			sandbox, err := startWithLimits(limits, nil)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -42,6 +42,7 @@ type Sandbox struct {
 	Arena *shm.Arena
 	Code  *CodeFile
 
+	sharesCode bool
 	command    *exec.Cmd
 	exited     chan struct{}
 	limitError atomic.Pointer[error]
@@ -59,10 +60,15 @@ type Sandbox struct {
 const TemplateDoorbell = shm.DoorbellCount - 1
 
 // Start creates a sandbox.
-func Start() (*Sandbox, error) { return startWithLimits(getMachineLimits()) }
+func Start() (*Sandbox, error) { return StartWithCode(nil) }
 
-func startWithLimits(limits resources) (_ *Sandbox, err error) {
-	sandbox := &Sandbox{exited: make(chan struct{})}
+// StartWithCode is Start with a CodeFile that other sandboxes may use too, unless that is nil.
+func StartWithCode(code *CodeFile) (*Sandbox, error) {
+	return startWithLimits(getMachineLimits(), code)
+}
+
+func startWithLimits(limits resources, code *CodeFile) (_ *Sandbox, err error) {
+	sandbox := &Sandbox{exited: make(chan struct{}), Code: code, sharesCode: code != nil}
 	defer func() {
 		if err != nil {
 			err = errors.Join(fmt.Errorf("start the replay sandbox: %w", err), sandbox.Close())
@@ -71,8 +77,10 @@ func startWithLimits(limits resources) (_ *Sandbox, err error) {
 	if sandbox.Arena, err = shm.NewArena(); err != nil {
 		return nil, err
 	}
-	if sandbox.Code, err = newCodeFile(); err != nil {
-		return nil, err
+	if code == nil {
+		if sandbox.Code, err = NewCodeFile(); err != nil {
+			return nil, err
+		}
 	}
 	sandbox.doorbell = sandbox.Arena.GetDoorbell(TemplateDoorbell)
 	if sandbox.template, err = sandbox.Arena.Allocate(sandbox.doorbell); err != nil {
@@ -206,8 +214,8 @@ func (s *Sandbox) Close() error {
 		}
 		<-s.exited
 	}
-	if s.Code != nil {
-		err = errors.Join(err, s.Code.file.Close())
+	if s.Code != nil && !s.sharesCode {
+		err = errors.Join(err, s.Code.Close())
 	}
 	if s.Arena != nil {
 		err = errors.Join(err, s.Arena.Close())

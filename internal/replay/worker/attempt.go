@@ -192,7 +192,7 @@ func (a *attempt) pollWorker(ctx context.Context, ordinal int) error {
 	remote := a.workers[ordinal]
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go a.renewLease(ctx, remote.remoteWorker)
+	go remote.renewLease(ctx, a.id)
 	var accessCount uint64
 	for request := (pollRequest{}); ; {
 		var reply pollReply
@@ -224,18 +224,6 @@ func (a *attempt) addReport(ordinal int, content []byte) (request pollRequest, e
 		err = a.output.WriteSorted()
 	}
 	return pollRequest{Paused: a.committer.listPaused(a.workers[ordinal].share)}, err
-}
-
-// renewLease keeps a job alive while pollWorker is blocked on its output, for example by a pager.
-func (a *attempt) renewLease(ctx context.Context, remote *remoteWorker) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(leaseTimeout / 6):
-			_ = remote.call(ctx, methodPoll, a.id, &pollRequest{IsFull: true}, nil) // pollWorker meets any error too
-		}
-	}
 }
 
 func (a *attempt) handleRecord(ordinal int, merged *record) error {

@@ -13,6 +13,8 @@ import (
 
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
+	"reprise/internal/replay"
+	"reprise/internal/replay/pieces"
 	"reprise/internal/replay/worker/placement"
 )
 
@@ -86,7 +88,11 @@ func (c *Coordinator) divideScripts() (shares placement.Division, messageInterva
 		minWorkerCount = len(c.workers)
 	}
 	shares = model.ChooseDivision(c.costs.sequence, minWorkerCount)
-	if len(shares) < len(c.workers) && !options.UsesAllWorkers {
+	switch {
+	case len(shares) == len(c.workers) || options.UsesAllWorkers:
+	case len(shares) == len(replay.GroupByScript(model.Processes, options.Replay.Selected)):
+		options.Notify(pieces.DescribeSpareWorkers(len(shares), len(c.workers)))
+	default:
 		options.Notify(fmt.Sprintf("using %d of %d workers: with a round trip of %v between them, more would not be faster",
 			len(shares), len(c.workers), roundTripTime.Round(10*time.Microsecond)))
 	}

@@ -9,28 +9,27 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/capture/checkpoint"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/transport"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
+	"reprise/internal/replay/pieces"
 )
-
-// SeekableLog is the part of a recording.Recording from which the coordinator samples the cost of a replay.
-type SeekableLog interface {
-	ListProcesses() []event.Process
-	OpenEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error)
-}
 
 // Options configure a Coordinator.
 type Options struct {
 	// Replay supplies Selected, StreamGates, RunsAhead, Observe and WriteOutput. The events that
 	// Observe receives have only their Kind and Access.
 	Replay    replay.Options
-	Recording SeekableLog
+	Recording pieces.SeekableLog
+	// Checkpoints may be nil.
+	Checkpoints checkpoint.Store
 	// RecordingID is what the workers pass to Server.OpenLog.
 	RecordingID event.Hash
 	Index       *causal.Index
@@ -51,6 +50,7 @@ type Coordinator struct {
 	workers     []*remoteWorker // those that have not failed, the fastest first
 	costs       costSample
 	accessCount atomic.Uint64
+	divided     atomic.Pointer[pieces.Replay] // nil unless the replay runs as pieces
 }
 
 type remoteWorker struct {
@@ -94,6 +94,18 @@ func (w *remoteWorker) call(ctx context.Context, requested method, id jobID, req
 	return nil
 }
 
+// renewLease keeps a job alive while it has no piece, or its output is blocked, for example by a pager.
+func (w *remoteWorker) renewLease(ctx context.Context, id jobID) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(leaseTimeout / 6):
+			_ = w.call(ctx, methodPoll, id, &pollRequest{IsFull: true}, nil) // the next poll meets any error too
+		}
+	}
+}
+
 var errConnectionClosed = errors.New("the connection was closed")
 
 // NewCoordinator does no I/O.
@@ -106,7 +118,12 @@ func NewCoordinator(options Options) *Coordinator {
 }
 
 // GetProgress returns the number of accesses that have been entered. It may be called during Run.
-func (c *Coordinator) GetProgress() (accessCount uint64) { return c.accessCount.Load() }
+func (c *Coordinator) GetProgress() (accessCount uint64) {
+	if divided := c.divided.Load(); divided != nil {
+		return divided.GetProgress()
+	}
+	return c.accessCount.Load()
+}
 
 // Run replays once. A worker that refuses the replay is an error that names it.
 func (c *Coordinator) Run(ctx context.Context) (*replay.Result, error) {
@@ -120,24 +137,6 @@ func (c *Coordinator) Run(ctx context.Context) (*replay.Result, error) {
 	return result, err
 }
 
-// hasRelayedOutput reports whether a process has an event.CallRelayedOutput.
-func (c *Coordinator) hasRelayedOutput(ctx context.Context, index int) (bool, error) {
-	reader, err := c.options.Recording.OpenEventsAt(ctx, index, c.options.Recording.ListProcesses()[index].AccessCount)
-	if err != nil {
-		return false, err
-	}
-	defer reader.Close()
-	for {
-		batch, err := reader.ReadBatch()
-		if errors.Is(err, io.EOF) {
-			return false, nil
-		}
-		if err != nil || slices.ContainsFunc(batch, func(e event.Event) bool { return e.Call == event.CallRelayedOutput }) {
-			return err == nil, err
-		}
-	}
-}
-
 // runAttempts starts again without each worker that fails. Its scripts have to run from their start in any
 // case, and the others would wait for them. An error that two workers report is that of the replay itself.
 func (c *Coordinator) runAttempts(ctx context.Context) (*replay.Result, error) {
@@ -145,12 +144,12 @@ func (c *Coordinator) runAttempts(ctx context.Context) (*replay.Result, error) {
 	if len(c.options.Replay.Selected) == 0 {
 		return replay.NewResult(processes, nil, nil)
 	}
-	for _, index := range c.options.Replay.Selected { // a worker without gates cannot tell when relayed output takes effect
-		if c.options.Replay.RunsAhead && !processes[index].Recorded && processes[index].AccessCount > 0 {
-			isRelayed, err := c.hasRelayedOutput(ctx, index)
-			if c.options.Replay.RunsAhead = !isRelayed; err != nil {
-				return nil, fmt.Errorf("read the last events of %s: %w", processes[index].Name, err)
-			}
+	if local := &c.options.Replay; local.RunsAhead {
+		isRelayed, err := pieces.HasRelayedOutput(ctx, c.options.Recording, local.Selected)
+		if local.RunsAhead = !isRelayed; err != nil {
+			return nil, err
+		} else if pieces.IsSupported(local) && c.options.Until == nil {
+			return c.runPieces(ctx)
 		}
 	}
 	if err := c.repeatWithoutFailedWorkers(ctx, func() error { return c.measureCosts(ctx) }); err != nil {

@@ -33,6 +33,7 @@ type job struct {
 	peers    []*peer
 	exports  map[uint32]*exportList // has each selected process
 	lease    *stall.Timer
+	pieces   pieceTable // used only with jobSpec.RunsPieces
 
 	running context.Context
 	stop    context.CancelCauseFunc
@@ -67,6 +68,7 @@ func newJob(ctx context.Context, id jobID, spec jobSpec, owner pki.Principal, id
 		gateBatches: make(chan gateBatch, queuedBatchCount), hasCounters: make(signal, 1), hasSnapshot: make(signal, 1), earlyCounters: map[uint32]uint32{},
 	}
 	created.ranges.report, created.ranges.until = created.report, spec.Until
+	created.pieces.isOpen, created.pieces.pieces = make(chan struct{}), map[uint64]*runningPiece{}
 	created.lastPoll.Store(&pollRequest{})
 	created.timeline.startTime = time.Now()
 	created.running, created.stop = context.WithCancelCause(ctx)
@@ -86,7 +88,9 @@ func (j *job) runJob(server *Server) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, closeLog()) }()
-	j.timeline.markStage("opened")
+	if j.timeline.markStage("opened"); j.spec.RunsPieces {
+		return j.servePieces(log, server.CoreCount)
+	}
 	processes := log.ListProcesses()
 	if slices.ContainsFunc(j.spec.Selected, func(index int) bool { return index < 0 || index >= len(processes) }) ||
 		!slices.Equal(j.spec.Selected, replay.ExpandSelection(processes, j.spec.Selected)) {

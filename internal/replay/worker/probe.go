@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/fleet/pki"
+	"reprise/internal/replay"
 	"reprise/internal/replay/cpu"
 )
 
@@ -33,7 +34,7 @@ func (s *Server) answerProbe(ctx context.Context, caller pki.Principal, body []b
 	if err := decodeValue(body, &request); err != nil {
 		return nil, err
 	}
-	reply := probeReply{CoreCount: s.CoreCount}
+	reply := probeReply{CoreCount: s.CoreCount, CheckpointVersion: replay.GetCheckpointVersion()}
 	if request.PeerAddress != "" {
 		if reply.RoundTripTime, err = s.measureRoundTrip(ctx, request.PeerAddress); err != nil {
 			return nil, fmt.Errorf("%s%w", formatProbeFailure(request.PeerAddress), err)

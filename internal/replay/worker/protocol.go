@@ -7,6 +7,8 @@
 // events and code from the stores. If scripts run ahead, the coordinator keeps the gates instead (epochs.go).
 // If a worker fails, the others start again with its scripts, and what has been shown is not shown twice.
 //
+// A plain replay needs none of that: each worker is a machine of package pieces (piece_machine.go, piece_job.go).
+//
 // A request is a method byte, the 16 bytes of a jobID and a body. A reply is a status byte and
 // either a body or the text of an error. Bodies are gobs, except for the frequent methodSetCounters.
 package worker
@@ -58,6 +60,7 @@ const (
 	methodSetCounters                   // counterMessage, from another worker
 	methodProbe                         // probeRequest, answered by probeReply; the jobID is ignored
 	methodPing                          // no body, from another worker; the jobID is ignored
+	methodPollPiece                     // pieceRequest, answered by pieceReply
 )
 
 const (
@@ -74,11 +77,13 @@ type probeRequest struct {
 	PeerAddress string // another worker, or ""
 }
 
-// probeReply has only CoreCount if the request has no PeerAddress.
+// probeReply has no Speed and no RoundTripTime if the request has no PeerAddress.
 type probeReply struct {
 	CoreCount     int
 	Speed         float64 // of all cores together; comparable between workers
 	RoundTripTime time.Duration
+	// CheckpointVersion is empty from a release that runs no pieces.
+	CheckpointVersion string
 }
 
 // jobSpec is one worker's share of a replay.
@@ -96,6 +101,8 @@ type jobSpec struct {
 	ReportsNotices, ReportsOpenWrites, ReportsOutputTimes, SendsStartRounds bool
 	// AnswersGaps is replay.Options.AnswersGaps. A worker of an earlier release halts at the gap instead.
 	AnswersGaps bool
+	// RunsPieces says that the job only keeps the recording open for methodPollPiece. It then has no Selected.
+	RunsPieces bool
 }
 
 // export asks for the counter of Process to be sent to the worker Peer once it reaches Access.

@@ -29,6 +29,8 @@ const (
 	recordWriteNotice                       // process; content: a replay.WriteNotice
 	recordOpenWrite                         // process; content: a replay.OpenWriteNotice
 	recordOutputTime                        // script; content: the i64 time of replay.Options.ForwardOutputTime
+	recordPieceOutput                       // script; content: that of pieces.Sink.AddOutput
+	recordPieceResult                       // content: a replay.PieceResult
 )
 
 const (
@@ -53,7 +55,8 @@ func parseRecord(data []byte) (parsed record, size int, err error) {
 	}
 	parsed = record{kind: recordKind(data[0]), subject: binary.LittleEndian.Uint32(data[1:]), value: binary.LittleEndian.Uint64(data[5:])}
 	switch {
-	case parsed.kind < recordEntry || parsed.kind > recordOutputTime || parsed.kind >= recordStdout && parsed.value > maxContentSize:
+	case parsed.kind < recordEntry || parsed.kind > recordPieceResult || parsed.kind >= recordStdout &&
+		parsed.value > maxContentSize:
 		return record{}, 0, fmt.Errorf("invalid report record of kind %d with value %d", parsed.kind, parsed.value)
 	case parsed.kind < recordStdout:
 		return parsed, recordHeaderSize, nil

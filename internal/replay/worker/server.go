@@ -110,8 +110,12 @@ func (s *Server) handleRequest(ctx context.Context, caller pki.Principal, reques
 		return nil, found.receiveGates(body)
 	case requested == methodPoll:
 		return s.pollJob(found, body)
+	case requested == methodPollPiece:
+		return found.pollPiece(body)
 	case requested == methodFinish:
-		found.stop(errFinished)
+		if found.stop(errFinished); found.spec.RunsPieces { // it has no report to read
+			s.removeJob(found)
+		}
 		return nil, nil
 	}
 	return nil, fmt.Errorf("method %d is unknown or not allowed for role %q", requested, caller.Role)
