@@ -67,7 +67,7 @@ func TestSearchAcrossRunsSaysThatALostHostMayHaveHadStarts(t *testing.T) {
 	home.StartNodes()
 	for _, arguments := range [][]string{{"history", "--key", "count", "--since", "1h"}, {"races", "--since", "1h"}} {
 		testcluster.WaitUntil(t, arguments[0]+" mentions the unknown starts", func() bool {
-			return strings.Contains(home.RunCommand(arguments...).Stderr, "starts that no store knows")
+			return strings.Contains(home.RunCommand(arguments...).Stderr, "may have run unknown scripts")
 		})
 	}
 }

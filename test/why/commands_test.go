@@ -70,8 +70,11 @@ func TestWhySaysThatItOmitsSomeOfManyWriters(t *testing.T) {
 	if err := errors.Join(input.Close(), failing.Wait()); failing.ProcessState.ExitCode() != 1 {
 		t.Fatalf("the error is %v, expected exit status 1", err)
 	}
-	if text := cluster.RequireSuccess("why", "failing", "--experiments=false"); !strings.Contains(text,
-		"the other starts were too many") {
+	text := cluster.RequireSuccess("why", "failing", "--experiments=false")
+	if !strings.Contains(text, "the other starts were too many") {
 		t.Errorf("why does not say that its search is incomplete:\n%s", text)
+	}
+	if !strings.Contains(text, "not opened are other-") {
+		t.Errorf("why names no skipped run:\n%s", text)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -142,27 +143,21 @@ func (f *Finder) selectStarts(
 	}
 	f.addOmissions(selection.Omissions...)
 	f.noteExpiry(ctx, summary.Lifetime.Start)
+	if len(selection.OmittedRuns) > 0 {
+		f.addOmissions(activity.Omission("among the runs that were not opened are " +
+			strings.Join(selection.OmittedRuns, ", ")))
+	}
 	var starts []activity.Start
+	period := summary.Lifetime
 	for _, member := range selection.Members {
 		if member.NeedsDecoding {
 			f.addOmissions(activity.OmissionLimit)
 		} else {
-			starts = append(starts, member.Start)
+			starts, period.Start = append(starts, member.Start), min(period.Start, member.Lifetime.Start)
 		}
 	}
-	f.noteLostHosts(ctx, summary.Lifetime, starts)
+	f.noteLostHosts(ctx, period)
 	return starts, nil
-}
-
-// noteLostHosts adds an omission if a host may have had unknown starts during lifetime, or since the first of members.
-func (f *Finder) noteLostHosts(ctx context.Context, lifetime activity.Interval, members []activity.Start) {
-	for _, member := range members {
-		lifetime.Start = min(lifetime.Start, member.Lifetime.Start)
-	}
-	period := recording.Interval{Start: lifetime.Start.GetWallTime(), End: lifetime.End.GetWallTime()}
-	if hosts := f.Catalog.FormatLostHosts(ctx, period); hosts != "" {
-		f.addOmissions(activity.Omission("these hosts stopped reporting, and may have run unknown scripts: " + hosts))
-	}
 }
 
 // selectForScripts returns the results of selectStarts for rootIndexes, which are not empty, each start once.

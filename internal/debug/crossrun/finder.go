@@ -252,11 +252,11 @@ func (f *Finder) noteExpiry(ctx context.Context, since activity.Time) {
 	}
 }
 
-// noteUnknownStarts adds an omission if a host may have started scripts in period that no store knows.
-func (f *Finder) noteUnknownStarts(ctx context.Context, period activity.Interval) {
+// noteLostHosts adds an omission if a host may have started scripts in period that no store knows.
+func (f *Finder) noteLostHosts(ctx context.Context, period activity.Interval) {
 	start, end := period.Start.GetWallTime(), min(period.End, activity.NewTime(time.Now())).GetWallTime()
-	if f.Catalog.FormatLostHosts(ctx, recording.Interval{Start: start, End: end}) != "" {
-		f.addOmissions(activity.OmissionLostHost)
+	if hosts := f.Catalog.FormatLostHosts(ctx, recording.Interval{Start: start, End: end}); hosts != "" {
+		f.addOmissions(activity.Omission("these hosts stopped reporting, and may have run unknown scripts: " + hosts))
 	}
 }
 

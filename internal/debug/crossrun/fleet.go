@@ -234,7 +234,7 @@ func (f *Finder) OpenHistory(
 		}
 	}
 	f.noteExpiry(ctx, max(query.Start, completeTime))
-	f.noteUnknownStarts(ctx, activity.Interval{Start: max(query.Start, completeTime), End: query.End})
+	f.noteLostHosts(ctx, activity.Interval{Start: max(query.Start, completeTime), End: query.End})
 	rangeRows, err := f.listRangeWrites(ctx, source, rows,
 		activity.Interval{Start: max(query.Start, completeTime), End: query.End})
 	if err != nil {
@@ -361,7 +361,7 @@ func (f *Finder) OpenConflicts(ctx context.Context, interval activity.Interval, 
 		return nil, 0, err
 	}
 	f.noteExpiry(ctx, interval.Start)
-	f.noteUnknownStarts(ctx, interval)
+	f.noteLostHosts(ctx, interval)
 	matchesAll := func(*activity.Use) bool { return true }
 	rows, err := f.listExactRows(ctx, source, useFilter{Interval: interval, isNeeded: matchesAll},
 		func() ([]activity.Row, error) {

@@ -106,7 +106,6 @@ const (
 	OmissionUnreadable Omission = "another run could not be read"
 	OmissionLimit      Omission = "the other starts were too many or too large"
 	OmissionHidden     Omission = "the certificate is limited to some hosts or labels, so other starts are hidden"
-	OmissionLostHost   Omission = "a host stopped saving at that time, and may have had starts that no store knows"
 )
 
 // Omissions is a set, in the order of addition.

@@ -50,6 +50,8 @@ type Selection struct {
 	// Omissions is empty only if Members has each start that used, at the same time as the subject, what was looked up for
 	// that.
 	Omissions activity.Omissions
+	// OmittedRuns names the runs of the best few such starts that Members lacks.
+	OmittedRuns []string
 }
 
 // Options configure Select.
@@ -221,10 +223,17 @@ func (s *selector) finishSelection(ctx context.Context) (*Selection, error) {
 	}
 	maps.DeleteFunc(s.candidates, func(id activity.StartID, _ *candidate) bool { return isKnown[id.GetScriptPart()] })
 	best := s.listBest(MaxMemberCount, func(c *candidate) bool { return c.Score >= minScore })
-	if err := s.fetchSummaries(ctx, best, 0); err != nil {
+	const maxNamedCount = 3
+	omitted := s.listBest(maxNamedCount, func(c *candidate) bool { return c.isConcurrent && !slices.Contains(best, c) })
+	if err := s.fetchSummaries(ctx, slices.Concat(best, omitted), 0); err != nil {
 		return nil, err
 	}
 	selection := &Selection{Omissions: s.omissions}
+	for _, c := range omitted {
+		if c.summary != nil && !slices.Contains(selection.OmittedRuns, c.Run) {
+			selection.OmittedRuns = append(selection.OmittedRuns, c.Run)
+		}
+	}
 	for _, c := range best {
 		if delete(s.candidates, c.ID); c.summary != nil {
 			selection.Members = append(selection.Members, c.Member)
@@ -233,10 +242,8 @@ func (s *selector) finishSelection(ctx context.Context) (*Selection, error) {
 			selection.Omissions.Add(activity.OmissionUnrecorded)
 		}
 	}
-	for _, omitted := range s.candidates {
-		if omitted.isConcurrent {
-			selection.Omissions.Add(activity.OmissionLimit)
-		}
+	if len(omitted) > 0 {
+		selection.Omissions.Add(activity.OmissionLimit)
 	}
 	return selection, nil
 }

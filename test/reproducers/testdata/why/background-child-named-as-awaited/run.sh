@@ -29,7 +29,7 @@ redis-cli -p "$redis_port" lpush jobs job >/dev/null
 wait_until has_no_gap run
 "$REPRISE" why run --experiment-timeout 20s >why.out || fail_setup "reprise why"
 cat why.out
-if grep -qE 'for its child main/1 \(bash|Meanwhile main[/0-9]* slept' why.out; then
+if grep -qE '(for its child|perhaps) main/1 \(bash|Meanwhile main[/0-9]* slept' why.out; then
 	echo "why says that the shell waited for its background watchdog"
 	exit 1
 fi
