@@ -43,6 +43,8 @@ type readHistory struct {
 	// blobPositions locates a blob in the list of the latest block that has named it.
 	blobPositions map[event.Hash]blobPosition
 	isBlobRead    map[event.Hash]bool
+	// announced has the arguments of PrefetchAccesses, by process index.
+	announced map[int][]event.AccessRange
 }
 
 type blobPosition struct {
@@ -79,7 +81,11 @@ func (c *eventCursor) readAhead(source *pack.Pack, blocks []pack.StoredBlock, in
 	r := c.recording
 	c.readCount++
 	aheadSize, endIndex := min(minCursorAheadSize<<min(c.readCount-1, 8), maxCursorAheadSize), index+1
-	if !r.history.predictContinuation(c.readCount, index+1 < len(blocks)) && !c.isReplay {
+	announcedEnd := r.history.findAnnouncedEnd(c.processIndex, blocks, index)
+	isAnnounced := announcedEnd > index && !c.isReplay
+	if isAnnounced {
+		blocks, aheadSize = blocks[:announcedEnd], maxCursorAheadSize
+	} else if !r.history.predictContinuation(c.readCount, index+1 < len(blocks)) && !c.isReplay {
 		aheadSize = 0
 	}
 	isDue := false // once half is used up, so that a request has many blocks
@@ -93,7 +99,7 @@ func (c *eventCursor) readAhead(source *pack.Pack, blocks []pack.StoredBlock, in
 		}
 		r.downloads.prefetchContents(priorityLater, contents)
 	}
-	if c.readCount > 1 || index > 0 && !c.isReplay {
+	if c.readCount > 1 || index > 0 && !c.isReplay || isAnnounced {
 		return
 	}
 	if next := r.history.predictProcesses(r.processes, c.processIndex, blocks[index].FirstAccess, c.isReplay); len(next) > 0 {
@@ -186,24 +192,62 @@ func (r *Recording) prefetchProcesses(ctx context.Context, source *pack.Pack, pr
 
 var _ event.PrefetchingLog = (*Recording)(nil)
 
-// PrefetchAccesses implements event.PrefetchingLog.
-func (r *Recording) PrefetchAccesses(processIndex int, accesses []uint64) {
+// PrefetchAccesses implements event.PrefetchingLog. Of a long range it fetches as much as a cursor reads ahead.
+func (r *Recording) PrefetchAccesses(processIndex int, ranges []event.AccessRange) {
 	r, processIndex = r.findOrigin(processIndex)
 	source := r.pack.Load()
-	if source.IsLocal() || len(accesses) == 0 {
+	if source.IsLocal() {
+		return
+	}
+	if ranges = r.history.announceRanges(processIndex, ranges); len(ranges) == 0 {
 		return
 	}
 	r.downloads.startTask(func(ctx context.Context) {
 		blocks, _ := r.listBlocks(ctx, source, processIndex) // the reader of the process reports an error
 		var contents []storedContent
-		for _, access := range accesses {
-			next := sort.Search(len(blocks), func(index int) bool { return blocks[index].FirstAccess > access })
-			for index := max(next-1, 0); index < min(next+2, len(blocks)); index++ {
-				contents = append(contents, r.locateBlock(source, &blocks[index], false))
+		for _, accesses := range ranges {
+			index, end := findBlocks(blocks, accesses)
+			for size := 0; index < end && size < maxCursorAheadSize; index++ {
+				contents, size = append(contents, r.locateBlock(source, &blocks[index], false)), size+blocks[index].Size
 			}
 		}
 		r.downloads.prefetchContents(priorityLater, contents)
 	})
+}
+
+// findBlocks returns the blocks [first, end) that a reader of accesses needs, with the one in which the last may exit.
+func findBlocks(blocks []pack.StoredBlock, accesses event.AccessRange) (first, end int) {
+	countBlocks := func(access uint64) int {
+		return sort.Search(len(blocks), func(index int) bool { return blocks[index].FirstAccess > access })
+	}
+	return max(countBlocks(accesses.First)-1, 0), min(countBlocks(accesses.Last)+1, len(blocks))
+}
+
+// announceRanges notes ranges, and returns those that are new.
+func (h *readHistory) announceRanges(processIndex int, ranges []event.AccessRange) (added []event.AccessRange) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.announced == nil {
+		h.announced = map[int][]event.AccessRange{}
+	}
+	for _, accesses := range ranges {
+		if !slices.Contains(h.announced[processIndex], accesses) {
+			added, h.announced[processIndex] = append(added, accesses), append(h.announced[processIndex], accesses)
+		}
+	}
+	return added
+}
+
+// findAnnouncedEnd returns the end of the blocks of the longest announced range that has blocks[index], or 0.
+func (h *readHistory) findAnnouncedEnd(processIndex int, blocks []pack.StoredBlock, index int) (lastEnd int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, accesses := range h.announced[processIndex] {
+		if first, end := findBlocks(blocks, accesses); first <= index && index < end {
+			lastEnd = max(lastEnd, end)
+		}
+	}
+	return lastEnd
 }
 
 // noteBlobs follows the read of the encoded block.

@@ -225,13 +225,13 @@ func (r *shellRun) countCommandRounds(t *testing.T) map[string]int {
 		},
 		"dump of one script": func(t *testing.T, opened *Recording) { readSelection(t, opened, "script3") },
 		"every fourth block of a script": func(t *testing.T, opened *Recording) {
-			var accesses []uint64
+			var ranges []event.AccessRange
 			for access := uint64(1); access < opened.processes[0].AccessCount; access += 16 {
-				accesses = append(accesses, access)
+				ranges = append(ranges, event.AccessRange{First: access, Last: access})
 			}
-			opened.PrefetchAccesses(0, accesses)
-			for _, access := range accesses {
-				reader, err := opened.OpenEventsAt(t.Context(), 0, access)
+			opened.PrefetchAccesses(0, ranges)
+			for _, accesses := range ranges {
+				reader, err := opened.OpenEventsAt(t.Context(), 0, accesses.First)
 				requireNoError(t, err)
 				_, err = reader.ReadBatch()
 				requireNoError(t, errors.Join(err, reader.Close()))

@@ -97,6 +97,12 @@ func (c Constraint) String() string {
 // IsWide reports whether the footprint may cover more than one key.
 func (o *Operation) IsWide() bool { return o.Extent != ExtentKey || len(o.Key) == 0 }
 
+// ChangesRange reports whether the operation changes a range or a prefix of keys, or deletes all of a namespace.
+func (o *Operation) ChangesRange() bool {
+	isRange := o.Extent == ExtentRange || o.Extent == ExtentPrefix
+	return o.Kind.IsMutation() && !o.IsIndirect && (isRange || o.Kind == KindDelete && o.IsWide())
+}
+
 // MayOverlap reports whether the footprints of two operations on one component may share any state.
 // The operations conflict if they overlap and one of them is a mutation.
 func MayOverlap(first, second *Operation) bool {

@@ -7,14 +7,15 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
-	"reprise/internal/base/parallel"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/event"
@@ -42,12 +43,57 @@ func (l *historyLoader) isNamed(decoded *inspect.DecodedRequest) bool {
 	return l.namesKey(decoded) || slices.ContainsFunc(decoded.ListUnlistedOperands(), l.isSelectedKey)
 }
 
+// mayNameKey is false only if namesKey is false for every request of the period of summary.
+func (l *historyLoader) mayNameKey(summary indexfile.KeySummary) bool {
+	isMissing := func(literal string) bool { return !summary.MayHaveText(literal) }
+	return !slices.ContainsFunc(inspect.ListKeyLiterals(l.options.Key), isMissing) || summary.MayHaveUnknownKeys() ||
+		summary.MayChangeRange() && strings.IndexAny(l.options.Key, "*?") != 0
+}
+
+// listPeriods returns the periods from first on whose summaries isSelected accepts, latest first.
+func (l *historyLoader) listPeriods(first int, isSelected func(indexfile.KeySummary) bool) (periods []int) {
+	for period := l.Index.CountPeriods() - 1; period >= first; period-- {
+		if isSelected(l.Index.GetKeySummary(period)) {
+			periods = append(periods, period)
+		}
+	}
+	return periods
+}
+
+// newAliasTest returns a test that is false only for a period in which no write under another name can have changed a
+// selected footprint of requests, or moved one of directories.
+func (l *historyLoader) newAliasTest(
+	requests []*graph.Request, directories map[filePath]bool,
+) func(indexfile.KeySummary) bool {
+	namespaces := map[graph.NamespaceID]bool{}
+	for _, current := range requests {
+		for _, own := range current.Operations {
+			if l.isSelectedKey(own.Target) {
+				namespaces[graph.NamespaceID{ChannelID: own.ChannelID, Name: string(own.Namespace)}] = true
+			}
+		}
+	}
+	return func(summary indexfile.KeySummary) bool {
+		for namespace := range namespaces {
+			if summary.MayWriteUnnamedKey(namespace.ChannelID, []byte(namespace.Name)) {
+				return true
+			}
+		}
+		for directory := range directories {
+			if summary.MayHaveText(directory.name) {
+				return true
+			}
+		}
+		return false
+	}
+}
+
 // loadHistory returns the requests to the selected peers that name options.Key. A second pass adds those that may have changed
 // the same rows or keys under another name, such as an UPDATE with another predicate, and marks them in isIndirect.
 func (l *historyLoader) loadHistory(ctx context.Context) (requests []*graph.Request, isIndirect map[traffic.RequestID]bool, err error) {
 	var mutex sync.Mutex
 	otherWrites, isChangedPath := map[keyScheme]bool{}, map[filePath]bool{}
-	requests, err = l.loadLatest(ctx, func(channelID uint64, footprint *protocol.Operation) bool {
+	noteWrite := func(channelID uint64, footprint *protocol.Operation) bool {
 		if mayWriteUnnamedKey(footprint) {
 			mutex.Lock()
 			otherWrites[getKeyScheme(channelID, footprint)] = true
@@ -59,11 +105,23 @@ func (l *historyLoader) loadHistory(ctx context.Context) (requests []*graph.Requ
 			mutex.Unlock()
 		}
 		return false
-	}, func(decoded *inspect.DecodedRequest) bool { return l.isSelectedPeer(decoded) && l.isNamed(decoded) })
-	footprints, directories := groupAliasedFootprints(requests, l.isSelectedKey, otherWrites), listAncestorPaths(requests, l.isSelectedKey)
-	maps.DeleteFunc(directories, func(directory filePath, _ bool) bool { return !isChangedPath[directory] })
-	if err != nil || l.options.Key == "" || len(footprints)+len(directories) == 0 {
+	}
+	requests, firstPeriod, err := l.loadLatest(ctx, l.listPeriods(0, l.mayNameKey), noteWrite,
+		func(decoded *inspect.DecodedRequest) bool { return l.isSelectedPeer(decoded) && l.isNamed(decoded) })
+	if err != nil || l.options.Key == "" {
 		return requests, nil, err
+	}
+	directories := listAncestorPaths(requests, l.isSelectedKey)
+	mayHaveAlias := l.newAliasTest(requests, directories)
+	if _, err := l.findSections(ctx, l.listPeriods(firstPeriod, func(summary indexfile.KeySummary) bool {
+		return !l.mayNameKey(summary) && mayHaveAlias(summary)
+	}), noteWrite); err != nil {
+		return nil, nil, err
+	}
+	footprints := groupAliasedFootprints(requests, l.isSelectedKey, otherWrites)
+	maps.DeleteFunc(directories, func(directory filePath, _ bool) bool { return !isChangedPath[directory] })
+	if len(footprints)+len(directories) == 0 {
+		return requests, nil, nil
 	}
 	mayChange := func(channelID uint64, write *protocol.Operation, mayMove bool) bool {
 		mayOverlap := func(own *graph.Operation) bool { return protocol.MayOverlap(&own.Operation, write) }
@@ -71,7 +129,10 @@ func (l *historyLoader) loadHistory(ctx context.Context) (requests []*graph.Requ
 			mayWriteUnnamedKey(write) && slices.ContainsFunc(footprints[getKeyScheme(channelID, write)], mayOverlap)
 	}
 	isIndirect = map[traffic.RequestID]bool{}
-	requests, err = l.loadLatest(ctx, func(channelID uint64, footprint *protocol.Operation) bool {
+	periods := l.listPeriods(0, func(summary indexfile.KeySummary) bool {
+		return l.mayNameKey(summary) || mayHaveAlias(summary)
+	})
+	requests, _, err = l.loadLatest(ctx, periods, func(channelID uint64, footprint *protocol.Operation) bool {
 		return mayChange(channelID, footprint, true)
 	}, func(decoded *inspect.DecodedRequest) bool {
 		if isSelectedPeer := l.isSelectedPeer(decoded); l.isNamed(decoded) {
@@ -89,43 +150,76 @@ func (l *historyLoader) loadHistory(ctx context.Context) (requests []*graph.Requ
 	return requests, isIndirect, err
 }
 
-// findSections returns the sections of the periods [first, end) that may name the key, or of which isSelected accepts another footprint.
-func (l *historyLoader) findSections(ctx context.Context, first, end int, isSelected causal.KeySelector) ([]causal.Section, error) {
-	const concurrency = 32 // the key index of each period costs a round trip
-	sections := make([][]causal.Section, end-first)
-	err := parallel.RunWithLimit(ctx, len(sections), concurrency, func(_ context.Context, offset int) (err error) {
+// findSections returns, for each of periods, the sections that may name the key, or of which isSelected accepts another
+// footprint.
+func (l *historyLoader) findSections(
+	ctx context.Context, periods []int, isSelected causal.KeySelector,
+) ([][]causal.Section, error) {
+	sections, err := l.FindSections(ctx, periods, func() causal.KeySelector {
 		var decoded inspect.DecodedRequest
-		sections[offset], err = l.Index.FindSections(first+offset, func(channelID uint64, footprint *protocol.Operation) bool {
+		return func(channelID uint64, footprint *protocol.Operation) bool {
 			if footprint == nil || !l.maySelectChannel(channelID) {
 				return l.maySelectChannel(channelID)
 			}
 			decoded.Operations = append(decoded.Operations[:0], *footprint)
 			return isSelected(channelID, footprint) || l.namesKey(&decoded)
-		})
-		return err
+		}
 	})
-	return slices.DeleteFunc(slices.Concat(sections...), func(section causal.Section) bool {
-		_, isClient := slices.BinarySearch(l.clients, section.Process)
-		return !isClient
-	}), err
+	for index := range sections {
+		sections[index] = slices.DeleteFunc(sections[index], func(section causal.Section) bool {
+			_, isClient := slices.BinarySearch(l.clients, section.Process)
+			return !isClient
+		})
+	}
+	return sections, err
 }
 
-// loadLatest multiplies the number of periods until it has enough requests. It returns them by process and access.
-func (l *historyLoader) loadLatest(
-	ctx context.Context, isSelectedFootprint causal.KeySelector, isSelected graph.RequestSelector,
-) (requests []*graph.Request, _ error) {
-	const growthFactor = 4
-	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
-	limit, periodCount := 2*min(l.options.Limit, math.MaxInt32), l.Index.CountPeriods()
-	isListed := map[causal.Section]bool{}
-	for end, count := periodCount, 1; end > 0 && (limit == 0 || len(requests) < limit); {
-		first := max(periodCount-count, 0)
-		if limit == 0 {
-			first = 0
+// sectionQueue hands out the selected sections of periods, latest first. Its lookups grow faster than the decoded
+// sections do, since a key that is rare would otherwise cost a round trip for every few periods.
+type sectionQueue struct {
+	*historyLoader
+	isSelected causal.KeySelector
+	// found has the sections of the first of periods, which have been looked up.
+	periods     []int
+	found       [][]causal.Section
+	lookupCount int
+}
+
+// takeSections returns the sections of the next periods, until they span at least budget accesses.
+func (q *sectionQueue) takeSections(ctx context.Context, budget uint64) (taken []causal.Section, size uint64, err error) {
+	const growthFactor, maxLookupCount = 8, 256
+	for len(q.periods) > 0 && size < budget {
+		if len(q.found) == 0 {
+			q.lookupCount = min(max(growthFactor*q.lookupCount, 2), maxLookupCount)
+			if q.found, err = q.findSections(ctx, q.periods[:min(len(q.periods), q.lookupCount)], q.isSelected); err != nil {
+				return nil, 0, err
+			}
 		}
-		sections, err := l.findSections(ctx, first, end, isSelectedFootprint)
+		for _, section := range q.found[0] {
+			lastAccess := min(section.LastAccess, q.Processes[section.Process].AccessCount)
+			size += 1 + lastAccess - min(section.FirstAccess, lastAccess)
+		}
+		taken, q.found, q.periods = append(taken, q.found[0]...), q.found[1:], q.periods[1:]
+	}
+	return taken, size, nil
+}
+
+// loadLatest decodes more and more of periods, which are latest first, until it has enough requests. It returns them by
+// process and access, and the first period that it has not excluded.
+func (l *historyLoader) loadLatest(
+	ctx context.Context, periods []int, isSelectedFootprint causal.KeySelector, isSelected graph.RequestSelector,
+) (requests []*graph.Request, firstPeriod int, _ error) {
+	const growthFactor, accessesPerRequest = 4, 32
+	// The order of effects differs a little from that of the sends, so more than the limit are ordered.
+	const maxExtraCount = 256
+	limit := min(l.options.Limit, math.MaxInt32) + min(l.options.Limit, maxExtraCount)
+	queue := sectionQueue{historyLoader: l, isSelected: isSelectedFootprint, periods: periods}
+	budget, decodedSize := cmp.Or(accessesPerRequest*uint64(limit), math.MaxUint64), uint64(0)
+	isListed := map[causal.Section]bool{}
+	for len(queue.periods) > 0 && (limit == 0 || len(requests) < limit) {
+		sections, size, err := queue.takeSections(ctx, budget)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		hasNewSection := map[int]bool{}
 		for _, section := range sections {
@@ -135,13 +229,18 @@ func (l *historyLoader) loadLatest(
 		reader := New(l.SelectSections(func(section causal.Section) bool { return isListed[section] }))
 		loaded, err := reader.LoadLatestRequests(ctx, slices.Sorted(maps.Keys(hasNewSection)), limit, isSelected)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		requests = append(slices.DeleteFunc(requests, func(known *graph.Request) bool { return hasNewSection[known.ID.Process] }), loaded...)
-		// At the rate so far, the limit needs that many periods.
-		end, count = first, max(min(growthFactor*count, 2*count*limit/max(len(requests), 1)), count+1)
+		// At the rate so far, the limit needs so many times the decoded accesses.
+		factor := min(1.25*float64(limit)/float64(max(len(requests), 1)), growthFactor)
+		decodedSize += size
+		budget = max(uint64(max(factor-1, 0)*float64(decodedSize)), 1)
 	}
-	return selectLatest(requests, limit), nil
+	if len(queue.periods) > 0 {
+		firstPeriod = queue.periods[0] + 1
+	}
+	return selectLatest(requests, limit), firstPeriod, nil
 }
 
 // selectLatest returns the limit requests that were sent last, or all if limit is 0, by process and access.

@@ -81,7 +81,8 @@ func TestHistoryOfPeriodsEqualsThatOfOnePeriod(t *testing.T) {
 	}
 	console := []string{"10.0.0.7:7000"}
 	for _, options := range []HistoryOptions{
-		{Key: "hot"}, {Key: "hot", Limit: 3}, {Key: "rare"}, {Key: "ra*", Limit: 1}, {Peers: console}, {Peers: console, Limit: 1}, {Peers: console, Limit: 3},
+		{Key: "hot"}, {Key: "hot", Limit: 3}, {Key: "rare"}, {Key: "ra*", Limit: 1},
+		{Key: "*are"}, {Peers: console}, {Peers: console, Limit: 1}, {Peers: console, Limit: 3},
 	} {
 		actual, expected := listEntries(divided, options), listEntries(whole, options)
 		if len(expected) == 0 || !reflect.DeepEqual(actual, expected) {
@@ -90,6 +91,10 @@ func TestHistoryOfPeriodsEqualsThatOfOnePeriod(t *testing.T) {
 		if slices.ContainsFunc(actual, func(entry HistoryEntry) bool { return strings.Contains(entry.Request, "hunter2") }) {
 			t.Errorf("the history of %+v shows the answer to a prompt: %+v", options, actual)
 		}
+	}
+	loader := historyLoader{Explainer: divided, options: HistoryOptions{Key: "*rare*"}}
+	if periods := loader.listPeriods(0, loader.mayNameKey); len(periods) < 2 || len(periods) > 4 {
+		t.Errorf("the history of a rare key looks up the periods %v, expected its two, and few others", periods)
 	}
 	for key, expectedCount := range map[string]int64{"rare": 0, "last": 1} {
 		log.openCounts[2].Store(0)

@@ -133,7 +133,8 @@ func mayBeFinal(found *finding.Finding) bool {
 	return found.IsCycle && found.Fault == nil && found.GetGenerality() <= 1
 }
 
-// explainNearby returns nil unless one of the near steps reaches confirms a race, on which no wider one can improve.
+// explainNearby returns nil unless one of the near steps reaches confirms a race or explains an error, on which no
+// wider one can improve.
 // It subtracts the time of its experiments from timeout. Each step leaves at least a third of that to the wider ones.
 func (e *Explainer) explainNearby(ctx context.Context, id causal.AccessID, reaches []graph.Reach,
 	timeout *time.Duration) (*Explanation, error) {
@@ -143,15 +144,55 @@ func (e *Explainer) explainNearby(ctx context.Context, id causal.AccessID, reach
 			return nil, err
 		}
 		findings, err := search.ListCandidates(ctx)
-		// An error that the message quotes is more likely the cause than the races on a busy key, so they get no time before it.
-		if err != nil || len(findings) > 0 && findings[0].GetTier() <= finding.TierQuotedError {
+		if err != nil {
 			return nil, err
+		}
+		// An error that the message quotes is more likely the cause than the races on a busy key, so they get no time before it.
+		if len(findings) > 0 && findings[0].GetTier() <= finding.TierQuotedError {
+			if !search.isExplainedFault(findings[0]) {
+				return nil, nil
+			}
+			reach.PeriodCount, reach.IncludesPeers = reaches[len(reaches)-1].PeriodCount, true
+			return e.explainFaultNearby(ctx, id, reach, timeout)
 		}
 		if explanation, err := search.confirmRace(ctx, findings, timeout); explanation != nil || err != nil {
 			return explanation, err
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// isExplainedFault reports whether found is an error or a wait that a decoded request of another script accounts for:
+// a lock that it had been granted, or a conflicting change. Older requests cannot replace either.
+func (s *search) isExplainedFault(found *finding.Finding) bool {
+	isConflict := found.Kind == finding.WriteConflict || found.Kind == finding.CheckThenInsert
+	return found.Fault != nil && slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool {
+		return !s.IsOwn(part.ID.Process) && !part.IsOpaque &&
+			(isConflict && part.HasMutation() || found.Notes[part] == finding.NoteTakesLock)
+	})
+}
+
+// explainFaultNearby returns nil unless the cause within reach is such a fault, and the script passes in a replay
+// without it. It subtracts the time of its experiments from timeout.
+func (e *Explainer) explainFaultNearby(
+	ctx context.Context, id causal.AccessID, reach graph.Reach, timeout *time.Duration,
+) (*Explanation, error) {
+	search, err := e.startSearch(ctx, id, reach)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := search.ListCandidates(ctx)
+	if err != nil || len(findings) == 0 || !search.isExplainedFault(findings[0]) {
+		return nil, err
+	}
+	startTime := time.Now()
+	explanation, err := search.explainFindings(ctx, findings, *timeout*2/3)
+	*timeout -= time.Since(startTime)
+	if err != nil || !explanation.involvesOtherActor() || !search.isExplainedFault(explanation.finding) ||
+		explanation.finding.GetEffect() != finding.EffectPassed {
+		return nil, err
+	}
+	return explanation, nil
 }
 
 // confirmRace returns nil unless a replay confirms one of findings that may be final. It uses at most two thirds of

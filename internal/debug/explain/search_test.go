@@ -105,6 +105,49 @@ func TestSearchWidensUntilItConfirmsARace(t *testing.T) {
 	}
 }
 
+func TestSearchWidensOnlyForALockHolderOutsideItsWindow(t *testing.T) {
+	const update, message = "UPDATE sites SET state = 'c' WHERE id = 1", "canceling statement due to lock timeout"
+	// Only the widest step reads the script busy, which changed an earlier input.
+	for lockSecond, isBusyScriptRead := range map[float64]bool{1.99: false, 0.1: true} {
+		log := eventtest.NewLog()
+		a, b, c := addScript(log, "a"), addScript(log, "b"), addScript(log, "c")
+		a.setSecond(0).connectPostgres()
+		c.setSecond(0).connectPostgres()
+		b.setSecond(0).connectPostgres().runStatement("BEGIN", "BEGIN", "T")
+		for round := range 110 {
+			switch second := float64(round) / 50; round {
+			case 10:
+				a.setSecond(second).runStatement("SELECT name FROM ports WHERE id = 2", "SELECT 1", "I", "up")
+			case 20:
+				busy := addScript(log, "busy").setSecond(second).connectPostgres()
+				busy.runStatement("UPDATE ports SET name = 'down' WHERE id = 2", "UPDATE 1", "I").ExitProcess(0)
+			default:
+				c.setSecond(second).runStatement("SELECT name FROM routes WHERE id = 3", "SELECT 1", "I", "up")
+			}
+		}
+		b.setSecond(lockSecond).runStatement(update, "UPDATE 1", "T")
+		a.exchangeBytes(2, 2.02, encodePostgresMessage("Q", update+"\x00"),
+			encodePostgresMessage("E", "SERROR\x00C55P03\x00M"+message+"\x00\x00")+encodePostgresMessage("Z", "I"))
+		a.WritePayload(2, message+"\n").ExitProcess(1)
+		b.setSecond(2.04).runStatement("COMMIT", "COMMIT", "I")
+		explainer := newDividedExplainer(t, log)
+		explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
+			return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
+				if len(trial.Streams) > 0 && bytes.Contains(trial.Streams[0].Old, []byte(message)) {
+					return counterfactual.Result{HasExited: true, AppliedCount: 1}
+				}
+				return counterfactual.Result{HasExited: true, ExitCode: 1, Stderr: []byte(message)}
+			})
+		}
+		var stages []string
+		explainer.OnProgress = func(stage string) { stages = append(stages, stage) }
+		requireStatements(t, explainer, "cause: lock wait .* b held the lock of fleet.sites:id=1", "")
+		if slices.Contains(stages, "reading the requests of 4 processes") != isBusyScriptRead {
+			t.Errorf("the stages for a lock of second %v are %q", lockSecond, stages)
+		}
+	}
+}
+
 // stalledRunner finishes no trial.
 type stalledRunner struct{}
 

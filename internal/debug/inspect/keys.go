@@ -23,13 +23,25 @@ func matchKeyOrField(pattern, key string) bool {
 	return key == pattern || IsFieldOf(key, pattern) || match.Match(key, pattern)
 }
 
+// ListKeyLiterals returns texts that every key has which MatchKey accepts for pattern.
+func ListKeyLiterals(pattern string) []string {
+	if index := strings.IndexAny(pattern, `\[`); index >= 0 {
+		pattern = pattern[:index]
+	}
+	return strings.FieldsFunc(pattern, func(character rune) bool { return character == '*' || character == '?' })
+}
+
 // NewKeyMatcher returns MatchKey for one pattern. Most keys fail its quicker first test.
 func NewKeyMatcher(pattern string) func(key string) bool {
-	literal := pattern
-	if index := strings.IndexAny(pattern, `*?\[`); index >= 0 {
-		literal = pattern[:index]
+	literals := ListKeyLiterals(pattern)
+	return func(key string) bool {
+		for _, literal := range literals {
+			if !strings.Contains(key, literal) {
+				return false
+			}
+		}
+		return MatchKey(pattern, key)
 	}
-	return func(key string) bool { return strings.Contains(key, literal) && MatchKey(pattern, key) }
 }
 
 // MatchPeer reports whether a glob selects an address, with or without its port. It also takes the patterns of recording.Filter.Peers.

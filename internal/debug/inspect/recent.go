@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"reprise/internal/model/access"
+	"reprise/internal/model/event"
 )
 
 // skippedMargin is the least number of accesses that a reader of SkipEarlierRecords reads before the first requested one.
@@ -18,7 +19,8 @@ func (a *Analyzer) SkipEarlierRecords(getFirstAccess func(processIndex int) uint
 	skipping.Engine = &engine
 	engine.openReader = func(ctx context.Context, processIndex int, neededAccess uint64) (*access.Reader, error) {
 		firstAccess := min(getFirstAccess(processIndex), neededAccess)
-		return a.Index.OpenEventsBefore(ctx, processIndex, firstAccess-min(firstAccess, skippedMargin))
+		return a.Index.OpenEventsBefore(ctx, processIndex,
+			event.AccessRange{First: firstAccess - min(firstAccess, skippedMargin), Last: neededAccess})
 	}
 	return &skipping
 }

@@ -66,8 +66,7 @@ func (d *DecodedRequest) FindOperation(isMatch func(key string) bool) *protocol.
 // that holds a key of the glob pattern. No target of such a request need spell the key.
 func (d *DecodedRequest) ChangesRangeOf(pattern string) bool {
 	return slices.ContainsFunc(d.Operations, func(operation protocol.Operation) bool {
-		isRange := operation.Extent == protocol.ExtentRange || operation.Extent == protocol.ExtentPrefix
-		if !operation.Kind.IsMutation() || operation.IsIndirect || !isRange && (operation.Kind != protocol.KindDelete || !operation.IsWide()) {
+		if !operation.ChangesRange() {
 			return false
 		}
 		key, hasNamespace := strings.CutPrefix(pattern, string(operation.Namespace)+":")
@@ -86,6 +85,11 @@ func (a *Analyzer) VisitRequests(ctx context.Context, processIndex int, visit fu
 			visit(decoded)
 		}
 	})
+}
+
+// PrefetchRequests starts to fetch what a visit of the requests of a process reads.
+func (a *Analyzer) PrefetchRequests(processIndex int) {
+	a.Index.PrefetchSections(processIndex, a.isSelectedSection)
 }
 
 // IncludeAllRequests returns a copy for listings. It also visits what has no part in a race at a hidden component:

@@ -16,7 +16,11 @@ import (
 // NewExplainer returns an explainer that replays scripts for its experiments and stacks.
 func NewExplainer(analyzer *inspect.Analyzer) *explain.Explainer {
 	explainer := explain.New(analyzer)
-	explainer.Tools.NewTrialRunner = func(analyzer *inspect.Analyzer) experiment.TrialRunner { return replay.NewTrialRunner(analyzer.Log) }
+	explainer.Tools.NewTrialRunner = func(analyzer *inspect.Analyzer) experiment.TrialRunner {
+		runner := replay.NewTrialRunner(analyzer.Log)
+		runner.SetPositionFinder(analyzer.Index.FindPosition)
+		return runner
+	}
 	explainer.Tools.ReadStacks = readStacks
 	return explainer
 }

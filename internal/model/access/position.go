@@ -22,6 +22,9 @@ type PositionFinder func(processIndex int, accessNumber uint64) (position *Posit
 // GetEnteredCount returns the number of the last access that was entered.
 func (p *Position) GetEnteredCount() uint64 { return p.lastEntry.Access }
 
+// GetTable returns the descriptors that are open at the position.
+func (p *Position) GetTable() *descriptor.Table { return p.table }
+
 // GetPosition returns a copy of the state of a transient reader whose last ReadEvent has failed.
 func (r *Reader) GetPosition() *Position {
 	position := &Position{table: r.table.Clone(), lastEntry: r.lastEntry, nextIndex: r.nextIndex}

@@ -58,9 +58,9 @@ func (s *Source) AddProcesses() {
 func (s *Source) ListProcesses() []event.Process { return s.processes }
 
 // PrefetchAccesses is that of the log, if it is an event.PrefetchingLog.
-func (s *Source) PrefetchAccesses(processIndex int, accesses []uint64) {
+func (s *Source) PrefetchAccesses(processIndex int, ranges ...event.AccessRange) {
 	if log, canPrefetch := s.log.(event.PrefetchingLog); canPrefetch {
-		log.PrefetchAccesses(processIndex, accesses)
+		log.PrefetchAccesses(processIndex, ranges)
 	}
 }
 
@@ -148,6 +148,9 @@ func (s *Source) readForks(ctx context.Context, childIndex int) error {
 		if forkAccess <= endAccess {
 			lastFork = max(lastFork, forkAccess)
 		}
+	}
+	if position != nil {
+		s.PrefetchAccesses(parentIndex, event.AccessRange{First: position.GetEnteredCount(), Last: lastFork})
 	}
 	reader, err := s.OpenAt(ctx, parentIndex, position)
 	if err != nil {

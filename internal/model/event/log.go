@@ -167,9 +167,12 @@ type ScannableLog interface {
 
 // PrefetchingLog is a Log that saves round trips for a reader of scattered parts of a process.
 type PrefetchingLog interface {
-	// PrefetchAccesses starts to fetch the events around each of accesses.
-	PrefetchAccesses(processIndex int, accesses []uint64)
+	// PrefetchAccesses starts to fetch the events of ranges. Within those, a reader fetches nothing else ahead.
+	PrefetchAccesses(processIndex int, ranges []AccessRange)
 }
+
+// AccessRange has the accesses First to Last of one process.
+type AccessRange struct{ First, Last uint64 }
 
 // Reader iterates over the events of one process.
 type Reader interface {

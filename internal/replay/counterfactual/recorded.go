@@ -63,15 +63,15 @@ type Tail struct {
 
 // LoadTail reads a process from the Entry of startAccess to its end or its next exec.
 func LoadTail(ctx context.Context, log event.Log, source *access.Source, processIndex int, startAccess uint64) (*Tail, error) {
-	reader, err := source.OpenTransient(ctx, processIndex)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
 	tail := &Tail{log: log, process: &log.ListProcesses()[processIndex],
 		transfers: map[descriptor.ID][]*recordedCall{}, calls: map[descriptor.ID][]*recordedCall{},
 		processCalls: map[string][]*recordedCall{}, earlierInputs: map[string]*recordedCall{}, eventCounts: map[descriptor.ID]uint64{},
 		connections: map[descriptor.Address][]*descriptor.Description{}, interests: map[descriptor.ID]map[int][]byte{}, isNonBlocking: map[descriptor.ID]bool{}}
+	reader, err := tail.openReader(ctx, source, processIndex, startAccess)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
 	for callCount := 0; callCount < maxTailCallCount; {
 		current, made, err := reader.ReadEvent()
 		switch {
@@ -94,6 +94,45 @@ func LoadTail(ctx context.Context, log event.Log, source *access.Source, process
 		}
 	}
 	return tail, nil
+}
+
+// openReader returns a reader before startAccess. In a long process it skips the events between the first and the last
+// earlierAccessCount accesses, unless the state of an open descriptor depends on those.
+func (t *Tail) openReader(
+	ctx context.Context, source *access.Source, processIndex int, startAccess uint64,
+) (*access.Reader, error) {
+	const earlierAccessCount = 4096
+	position, _ := source.FindPosition(processIndex, startAccess-min(startAccess, earlierAccessCount))
+	if position == nil || position.GetEnteredCount() <= earlierAccessCount || hasEventDescriptor(position.GetTable()) {
+		source.PrefetchAccesses(processIndex, event.AccessRange{Last: startAccess + maxTailCallCount})
+		return source.OpenTransient(ctx, processIndex)
+	}
+	source.PrefetchAccesses(processIndex, event.AccessRange{Last: earlierAccessCount},
+		event.AccessRange{First: position.GetEnteredCount(), Last: startAccess + maxTailCallCount})
+	leading, err := source.OpenTransient(ctx, processIndex)
+	if err != nil {
+		return nil, err
+	}
+	defer leading.Close()
+	for leading.GetEnteredCount() < earlierAccessCount {
+		current, made, err := leading.ReadEvent()
+		if err != nil {
+			return nil, fmt.Errorf("read the start of %s: %w", t.process.Name, err)
+		} else if current.Kind == event.KindInput {
+			t.addEarlierCall(current, made)
+		}
+	}
+	return source.OpenAt(ctx, processIndex, position)
+}
+
+// hasEventDescriptor reports whether table has an epoll instance or an eventfd.
+func hasEventDescriptor(table *descriptor.Table) bool {
+	for _, description := range table.All() {
+		if description.Path == descriptor.EventCounterPath || description.Kind == descriptor.KindEpoll {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *Tail) addEarlierCall(current *event.Event, made *access.Access) {

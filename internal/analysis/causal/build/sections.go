@@ -91,6 +91,9 @@ func (p *period) writeKeyIndex() (err error) {
 			LastAccess: own.lastAccess}}
 	}
 	footprints, users := indexfile.EncodeKeyIndex(positions)
+	if !p.isLast {
+		p.stored.KeySummary = indexfile.SummarizeKeys(footprints)
+	}
 	if p.stored.Footprints, err = p.file.WriteCompressed(footprints); err != nil {
 		return err
 	}

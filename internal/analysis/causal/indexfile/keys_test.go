@@ -32,6 +32,8 @@ func FuzzKeyIndex(f *testing.F) {
 	footprints, users := encodeExampleKeyIndex()
 	f.Add(footprints, users)
 	f.Fuzz(func(_ *testing.T, footprints, users []byte) {
+		SummarizeKeys(footprints)
+		KeySummary(users).MayHaveText(string(footprints))
 		ListUsers(users, SelectFootprints(footprints, func(uint64, *protocol.Operation) bool { return true }))
 	})
 }

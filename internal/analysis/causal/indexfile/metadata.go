@@ -150,6 +150,8 @@ type PeriodMetadata struct {
 	Levels           FlatSlice[LevelBlock]
 	// Footprints and Users are the key index.
 	Footprints, Users BlockLocation
+	// KeySummary describes Footprints. The last period has none.
+	KeySummary KeySummary
 	// ResumePoints is a map from position to traffic.ResumePoint. The last period has none.
 	ResumePoints BlockLocation
 }

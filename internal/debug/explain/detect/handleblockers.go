@@ -193,7 +193,8 @@ func (d *Detector) listFileLockHoldersAt(waited *graph.Wait, instant time.Time) 
 			continue
 		}
 		found := d.newHandleBlocker(owners[0], finding.LockWait, strengthExact, "", "")
-		found.start, found.key, found.steps = taken.GetTime(), needed.Path, []*graph.Step{d.NewNotedStep(taken, "takes the lock")}
+		found.start, found.key = taken.GetTime(), needed.Path
+		found.steps = []*graph.Step{d.NewNotedStep(taken, finding.NoteTakesLock)}
 		if found.process == taken.Process {
 			found.thread = taken.Access.Entry.Thread
 		}

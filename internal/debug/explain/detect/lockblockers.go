@@ -56,7 +56,8 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 			held.IsFile && held.IsOnLock() && isOtherFile(a.findLockedFile(held.Request), a.findLockedFile(a.sent)) {
 			continue
 		}
-		found := newRequestBlocker(held.Request, finding.LockWait, strengthOverlapping, "takes the lock", "held %s", a.FormatKey(held))
+		found := newRequestBlocker(held.Request, finding.LockWait, strengthOverlapping, finding.NoteTakesLock,
+			"held %s", a.FormatKey(held))
 		switch found.key = held.Target; {
 		case interval.Release != nil:
 			found.setRelease(interval.Release.Request, "releases it").text += a.describeHoldTime(held.Request, found.end)

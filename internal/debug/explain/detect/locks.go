@@ -48,7 +48,7 @@ func (d *Detector) findBrokenLock(first, second *graph.LockInterval) *finding.Fi
 			map[graph.Expiry]string{graph.ExpiryCertain: "expired", graph.ExpiryPossible: "may have expired"}[state], ending)
 		d.addForeignTimeToLive(found, setter, own)
 	}
-	return found.AddNote(own, "takes the lock").AddNote(other, "takes it again")
+	return found.AddNote(own, finding.NoteTakesLock).AddNote(other, "takes it again")
 }
 
 // findLostLock matches an operation on a lock by an actor that no longer holds it.
@@ -103,7 +103,7 @@ func (d *Detector) findUncontendedExpiry(acquisition, use *graph.Operation) *fin
 	}
 	found.IsOrdered = true
 	found.AddAlternative(use, finding.Alternative{Restored: acquisition})
-	return found.AddNote(acquisition, "takes the lock").AddNote(use, "no longer holds it")
+	return found.AddNote(acquisition, finding.NoteTakesLock).AddNote(use, "no longer holds it")
 }
 
 // blameBrokenLock makes a lock that two of the actors of a finding held at once its cause.
@@ -166,7 +166,7 @@ func (d *Detector) findSkippedRow(read *graph.Operation) *finding.Finding {
 			found.AddNote(read, "may skip the row").AddAssumption(finding.Unconfirmed, "%s", holder.doubt)
 		}
 		found.AddAlternative(read, finding.Alternative{IsSuccess: true, Restored: held})
-		return found.AddNote(held, "takes the lock").AddNote(read, "skips the row")
+		return found.AddNote(held, finding.NoteTakesLock).AddNote(read, "skips the row")
 	}
 	return nil
 }

@@ -171,6 +171,9 @@ const (
 	NoteLacksChange = "lacks the change"
 )
 
+// NoteTakesLock is the role of the request that got a lock.
+const NoteTakesLock = "takes the lock"
+
 // Alternative is what an operation would have seen in another order.
 type Alternative struct {
 	// Restored is an operation whose value it would have seen, and Undone a write that it would not have seen.

@@ -61,6 +61,8 @@ type Graph struct {
 	// hasReportedTimeout means that the message of the failure reports one, so that a loop without pauses may be a wait.
 	hasReportedTimeout bool
 	readError          error
+	// isPrefetched has the periods of prefetchEdges.
+	isPrefetched map[int]bool
 }
 
 // KeepReadError keeps the first error of the reads that searches make on their way. err may be nil.
@@ -98,6 +100,7 @@ func (r *Reader) NewGraph(ctx context.Context, requests []*Request) (*Graph, err
 		ByScript: map[int][]*Request{}, namespaces: map[NamespaceID]*namespaceIndex{}, overlapping: map[FootprintID][]*Operation{},
 		WritesByTarget: map[string]map[uint64][]*Operation{}, IsWritten: map[uint64]bool{}, recorded: plan.NewRecordedOrder(r.Index),
 		localEdges: map[int][]causal.Edge{}, fatalSenders: map[int]*causal.AccessID{}, stopSignals: map[int][]stopSignal{}}
+	graph.isPrefetched = map[int]bool{}
 	if err := graph.orderRequests(ctx, requests); err != nil {
 		return nil, err
 	}
@@ -188,13 +191,16 @@ func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 		}
 		accesses[current.ID.Process] = append(accesses[current.ID.Process], current.Access)
 	}
-	edgesByProcess, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(byProcess)),
-		func(_ context.Context, processIndex int) (edges []causal.Edge, _ error) {
+	const concurrency = 64 // the edges of each process cost a round trip
+	processIndexes, edgesByProcess := slices.Sorted(maps.Keys(byProcess)), make([][]causal.Edge, len(byProcess))
+	err := parallel.RunWithLimit(ctx, len(processIndexes), concurrency,
+		func(_ context.Context, position int) error {
+			processIndex := processIndexes[position]
 			own := accesses[processIndex]
 			slices.Sort(own)
 			for edge, err := range g.ReadEdgesToAccesses(processIndex, len(own), func(index int) uint64 { return own[index] }) {
 				if err != nil {
-					return nil, err
+					return err
 				}
 				if read := leadingCalls[edge.ToRequest]; read != nil {
 					edge.ToRequest = read.ID
@@ -204,10 +210,10 @@ func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 				}
 				if (!edge.IsRejected || edge.Rule == infer.RuleStaleRead) && edge.Rule != infer.RuleUnseenConflict &&
 					byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
-					edges = append(edges, edge)
+					edgesByProcess[position] = append(edgesByProcess[position], edge)
 				}
 			}
-			return edges, nil
+			return nil
 		})
 	if err != nil {
 		return err
@@ -394,11 +400,24 @@ func (g *Graph) IsRecordedBefore(ctx context.Context, before, after *Request) bo
 		return false
 	}
 	reply := causal.AccessID{Process: before.ID.Process, Number: before.ReplyAccess}
+	g.prefetchEdges(reply, after.GetAccessID())
 	isOrdered, err := g.recorded.IsOrdered(ctx, reply, after.GetAccessID())
 	if ctx.Err() == nil { // the end of the time for experiments fails no command
 		g.KeepReadError(err)
 	}
 	return isOrdered && err == nil || g.hasLocalPath(reply, causal.AccessID{Process: after.ID.Process, Number: after.Access - 1})
+}
+
+// prefetchEdges precedes a search for a path between two periods, which would wait for one process after another.
+func (g *Graph) prefetchEdges(before, after causal.AccessID) {
+	const maxPeriodCount, maxPeriodSize = 3, 8 << 20
+	first, last := g.findPeriod(before), g.findPeriod(after)
+	for period := max(first, last+1-maxPeriodCount); first < last && period <= last; period++ {
+		if !g.isPrefetched[period] {
+			g.isPrefetched[period] = true
+			g.Index.PrefetchEdges(period, maxPeriodSize)
+		}
+	}
 }
 
 // IsSynchronized is IsRecordedBefore, and also true if the messages passed through a queue or a channel of a hidden component.

@@ -22,6 +22,8 @@ type Reach struct {
 	PeriodCount int
 	// AccessCount is the budget for the sections that the lookups select.
 	AccessCount uint64
+	// IncludesPeers makes a near step also read the other clients of the last peers, as the last step does.
+	IncludesPeers bool
 }
 
 // IsNear reports whether a wider step follows.
@@ -177,9 +179,12 @@ func (r *Reader) selectSections(ctx context.Context, observations []*Request, fo
 	if !reach.IsNear() {
 		selection.budget += reach.AccessCount / 2
 		err = selection.addEdgeSources(observations)
-		if err == nil {
-			err = selection.addPeerClients(observations)
-		}
+	} else if reach.IncludesPeers {
+		// A holder may itself wait for any other client of that peer.
+		selection.budget, observations = 2*reach.AccessCount, keepNearest(observations, 1)
+	}
+	if err == nil && (!reach.IsNear() || reach.IncludesPeers) {
+		err = selection.addPeerClients(observations)
 	}
 	return r.withAnalyzer(r.SelectSections(selection.hasSection)), slices.Sorted(maps.Keys(selection.windows)), err
 }
@@ -227,6 +232,19 @@ func newKeySelector(requests []*Request) causal.KeySelector {
 	}
 }
 
+// FindSections returns the result of causal.Index.FindSections for each of periods, in one round trip. Each lookup has
+// its own result of newSelector.
+func (r *Reader) FindSections(
+	ctx context.Context, periods []int, newSelector func() causal.KeySelector,
+) ([][]causal.Section, error) {
+	for _, period := range periods {
+		r.Index.PrefetchKeyIndex(period)
+	}
+	return parallel.MapSlice(ctx, periods, func(_ context.Context, period int) ([]causal.Section, error) {
+		return r.Index.FindSections(period, newSelector())
+	})
+}
+
 // addKeyUsers adds the sections of window that use a key of observations, period by period away from the first of them. It adds all of
 // a period or none, so that the history of each key has no hole. isRequired exempts that first period from the budget.
 func (s *sectionSelection) addKeyUsers(ctx context.Context, observations []*Request, window Window,
@@ -241,23 +259,21 @@ func (s *sectionSelection) addKeyUsers(ctx context.Context, observations []*Requ
 	isSelected := newKeySelector(observations)
 	for size := firstBatchSize; len(periods) > 0; size = min(2*size, maxBatchSize) {
 		batch := periods[:min(size, len(periods))]
-		users := make([][]int, len(batch))
-		if err := parallel.RunWithLimit(ctx, len(batch), len(batch), func(_ context.Context, index int) error {
-			sections, err := s.Index.FindSections(batch[index], isSelected)
-			for _, section := range sections {
-				users[index] = append(users[index], section.Process)
-			}
-			return err
-		}); err != nil {
+		sections, err := s.FindSections(ctx, batch, func() causal.KeySelector { return isSelected })
+		if err != nil {
 			return false, err
 		}
 		for index, period := range batch {
+			var users []int
+			for _, section := range sections[index] {
+				users = append(users, section.Process)
+			}
 			// A period decodes a request at its reply, so the previous one may have the lock under which it was made.
 			added := Window{period, period}
-			if len(users[index]) <= maxAncestorCount {
+			if len(users) <= maxAncestorCount {
 				added = Window{max(period-1, window.FirstPeriod), min(period+1, window.LastPeriod)}
 			}
-			if !s.addProcesses(users[index], added, isRequired && period == center) {
+			if !s.addProcesses(users, added, isRequired && period == center) {
 				return false, nil
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -306,20 +307,40 @@ type RequestSelector func(*inspect.DecodedRequest) bool
 // LoadRequests returns the requests of the processes that isSelected accepts, by process and
 // access. If limit is positive it keeps only the last limit of each process.
 func (r *Reader) LoadRequests(ctx context.Context, processIndexes []int, limit int, isSelected RequestSelector) ([]*Request, error) {
-	requestsByProcess, err := parallel.MapSlice(ctx, processIndexes,
-		func(ctx context.Context, processIndex int) (requests []*Request, err error) {
-			err = r.VisitAllRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) {
-				if !isSelected(decoded) {
-					return
-				}
-				if requests = append(requests, r.keepRequest(decoded)); limit > 0 && len(requests) > limit {
-					requests = requests[1:]
-				}
-			})
-			slices.SortStableFunc(requests, func(first, second *Request) int { return cmp.Compare(first.Access, second.Access) })
-			return joinExitStatuses(requests), err
+	requestsByProcess := make([][]*Request, len(processIndexes))
+	err := r.runPrefetched(ctx, processIndexes, func(ctx context.Context, position int) error {
+		var requests []*Request
+		err := r.VisitAllRequests(ctx, processIndexes[position], func(decoded *inspect.DecodedRequest) {
+			if !isSelected(decoded) {
+				return
+			}
+			if requests = append(requests, r.keepRequest(decoded)); limit > 0 && len(requests) > limit {
+				requests = requests[1:]
+			}
 		})
+		slices.SortStableFunc(requests, func(a, b *Request) int { return cmp.Compare(a.Access, b.Access) })
+		requestsByProcess[position] = joinExitStatuses(requests)
+		return err
+	})
 	return slices.Concat(requestsByProcess...), err
+}
+
+// runPrefetched calls visit in parallel for each position in processIndexes, while the requests of the following
+// processes are fetched. Each core has several calls, since each may wait for a blob or for the descriptors of its parent.
+func (r *Reader) runPrefetched(
+	ctx context.Context, processIndexes []int, visit func(ctx context.Context, position int) error,
+) error {
+	const aheadCount = 256
+	for _, processIndex := range processIndexes[:min(len(processIndexes), aheadCount)] {
+		r.PrefetchRequests(processIndex)
+	}
+	limit := 4 * runtime.GOMAXPROCS(0)
+	return parallel.RunWithLimit(ctx, len(processIndexes), limit, func(ctx context.Context, position int) error {
+		if position+aheadCount < len(processIndexes) {
+			r.PrefetchRequests(processIndexes[position+aheadCount])
+		}
+		return visit(ctx, position)
+	})
 }
 
 // ListClients returns, in increasing order, the processes that used a component that isSelected accepts.
@@ -353,8 +374,8 @@ func (r *Reader) LoadLatestRequests(ctx context.Context, processIndexes []int, l
 			minSendTime.Store(latest[0].SendTime.UnixNano())
 		}
 	}
-	_, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (struct{}, error) {
-		return struct{}{}, r.VisitAllRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) {
+	err := r.runPrefetched(ctx, processIndexes, func(ctx context.Context, position int) error {
+		return r.VisitAllRequests(ctx, processIndexes[position], func(decoded *inspect.DecodedRequest) {
 			if !isSelected(decoded) || decoded.GetSendTime().UnixNano() < minSendTime.Load() {
 				return
 			}
