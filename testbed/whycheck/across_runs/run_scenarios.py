@@ -10,6 +10,7 @@ A scenario is a table in one of scenarios/*.toml. Each of its scripts starts in 
   culprit              runs in the pause of the failing start. If it pauses too, it goes on after main has ended
   decoy                runs like culprit, and is no cause
   racers               two starts precede each start of main: in turn, or interleaved at their pause if main is to fail
+With `is_worker`, main has no passing start. With `race_count`, so many pairs of racers precede each start.
 The cause must be confirmed or consistent and match `expected`. No cause with such a grade may match `forbidden`.
 """
 import json
@@ -26,6 +27,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 PASSING_COUNT = int(os.environ.get("PASSING_COUNT", "20"))
+LISTING = "The recording does not show whether that had an effect on it."
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 CLIENTS = tomllib.loads((SOURCE_DIRECTORY / "clients.toml").read_text())
 POSTGRESQL = "setpriv --reuid postgres --regid postgres --clear-groups /usr/lib/postgresql/15/bin/"
@@ -88,12 +90,10 @@ def record_start(name: str, scenario: Scenario, index: int) -> None:
     if "setup" in scenario:
         finish_script(start_script(name, scenario, "setup", "", key))
     paused = []
-    for number in "12" if "racers" in scenario else "":
-        paused.append(start_script(name, scenario, "racers", f"{run}-racer{number}", key, number))
-        if not is_failing:
+    for number in range(1, 2 * int(scenario.get("race_count", "racers" in scenario)) + 1):
+        paused.append(start_script(name, scenario, "racers", f"{run}-racer{number}", key, str(number)))
+        while paused and (not is_failing or number % 2 == 0):
             finish_script(paused.pop())
-    while paused:
-        finish_script(paused.pop())
     main_script = start_script(name, scenario, "main", run, key)
     for role in ("culprit", "unrecorded", "decoy", "neighbor") if is_failing else ("neighbor",):
         if role in scenario:
@@ -126,9 +126,10 @@ def record_scenarios(scenarios: dict[str, Scenario]) -> None:
             wait_for_port(port)
         for name, scenario in scenarios.items():
             Path(name, "data").mkdir(parents=True)
-            record_start(name, scenario, 0)
-            with ThreadPoolExecutor(1 if "is_serial" in scenario else 3) as pool:
-                list(pool.map(lambda index: record_start(name, scenario, index), range(1, PASSING_COUNT)))
+            if PASSING_COUNT > 0 and "is_worker" not in scenario:
+                record_start(name, scenario, 0)
+                with ThreadPoolExecutor(1 if "is_serial" in scenario else 3) as pool:
+                    list(pool.map(lambda index: record_start(name, scenario, index), range(1, PASSING_COUNT)))
             record_start(name, scenario, PASSING_COUNT)
     finally:
         for server in servers:
@@ -138,7 +139,10 @@ def record_scenarios(scenarios: dict[str, Scenario]) -> None:
 
 
 def check_explanation(name: str, scenario: Scenario) -> str:
-    """Return "right", "unknown" or "wrong". The single sentences of the saved explanation still need to be read."""
+    """Return "right", "listed" (the other side has no role), "unknown" or "wrong".
+
+    The single sentences of the saved explanation still need to be read.
+    """
     start_time = time.monotonic()
     output = subprocess.run(["reprise", "why", name, "--json", "--stacks=false"], stdout=subprocess.PIPE).stdout
     Path(name, "why.json").write_bytes(output)
@@ -147,6 +151,8 @@ def check_explanation(name: str, scenario: Scenario) -> str:
     is_lead = cause["confidence"] == "unconfirmed" and cause["kind"] != "external_write"
     text = "" if is_lead else f"{cause['kind']}: {cause['description']} {attribution}"
     grade = "right" if re.search(scenario["expected"], text) else "unknown"
+    if grade == "right" and re.search("culprit|racer", scenario["expected"]) and LISTING in text and not attribution:
+        grade = "listed"
     if "forbidden" in scenario and re.search(scenario["forbidden"], text or attribution):
         grade = "wrong"
     print(f"{grade:8}{name:36}{time.monotonic() - start_time:5.1f} s  {cause['kind']} ({cause['confidence']})")
@@ -168,7 +174,7 @@ def main() -> None:
             record_scenarios(scenarios)
         else:
             grades = [check_explanation(name, scenario) for name, scenario in scenarios.items() if Path(name).exists()]
-            print({grade: grades.count(grade) for grade in ("right", "unknown", "wrong")})
+            print({grade: grades.count(grade) for grade in ("right", "listed", "unknown", "wrong")})
     finally:
         subprocess.run(["reprise", "cluster", "down"], stdout=subprocess.DEVNULL)
 
