@@ -186,7 +186,9 @@ type sectionQueue struct {
 }
 
 // takeSections returns the sections of the next periods, until they span at least budget accesses.
-func (q *sectionQueue) takeSections(ctx context.Context, budget uint64) (taken []causal.Section, size uint64, err error) {
+func (q *sectionQueue) takeSections(
+	ctx context.Context, budget uint64,
+) (taken []causal.Section, size uint64, err error) {
 	const growthFactor, maxLookupCount = 8, 256
 	for len(q.periods) > 0 && size < budget {
 		if len(q.found) == 0 {

@@ -147,7 +147,7 @@ func (e *Explainer) explainNearby(ctx context.Context, id causal.AccessID, reach
 		if err != nil {
 			return nil, err
 		}
-		// An error that the message quotes is more likely the cause than the races on a busy key, so they get no time before it.
+		// An error that the message quotes is more likely the cause than the races on a busy key, so it is tested first.
 		if len(findings) > 0 && findings[0].GetTier() <= finding.TierQuotedError {
 			if !search.isExplainedFault(findings[0]) {
 				return nil, nil

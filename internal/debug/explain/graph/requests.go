@@ -326,7 +326,7 @@ func (r *Reader) LoadRequests(ctx context.Context, processIndexes []int, limit i
 }
 
 // runPrefetched calls visit in parallel for each position in processIndexes, while the requests of the following
-// processes are fetched. Each core has several calls, since each may wait for a blob or for the descriptors of its parent.
+// processes are fetched. Each core has several calls, since each may wait for a blob or for its parent's descriptors.
 func (r *Reader) runPrefetched(
 	ctx context.Context, processIndexes []int, visit func(ctx context.Context, position int) error,
 ) error {
