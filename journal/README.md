@@ -69,6 +69,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Few round trips: what a cold command reads from the stores](round-trips.md)
 - [Sharing a recording, and what still grew with the run](shared-recordings.md)
 - [Masking secrets, and exporting part of a run](secrets.md)
+- [Limited readers, the audit log and a new authority](access.md)
 - [When in doubt, mask, and leave unrecorded](safe-masking.md)
 
 ## Decoding and order
