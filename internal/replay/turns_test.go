@@ -94,3 +94,31 @@ func TestPreemptionOfInterpreterSamplesSlowOuterLoop(t *testing.T) {
 		t.Errorf("%d of %d preemptions have the counter, expected over two thirds", sampledCount, preemptionCount)
 	}
 }
+
+// No loop allocates, and the registers and the stack recur in each iteration of the outer one.
+func TestProgressOfPythonLoopsReplays(t *testing.T) {
+	t.Parallel()
+	for name, statement := range map[string]string{
+		"for":       "for index in range(200):\n            for inner in range(250): pass",
+		"while":     "index = 0\n        while index < 250:\n            index, inner = index + 1, 0\n            while inner < 250: inner += 1",
+		"recursion": "recurse(14)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log, outcome := shimtest.Record(t, python, "-c", `
+import threading, time
+progress = [0]
+def recurse(depth): return depth and recurse(depth - 1) | recurse(depth - 1)
+def compute():
+    while True:
+        `+statement+`
+        progress[0] += 1
+threading.Thread(target=compute, daemon=True).start()
+for _ in range(30):
+    time.sleep(0.002)
+    print(progress)`)
+			requirePreemptionAtStep(t, log)
+			requireReproduced(t, log, outcome)
+		})
+	}
+}

@@ -28,11 +28,11 @@ type function struct{ offset, size uint64 }
 
 // findGoSites returns the sites that only programs built with Go 1.18 or later have.
 func findGoSites(file *elf.File, content io.ReaderAt) []event.Site {
-	index := slices.IndexFunc(file.Progs, func(segment *elf.Prog) bool { return segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_X != 0 })
-	if index < 0 {
+	writer := newStubWriter(file, content)
+	if writer == nil {
 		return nil
 	}
-	functions, writer := findGoFunctions(file, file.Progs[index], content), newStubWriter(file, file.Progs[index], content)
+	functions := findGoFunctions(file, writer.text, content)
 	for _, name := range stepFunctions {
 		writer.addStub(functions[name], buildStepCounter(), stepEntryOffset)
 	}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"debug/elf"
 	"io"
-	"slices"
 
+	"reprise/internal/model/cpython"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/shm"
 )
@@ -25,48 +25,69 @@ const (
 	searchedSize = 4096
 )
 
-// findPythonSteps returns the sites that make the pythonStepFunctions of a free-threaded interpreter jump to counting stubs.
-func findPythonSteps(file *elf.File, content io.ReaderAt) []event.Site {
-	if file.Section(".PyRuntime") == nil {
+// findInterpreterSteps returns the sites of the steps of CPython or Perl.
+func findInterpreterSteps(file *elf.File, content io.ReaderAt) []event.Site {
+	writer, symbols := newStubWriter(file, content), listExportedSymbols(file)
+	switch {
+	case writer == nil:
 		return nil
+	case symbols[cpython.InterpreterSymbol] != 0 || symbols[freeThreadingSymbol] != 0:
+		addPythonSteps(writer, symbols)
+	case symbols[perlStepFunctions[0]] != 0:
+		addFunctionSteps(writer, symbols, perlStepFunctions, buildStepCounter())
 	}
-	counter := append(order.AppendUint32(append(buildStepCounter(), 0x65, 0xc6, 0x04, 0x25), uint32(shm.HasDataRacesOffset)), 1) // movb $1, %gs:HasDataRaces
-	return findExportedSteps(file, content, freeThreadingSymbol, pythonStepFunctions, counter)
+	return writer.sites
 }
 
-// findExportedSteps returns the sites that make each of functionNames run counter first, or nil unless file defines requiredSymbol.
-func findExportedSteps(file *elf.File, content io.ReaderAt, requiredSymbol string, functionNames []string, counter []byte) []event.Site {
-	index := slices.IndexFunc(file.Progs, func(segment *elf.Prog) bool { return segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_X != 0 })
-	if index < 0 {
-		return nil
+// addPythonSteps adds the steps of CPython: its loops and, in a free-threaded build, the
+// pythonStepFunctions.
+func addPythonSteps(writer *stubWriter, symbols map[string]uint64) {
+	if symbols[freeThreadingSymbol] != 0 {
+		// movb $1, %gs:HasDataRaces
+		counter := order.AppendUint32(append(buildStepCounter(), 0x65, 0xc6, 0x04, 0x25), uint32(shm.HasDataRacesOffset))
+		addFunctionSteps(writer, symbols, pythonStepFunctions, append(counter, 1))
 	}
-	text, offsets := file.Progs[index], map[string]uint64{}
+	addPythonLoopSteps(writer, symbols)
+}
+
+// listExportedSymbols returns the address of each definition in the dynamic symbol table. It returns nil for a file
+// with tables far larger than those of an interpreter, since debug/elf loads them whole.
+func listExportedSymbols(file *elf.File) map[string]uint64 {
+	const maxTableSize = 1 << 20
+	table := file.SectionByType(elf.SHT_DYNSYM)
+	for index, section := range file.Sections {
+		isVersionTable := section.Type >= elf.SHT_GNU_VERDEF && section.Type <= elf.SHT_GNU_VERSYM
+		if table == nil || (section == table || index == int(table.Link) || isVersionTable) && section.Size > maxTableSize {
+			return nil
+		}
+	}
+	addresses := map[string]uint64{}
 	symbols, _ := file.DynamicSymbols() // a static interpreter gets no steps
 	for _, symbol := range symbols {
 		if symbol.Section != elf.SHN_UNDEF {
-			offsets[symbol.Name] = symbol.Value - text.Vaddr + text.Off
+			addresses[symbol.Name] = symbol.Value
 		}
 	}
-	if offsets[requiredSymbol] == 0 {
-		return nil
-	}
-	writer, isPatched := newStubWriter(file, text, content), map[uint64]bool{0: true}
+	return addresses
+}
+
+// addFunctionSteps makes each of functionNames that symbols has run counter first.
+func addFunctionSteps(writer *stubWriter, symbols map[string]uint64, functionNames []string, counter []byte) {
+	text, content := writer.text, writer.content
 	for _, name := range functionNames {
-		entryOffset := offsets[name]
+		if symbols[name] == 0 {
+			continue
+		}
+		entryOffset := symbols[name] - text.Vaddr + text.Off
 		if code := readBytes(content, entryOffset, nearJumpSize); code[0] == nearJumpOpcode { // the interpreter calls the target
 			entryOffset += nearJumpSize + uint64(int32(order.Uint32(code[1:])))
 		}
 		code := readBytes(content, entryOffset, searchedSize)
 		movedSize := measureMovable(code)
-		if isPatched[entryOffset] || entryOffset-text.Off >= text.Filesz || movedSize == 0 || hasBranchInto(code, movedSize) || !writer.hasRoom(2*stubSize) {
-			continue
+		if entryOffset-text.Off < text.Filesz && movedSize > 0 && !hasBranchInto(code, movedSize) {
+			writer.addStep(entryOffset, code[:movedSize], counter)
 		}
-		stub := slices.Concat(counter, code[:movedSize], []byte{nearJumpOpcode})
-		writer.addPatch(writer.offset, appendTarget(stub, writer.offset, entryOffset+uint64(movedSize))...)
-		writer.addPatch(entryOffset, appendTarget([]byte{nearJumpOpcode}, entryOffset, writer.offset+stepEntryOffset)...)
-		writer.offset, isPatched[entryOffset] = writer.offset+2*stubSize, true
 	}
-	return writer.sites
 }
 
 // measureMovable returns the size of the instructions that a jump at the start of code would

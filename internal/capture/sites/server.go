@@ -19,7 +19,7 @@ import (
 
 const (
 	// tableVersion changes with the layout of a table and with the rules of Scan.
-	tableVersion = 12
+	tableVersion = 13
 	// TablePattern matches the names of table files.
 	TablePattern = "sites-*"
 )

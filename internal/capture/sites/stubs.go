@@ -24,7 +24,15 @@ type stubWriter struct {
 	sites   []event.Site
 }
 
-func newStubWriter(file *elf.File, text *elf.Prog, content io.ReaderAt) *stubWriter {
+// newStubWriter returns nil if file has no code.
+func newStubWriter(file *elf.File, content io.ReaderAt) *stubWriter {
+	index := slices.IndexFunc(file.Progs, func(segment *elf.Prog) bool {
+		return segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_X != 0
+	})
+	if index < 0 {
+		return nil
+	}
+	text := file.Progs[index]
 	// Go's own linker leaves most of the first page unused, and any linker the rest of the last.
 	writer := &stubWriter{file: file, text: text, content: content, offset: pageSize / 2}
 	if !writer.hasRoom(stubSize) {
@@ -71,6 +79,45 @@ func (w *stubWriter) addStub(target function, code []byte, start uint64) (isAdde
 	w.addPatch(w.offset, appendTarget(append(stub, jumpOpcode), w.offset, target.offset+movedSize)...)
 	w.addPatch(target.offset, appendTarget([]byte{jumpOpcode}, target.offset, w.offset+start)...)
 	w.offset += stubSize
+	return true
+}
+
+// measureJumpSpan returns the size of the instructions that a jump at the start of code would overwrite. It returns 0
+// if one of them is a call, or if control leaves them before the last.
+func measureJumpSpan(code []byte) (spanSize int) {
+	for spanSize < JumpSize {
+		size, prefixSize := measureInstruction(code[spanSize:])
+		if size == 0 {
+			return 0
+		}
+		successor, _, _ := decodeSuccessors(code[spanSize+prefixSize : spanSize+size])
+		if spanSize += size; successor == nextIfReturning || successor != nextInstruction && spanSize < JumpSize {
+			return 0
+		}
+	}
+	return spanSize
+}
+
+// addStep makes the instructions moved, which are at offset and have the size of measureJumpSpan, run counter first.
+// That starts as buildStepCounter does. It does nothing without room, or if those bytes are patched already.
+func (w *stubWriter) addStep(offset uint64, moved, counter []byte) (isAdded bool) {
+	stub := slices.Clone(counter)
+	for position := 0; position < len(moved); {
+		size, prefixSize := measureInstruction(moved[position:])
+		var err error
+		if stub, err = appendMoved(stub, w.offset, moved[position:][:size], prefixSize, offset+uint64(position+size)); err != nil {
+			return false
+		}
+		position += size
+	}
+	stub = appendTarget(append(stub, jumpOpcode), w.offset, offset+uint64(len(moved)))
+	isOverlapping := func(site event.Site) bool { return uint64(site.Offset)-offset < uint64(len(moved)) }
+	if !w.hasRoom(len(stub)) || slices.ContainsFunc(w.sites, isOverlapping) {
+		return false
+	}
+	w.addPatch(w.offset, stub...)
+	w.addPatch(offset, appendTarget([]byte{jumpOpcode}, offset, w.offset+stepEntryOffset)...)
+	w.offset += uint64(len(stub))
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/model/cpython"
 	"reprise/internal/replay"
 	"reprise/internal/replay/shm"
 )
@@ -144,7 +145,7 @@ func installHooks(replica *replay.Replica, python *interpreter, stateAddress uin
 	dispatch, deallocation := getHookCode()
 	area := &hookArea{stackTop: replica.Allocate(areaSize) + hookStackSize, code: slices.Concat(dispatch[:], deallocation[:])}
 	for index, patched := range []struct{ address, pointerCount uint64 }{
-		{python.base + python.tableOffset, opcodeCount},
+		{python.base + python.tableOffset, cpython.OpcodeCount},
 		{python.getDeallocatorAddress(), 1},
 	} {
 		targets := memory.readWords(patched.address, patched.pointerCount)

@@ -15,9 +15,7 @@ type layout struct {
 	// asciiData and compactData are the offsets of the characters of a string.
 	asciiData, compactData uint64
 
-	// The longest range of opcodes that are not assigned identifies the dispatch table.
-	firstUnusedOpcode, unusedOpcodeCount int
-	yieldOpcodes                         []byte
+	yieldOpcodes []byte
 	// endForOpcode has the line of a loop, but follows its body. It is 0 before Python 3.12.
 	endForOpcode byte
 }
@@ -36,14 +34,11 @@ const (
 func findLayout(minorVersion int) *layout {
 	old := &layout{frame: 24, caller: 24, code: 32, lastInstruction: 104, indexUnit: 1,
 		flags: 36, firstLine: 40, fileName: 104, lineTable: 120, bytecode: 48, decodeLines: decodeLineIncrements,
-		asciiData: 48, compactData: 72, firstUnusedOpcode: 166, unusedOpcodeCount: 90, yieldOpcodes: []byte{72, 86}}
+		asciiData: 48, compactData: 72, yieldOpcodes: []byte{72, 86}}
 	recent := &layout{frame: 72, caller: 8, code: 0, lastInstruction: 56,
 		flags: 48, firstLine: 68, fileName: 112, lineTable: 136, decodeLines: decodeLocations, asciiData: 40, compactData: 56}
 	switch minorVersion {
-	case 8:
-		old.firstUnusedOpcode, old.unusedOpcodeCount = 164, 92
-		return old
-	case 9:
+	case 8, 9:
 		return old
 	case 10:
 		old.lastInstruction, old.indexUnit, old.decodeLines = 96, instructionSize, decodeLineRanges
@@ -51,17 +46,17 @@ func findLayout(minorVersion int) *layout {
 	case 11:
 		recent.frameHolder, recent.frame, recent.caller, recent.code = 56, 8, 48, 32
 		recent.firstLine, recent.firstTraceable, recent.bytecode, recent.asciiData, recent.compactData = 72, 168, 184, 48, 72
-		recent.firstUnusedOpcode, recent.unusedOpcodeCount, recent.yieldOpcodes = 181, 74, []byte{86}
+		recent.yieldOpcodes = []byte{86}
 	case 12:
 		recent.frameHolder, recent.frame, recent.firstTraceable, recent.bytecode = 56, 0, 176, 192
-		recent.firstUnusedOpcode, recent.unusedOpcodeCount, recent.yieldOpcodes = 177, 60, []byte{150}
+		recent.yieldOpcodes = []byte{150}
 		recent.endForOpcode = 4
 	case 13:
 		recent.firstTraceable, recent.bytecode, recent.endForOpcode = 184, 200, 11
-		recent.firstUnusedOpcode, recent.unusedOpcodeCount, recent.yieldOpcodes = 119, 30, []byte{118}
+		recent.yieldOpcodes = []byte{118}
 	case 14:
 		recent.firstTraceable, recent.bytecode, recent.endForOpcode = 192, 208, 9
-		recent.firstUnusedOpcode, recent.unusedOpcodeCount, recent.yieldOpcodes = 212, 22, []byte{120}
+		recent.yieldOpcodes = []byte{120}
 	default:
 		return nil
 	}
