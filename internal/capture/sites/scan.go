@@ -96,7 +96,7 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 			return nil, errors.New("the file verifies its own code")
 		}
 	}
-	s.sites = slices.Concat(s.sites, findGoSites(file, content), findInterpreterSteps(file, content))
+	s.sites = slices.Concat(s.sites, findGoSites(file, content), findSteps(file, content))
 	slices.SortFunc(s.sites, func(a, b event.Site) int { return cmp.Compare(a.Offset, b.Offset) })
 	return s.sites, nil
 }
