@@ -94,6 +94,8 @@ func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
 		return newGap("code that the program generated executed rdtsc, which is not recorded there")
 	case p.memory.hasGeneratedCode && p.memory.lacksCPUIDFaults:
 		return newGap("this processor cannot make cpuid fault, so code that the program generated saw it instead of the recorded one")
+	case passed != nil && passed.IsPreemption(): // any JIT compiler's data resembles the instructions below
+		return passed
 	case p.memory.hasGeneratedCode && p.hasGeneratedUnrecordedInstruction():
 		return newGap("code that the program generated may have executed an instruction such as rdrand, which is not recorded there")
 	default:

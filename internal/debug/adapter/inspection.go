@@ -123,6 +123,9 @@ func (s *session) readVariables(ctx context.Context, listed handle) ([]dap.Varia
 			converted[index].VariablesReference = s.addHandle(members)
 		}
 	}
+	if doubt := s.player.DescribeVariableDoubt(); doubt != "" && err == nil && len(listed.query.MemberPath) == 0 {
+		converted = append(converted, dap.Variable{Name: "(note)", Value: doubt})
+	}
 	return converted, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/lines"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
 
@@ -59,6 +60,20 @@ func (p *Player) ReadVariables(ctx context.Context, query VariableQuery) ([]Vari
 		}
 	})
 	return call.variables, err
+}
+
+// DescribeVariableDoubt returns why the variables of the current process may differ from the original ones, or "".
+func (p *Player) DescribeVariableDoubt() string {
+	index := p.stop.current
+	for access := p.GetPosition(index).EnteredCount + 1; index != event.NoParent; {
+		process := &p.Processes[index]
+		if process.WasPreemptedBefore(access) {
+			return p.GetProcessName(index) + " was preempted between steps, at a point that replay cannot confirm. " +
+				"Values that depend on that point may differ from the original ones."
+		}
+		index, access = process.Parent, process.ForkAccess
+	}
+	return ""
 }
 
 // EvaluateExpression is ReadVariables for an expression.

@@ -96,6 +96,12 @@ func (p *Process) ListGapsExceptPreemptions() []Gap {
 	return slices.DeleteFunc(slices.Clone(p.Gaps), Gap.IsPreemption)
 }
 
+// WasPreemptedBefore reports whether a gap that satisfies Gap.IsPreemption precedes the access. Replay finds that
+// point by registers and sampled memory, which may also match earlier, so it cannot confirm the process's variables.
+func (p *Process) WasPreemptedBefore(access uint64) bool {
+	return slices.ContainsFunc(p.Gaps, func(gap Gap) bool { return gap.IsPreemption() && gap.FirstAccess <= access })
+}
+
 // CountCaveats returns how many of Process.Gaps are caveats.
 func (p *Process) CountCaveats() (count int) {
 	for _, gap := range p.Gaps {

@@ -40,6 +40,8 @@ type Summary struct {
 	UnrecordedProcesses []string `json:"unrecorded_processes,omitempty"`
 	// SerializedProcesses names the processes whose threads computed in turns, where natively they may have raced.
 	SerializedProcesses []string `json:"serialized_processes,omitempty"`
+	// PreemptedProcesses names those whose variables replay cannot confirm; see event.Process.WasPreemptedBefore.
+	PreemptedProcesses []string `json:"preempted_processes,omitempty"`
 	// RejectedEdgeCount is the number of inferred edges that are not enforced. RejectedCycles has, for
 	// the first maxListedCount that start or end in a replayed process, the edges of the cycle that it would close, itself first.
 	RejectedEdgeCount int        `json:"rejected_edge_count,omitempty"`
@@ -154,6 +156,9 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		added.addVerifiers(processes, options.Origin, &status)
 		if status.HasCompetingThreads {
 			summary.SerializedProcesses = append(summary.SerializedProcesses, process.Name)
+		}
+		if process.WasPreemptedBefore(status.EnteredCount + 1) {
+			summary.PreemptedProcesses = append(summary.PreemptedProcesses, process.Name)
 		}
 		added.OutputLimits = describeOutputLimits(status.Output)
 		summary.IsOutputExact = summary.IsOutputExact && len(added.OutputLimits) == 0 && status.SkippedCount == 0
@@ -292,6 +297,11 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	if names := s.SerializedProcesses; len(names) > 0 {
 		fmt.Fprintf(&text, "reprise: the threads of %s took turns, which can hide a data race; to catch one, record with REPRISE_THREADS=parallel\n",
+			display.Escape(strings.Join(names[:min(len(names), maxListedCount)], ", ")))
+	}
+	if names := s.PreemptedProcesses; len(names) > 0 && s.Divergence == nil {
+		fmt.Fprintf(&text, "reprise: the calls of %s were compared, but variables may differ from the original: "+
+			"replay cannot confirm the point of a preemption between steps\n",
 			display.Escape(strings.Join(names[:min(len(names), maxListedCount)], ", ")))
 	}
 	s.writeOutputLimits(&text)

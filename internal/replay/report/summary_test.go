@@ -131,3 +131,19 @@ func TestGapsOfOtherProcessesAreOnlyCounted(t *testing.T) {
 		t.Errorf("the summary has %d gaps, the text %q and the error %v", len(summary.Gaps), text.String(), err)
 	}
 }
+
+func TestMatchingReplaySaysThatVariablesMayDifferAfterPreemption(t *testing.T) {
+	gap, _ := event.FindGap(&event.Event{Kind: event.KindInput, Call: event.CallPreempt}, 4)
+	log := processLog{processes: []event.Process{{Name: "poller", Parent: event.NoParent, Gaps: []event.Gap{gap}}}}
+	for enteredCount, expected := range map[uint64]bool{3: false, 4: true} {
+		result := &replay.Result{Status: replay.StatusStopped, Processes: []replay.ProcessStatus{{EnteredCount: enteredCount}}}
+		summary := report.NewSummary(log, &replay.Options{Plan: &plan.Plan{}}, result, &display.Formatter{})
+		var text strings.Builder
+		err := summary.WriteText(&text)
+		if hasNote := strings.Contains(text.String(), "variables may differ"); err != nil || hasNote != expected ||
+			slices.Contains(summary.PreemptedProcesses, "poller") != expected {
+			t.Errorf("after %d accesses the report is %q with the error %v; a note is expected: %v",
+				enteredCount, text.String(), err, expected)
+		}
+	}
+}
