@@ -159,9 +159,66 @@ static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; 
 // finds the same point. Setting the sign bit of step_count requests that. The step then begins
 // again.
 static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, function *hook) {
+  struct allocating_call *call = get_thread()->allocating_call;
   issue_pseudo_call(true, 0, 0, 0, CALL_PREEMPT);
+  get_thread()->allocating_call = call;
   return hook(a, b, c, 0);
 }
+
+// A parallel function that may allocate. The order of allocations decides addresses, so it takes
+// the run lock for each, unless it can reuse one of the blocks that it has freed.
+struct allocating_call {
+  long remaining_count; // of allocations before it gives up the run lock
+  long blocks[CACHED_BLOCK_COUNT];
+};
+bool is_allocator_hooked;
+
+static void continue_allocating_call(struct allocating_call *call) {
+  if (call->remaining_count || issue_pseudo_call(PARALLEL_ALLOCATING, 0, 0, 0, CALL_PARALLEL))
+    get_thread()->allocating_call = call;
+}
+
+static __attribute__((noipa, cold)) long call_with_run_lock(long a, long b, long c, function *hook,
+                                                            int use) {
+  struct allocating_call *call = EXCHANGE(get_thread()->allocating_call, NULL);
+  bool is_parallel = !call->remaining_count;
+  for (int index = 0; is_parallel && index < CACHED_BLOCK_COUNT; index++)
+    if (IS_BLOCK_EXCHANGEABLE(use, a, call->blocks[index])) {
+      get_thread()->allocating_call = call;
+      return EXCHANGE(call->blocks[index], use == USE_FREE ? a : 0);
+    }
+  if (is_parallel)
+    issue_pseudo_call(PARALLEL_NONE, 0, 0, 0, CALL_PARALLEL);
+  long result = hook(a, b, c, 0);
+  call->remaining_count -= !is_parallel && use == USE_MALLOC;
+  if (use != USE_MUTEX || !is_parallel)
+    continue_allocating_call(call);
+  return CLEAR_CALL_RESIDUE(result);
+}
+
+// Changes no register outside an allocating_call.
+#define DIVERT_ALLOCATING_CALL(hook, use)                                                          \
+  bool is_diverted;                                                                                \
+  __asm__ volatile("cmpq $0, %%gs:%c1" : "=@ccnz"(is_diverted) : "i"(THREAD_ALLOCATING_CALL));     \
+  if (is_diverted)                                                                                 \
+  return call_with_run_lock(a, b, c, hook, use)
+
+#define DEFINE_ALLOCATOR_HOOK(name, use)                                                           \
+  static long hook_##name(long a, long b, long c, long d) {                                        \
+    DIVERT_ALLOCATING_CALL(hook_##name, use);                                                      \
+    is_allocator_hooked = true;                                                                    \
+    return original_##name(a, b, c, d);                                                            \
+  }
+
+#define DEFINE_ALLOCATING_HOOK(name, is_long, serial_count)                                        \
+  static long hook_##name(long a, long b, long c, long d, long e, long f, long g, long h) {        \
+    struct allocating_call call = {.remaining_count = serial_count};                               \
+    if (!get_thread()->allocating_call && (is_long))                                               \
+      continue_allocating_call(&call);                                                             \
+    long result = ((typeof(hook_##name) *)(void *)original_##name)(a, b, c, d, e, f, g, h);        \
+    end_allocating_call(&call);                                                                    \
+    return CLEAR_CALL_RESIDUE(result);                                                             \
+  }
 
 // Leaves the script's stack and registers as they are at replay, which has no observer.
 #define CALL_MUTEX_OBSERVER()                                                                      \
@@ -190,12 +247,21 @@ void (*mutex_observer)(void);
     return ((typeof(hook_##name) *)(void *)original_##name)(__VA_ARGS__);                          \
   }
 
+static void end_allocating_call(struct allocating_call *call);
 #define DEFINE_LOOKUP_HOOK(name, ...) static void *const hook_##name = NULL;
 #define DEFINE_CUSTOM_HOOK(...)
 #define DEFINE_HOOK(kind, name, symbol, condition, ...)                                            \
   static function *original_##name;                                                                \
   DEFINE_##kind##_HOOK(name, __VA_ARGS__)
 HOOKED_FUNCTIONS(DEFINE_HOOK)
+
+static void end_allocating_call(struct allocating_call *call) {
+  if (get_thread()->allocating_call == call)
+    issue_pseudo_call(PARALLEL_NONE, 0, 0, 0, CALL_PARALLEL);
+  for (int index = 0; index < CACHED_BLOCK_COUNT; index++)
+    if (call->blocks[index])
+      original_free(call->blocks[index], 0, 0, 0);
+}
 
 static int hook_sem_getvalue(long semaphore, int *value) {
   if (!is_shared_semaphore(semaphore))

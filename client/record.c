@@ -116,6 +116,7 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
   bool is_parallel_function = false;
   if (thread->is_parallel)
     end_parallel(thread);
+  base->allocating_call = NULL;
   // A parallel thread could execute a site while it is written.
   if (base->frame.state & FRAME_TRAPPED &&
       (!ring->are_threads_parallel || thread->process->thread_count == 1))
@@ -135,8 +136,8 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
         is_handler_next(&base->frame)) {
       deliver_signal(thread, false);
     } else {
-      is_parallel_function = number == CALL_PARALLEL && base->frame.arguments[0];
       may_prepare_wait = record_call(thread);
+      is_parallel_function = number == CALL_PARALLEL && base->frame.accumulator;
     }
     // Other threads run between the two events.
     if (number == CALL_PREEMPT) {

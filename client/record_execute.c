@@ -170,6 +170,8 @@ long execute_optional_ring(struct record_thread *thread, UNUSED struct call *cal
 
 // These pseudo-calls only report. The hooks pass their result.
 long get_reported_result(struct record_thread *thread, struct call *call) {
+  if (call->number == CALL_PARALLEL)
+    return IS_PARALLEL_GRANTED(call->arguments[0], thread->process->thread_count);
   return call->number == CALL_PREEMPT ? thread->base.step_count & INT64_MAX : call->arguments[3];
 }
 

@@ -70,12 +70,6 @@ long execute_futex(struct record_thread *thread, struct call *call) {
 // high half.
 #define SEMAPHORE_WAITER (1ul << 32)
 
-// glibc's struct pthread has the cancellation state at a fixed distance from the robust list.
-static bool is_cancellation_pending(const struct record_thread *thread) {
-  return (read_integer(thread->robust_list + CANCEL_STATE_OFFSET, sizeof(int)) &
-          CANCEL_STATE_MASK) == CANCEL_STATE_PENDING;
-}
-
 // pthread_cancel may send no signal to this thread, so beside other threads the wait returns
 // -EAGAIN after CANCEL_POLL_INTERVAL.
 static long wait_for_post(struct record_thread *thread, uint64_t *semaphore, int clock,
@@ -113,7 +107,7 @@ OUT_OF_LINE long execute_semaphore(struct record_thread *thread, struct call *ca
     INVOKE(SYS_futex, semaphore, FUTEX_WAKE, 1);
   while (call->number == CALL_SEMAPHORE_WAIT) {
     uint64_t state = LOAD(*semaphore);
-    if (clock >= 0 && is_cancellation_pending(thread))
+    if (clock >= 0 && IS_CANCELLATION_PENDING(thread->robust_list))
       return -ECANCELED;
     if ((uint32_t)state) {
       if (__sync_bool_compare_and_swap(semaphore, state, state - 1))

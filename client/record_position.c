@@ -56,14 +56,6 @@ static void add_samples(uint64_t address, int count) {
   }
 }
 
-// Replay overwrites the instruction with a jump; see unsuitableCode in the header package.
-static bool is_position_unsuitable(uint64_t address) {
-  for (int offset = 0; offset < JUMP_SIZE - 1; offset++)
-    if (IS_UNSUITABLE_CODE(read_integer(address + offset, 3)))
-      return true;
-  return false;
-}
-
 static bool has_changed_since_sample(const uint64_t *registers) {
   uint64_t words[8];
   if (memcmp(registers, sampled_registers, sizeof sampled_registers))
@@ -93,7 +85,7 @@ static bool accept_preemption(struct record_thread *thread, const uint64_t *regi
     sample_time = read_cpu_time();
     return false;
   }
-  return thread->pending_signal || !is_position_unsuitable(registers[REG_RIP]) ||
+  return thread->pending_signal || !IS_UNSUITABLE_POSITION(registers[REG_RIP]) ||
          ++declined_count > MAX_DECLINED_PREEMPTION_COUNT;
 }
 

@@ -177,6 +177,7 @@ static void run_commands(struct replay_thread *thread);
 static _Noreturn void serve_calls(struct thread *base) {
   if (base->frame.state & FRAME_PENDING)
     base->alternate_top = 0;
+  base->allocating_call = NULL;
   while (base->frame.state & FRAME_PENDING) {
     report_call((struct replay_thread *)base);
     run_commands((struct replay_thread *)base);
@@ -283,7 +284,9 @@ void handle_signal(int number, UNUSED siginfo_t *info, struct signal_frame *cont
            stub_offset = registers[REG_RIP] - thread->breakpoint_stub;
   if (thread->breakpoint && stub_offset == MATCH_OFFSET) {
     registers[REG_RIP] = thread->breakpoint;
-    number = SIGPROF;
+    bool has_timed_out = *(uint32_t *)(thread->breakpoint_stub + 1) == MATCH_OFFSET - JUMP_SIZE;
+    suspend_script(context, thread->alternate_top, CALL_PREEMPT);
+    handle_suspension(ARGUMENTS(0, has_timed_out ? 0 : MATCH_MARKER));
   } else if (thread->breakpoint && number == SIGSEGV && offset < JUMP_SIZE) {
     registers[REG_RIP] = thread->breakpoint_stub + offset * JUMP_SIZE;
     return;

@@ -218,6 +218,7 @@ _Noreturn void leave_shim(struct thread *thread);
 
 // hooks.c
 extern void (*mutex_observer)(void); // precedes pthread_mutex_lock, and preserves all registers
+extern bool is_allocator_hooked;     // unless the script has a malloc of its own
 extern size_t recorded_copy_size;    // see shm.CommandSetCopySize
 void *find_address(char *image, size_t size, const char *name);
 bool hook_library(char *address, size_t length, uint64_t offset);

@@ -16,21 +16,22 @@ const (
 	JumpSize = 5
 	// MatchOffset is that of the instruction that faults when the condition holds.
 	MatchOffset = JumpSize * JumpSize
+	// MatchMarker is the second argument of the event.CallPreempt of a thread that has stopped because the condition held.
+	MatchMarker = 0x8000_0000_6d61_7463
 	// WordComparisonSize is that of the code that loads and compares one of Words. The shim removes it if the load faults.
 	WordComparisonSize = 2 + 8 + 2 + JumpSize
 )
 
-// FaultingOpcodes are privileged instructions of one byte that the shim does not use for sites.
-var FaultingOpcodes = []byte{0x6d, 0xed, 0x6f, 0xe5, 0xef, 0xfb}
+// faultingOpcodes are privileged instructions of one byte that the shim does not use for sites.
+var faultingOpcodes = []byte{0x6d, 0xed, 0x6f, 0xe5, 0xef, 0xfb}
 
 // Breakpoint stops a program at Address once its registers have certain values, without a trap for each other pass.
 //
-// A jump to a stub replaces the instructions in the first JumpSize bytes, which move to the stub. Each byte of the jump's distance
-// is FaultingOpcode, so a branch to one of the later instructions faults, and the shim continues at the stub's entry for that offset.
+// A jump to a stub replaces the instructions in its first bytes, which move to the stub.
 type Breakpoint struct {
-	Address        uint64
-	Code           []byte // at Address
-	FaultingOpcode byte
+	Address uint64
+	Code    []byte // at Address
+	Jump    Jump   // one of ListJumps
 	// Registers has the expected low halves, by the number that encodes each register.
 	Registers map[uint8]uint32
 	// Words must have their values too.
@@ -45,14 +46,52 @@ type Breakpoint struct {
 // from the recording. Those keep the value Initial that they have when the search starts.
 type StackWord struct{ Address, Expected, Initial uint64 }
 
-// GetJump returns the bytes to write at Address.
-func (b *Breakpoint) GetJump() []byte {
-	return append([]byte{jumpOpcode}, slices.Repeat([]byte{b.FaultingOpcode}, JumpSize-1)...)
+// Jump leads from a Breakpoint to its stub.
+type Jump struct {
+	// Code is what to write at the Address. It ends with the distance.
+	Code []byte
+	// ChangedSize is how many of those bytes may differ from the program's.
+	ChangedSize int
+}
+
+// ListJumps returns the possible jumps, each with another stub address, the fastest first.
+//
+// An instruction may be shorter than a jump, and a branch may lead to the next one. The first jumps leave that intact:
+// its bytes double as the high bytes of the distance, and prefixes without an effect select how many. In the others
+// each byte of the distance is a faulting opcode. Such a branch then traps, and the shim continues at the stub's
+// entry for that offset, which in a tight loop is a hundred times slower.
+func (b *Breakpoint) ListJumps() (jumps []Jump) {
+	const nullPrefix = 0x40 // an empty REX
+	size, _ := measureInstruction(b.Code)
+	for prefixSize := 0; size < JumpSize && prefixSize < size && prefixSize+JumpSize <= len(b.Code); prefixSize++ {
+		for _, filler := range []byte{0x00, 0x80} {
+			code := slices.Concat(slices.Repeat([]byte{nullPrefix}, prefixSize), []byte{jumpOpcode},
+				slices.Repeat([]byte{filler}, size-prefixSize-1), b.Code[size:prefixSize+JumpSize])
+			if filler == 0 || size-prefixSize > 2 { // or else it selects the same page
+				jumps = append(jumps, Jump{code, size})
+			}
+		}
+	}
+	for _, opcode := range faultingOpcodes {
+		jumps = append(jumps, Jump{append([]byte{jumpOpcode}, slices.Repeat([]byte{opcode}, JumpSize-1)...), JumpSize})
+	}
+	return jumps
+}
+
+// GetTrap returns what makes each pass of the Address fault. That is faster than a Jump into which a far more
+// frequent branch leads.
+func (b *Breakpoint) GetTrap() []byte { return faultingOpcodes[:1] }
+
+// MayTrap reports whether a branch to another instruction than the first may fault.
+func (b *Breakpoint) MayTrap() bool {
+	size, _ := measureInstruction(b.Code)
+	return size < b.Jump.ChangedSize
 }
 
 // GetStubAddress returns the target of the jump.
 func (b *Breakpoint) GetStubAddress() uint64 {
-	return b.Address + JumpSize + uint64(int32(order.Uint32(b.GetJump()[1:])))
+	size := len(b.Jump.Code)
+	return b.Address + uint64(size) + uint64(int32(order.Uint32(b.Jump.Code[size-4:])))
 }
 
 // BuildStub returns the code to write at GetStubAddress, or an error if an instruction cannot be moved there.
@@ -99,7 +138,7 @@ func (b *Breakpoint) BuildStub() ([]byte, error) {
 	stub = append(stub, restoreCounter...)
 
 	position := 0
-	for position < JumpSize {
+	for position < b.Jump.ChangedSize {
 		size, prefixSize := measureInstruction(b.Code[min(position, len(b.Code)):])
 		if size == 0 {
 			return nil, errImmovable

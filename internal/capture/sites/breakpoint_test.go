@@ -2,10 +2,13 @@ package sites
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"reprise/internal/model/event"
 )
+
+var faultingJump = new(Breakpoint).ListJumps()[0]
 
 func TestBreakpointMovesOnlyWhatItCan(t *testing.T) {
 	t.Parallel()
@@ -20,7 +23,7 @@ func TestBreakpointMovesOnlyWhatItCan(t *testing.T) {
 		"\x0f\x05\x90\x90\x90":         false, // syscall
 		"\x90\x90":                     false,
 	} {
-		breakpoint := Breakpoint{Address: 1 << 32, Code: []byte(code), FaultingOpcode: FaultingOpcodes[0]}
+		breakpoint := Breakpoint{Address: 1 << 32, Code: []byte(code), Jump: faultingJump}
 		if _, err := breakpoint.BuildStub(); (err == nil) != isMovable {
 			t.Errorf("the error for %x is %v, expected one: %v", code, err, !isMovable)
 		}
@@ -31,7 +34,7 @@ func TestBreakpointMovesOnlyWhatItCan(t *testing.T) {
 func TestBreakpointComparesFirstWordBeforeMostRegisters(t *testing.T) {
 	t.Parallel()
 	const registerValue, wordAddress = 0x1234_5678, 0x7fab_cdef_0120
-	breakpoint := Breakpoint{Address: 1 << 32, Code: []byte("\x90\x90\x90\x90\x90"), FaultingOpcode: FaultingOpcodes[0],
+	breakpoint := Breakpoint{Address: 1 << 32, Code: []byte("\x90\x90\x90\x90\x90"), Jump: faultingJump,
 		Registers: map[uint8]uint32{}, Words: []event.ChangedWord{{Address: wordAddress}}}
 	for number := range uint8(16) {
 		breakpoint.Registers[number] = registerValue
@@ -44,6 +47,26 @@ func TestBreakpointComparesFirstWordBeforeMostRegisters(t *testing.T) {
 	}
 }
 
+// A branch to the second instruction must find it unchanged.
+func TestFirstJumpsChangeOnlyFirstInstruction(t *testing.T) {
+	t.Parallel()
+	const rest = "\x0f\xb6\x04\x17\x0f\xb6\x0c\x16"
+	for _, first := range []string{"\x50", "\x31\xc0", "\x48\xf7\xda", "\x45\x8b\x52\x18"} {
+		breakpoint, intactCount := Breakpoint{Address: 1 << 32, Code: []byte(first + rest)}, 0
+		for _, breakpoint.Jump = range breakpoint.ListJumps() {
+			if breakpoint.MayTrap() {
+				break
+			}
+			if intactCount++; !strings.HasPrefix(rest, string(breakpoint.Jump.Code[len(first):])) {
+				t.Errorf("the jump %x changes the instruction after %x", breakpoint.Jump.Code, first)
+			}
+		}
+		if intactCount < len(first) {
+			t.Errorf("%x has %d jumps that cannot trap, expected at least %d", first, intactCount, len(first))
+		}
+	}
+}
+
 // Both read code from a recording.
 func FuzzExamineCode(f *testing.F) {
 	f.Add([]byte("\x48\x8b\x05\x01\x02\x03\x00\x0f\xc7\xf0\xc3"))
@@ -51,9 +74,11 @@ func FuzzExamineCode(f *testing.F) {
 		if HasUnrecordedInstruction(code) && !bytes.Contains(code, []byte{escapeOpcode}) {
 			t.Errorf("%x has no such instruction", code)
 		}
-		breakpoint := Breakpoint{Address: 1 << 32, Code: code, FaultingOpcode: FaultingOpcodes[0], Registers: map[uint8]uint32{0: 1}}
-		if stub, err := breakpoint.BuildStub(); err == nil && (len(stub) > pageSize || stub[0] != jumpOpcode) {
-			t.Errorf("the stub of %x is %x", code, stub)
+		breakpoint := Breakpoint{Address: 1 << 32, Code: code, Registers: map[uint8]uint32{0: 1}}
+		for _, breakpoint.Jump = range breakpoint.ListJumps() {
+			if stub, err := breakpoint.BuildStub(); err == nil && (len(stub) > pageSize || stub[0] != jumpOpcode) {
+				t.Errorf("the stub of %x is %x", code, stub)
+			}
 		}
 	})
 }

@@ -96,6 +96,9 @@ const (
 	ParallelNone     ParallelScope = iota // a library function has returned
 	ParallelFunction                      // a library function starts that touches only its arguments
 	ParallelAlways                        // from now on, all threads of the program, between all calls
+	// ParallelAllocating is ParallelFunction for one that issues ParallelNone before it allocates. The result is 0 if
+	// the thread keeps the run lock.
+	ParallelAllocating
 )
 
 // String returns the system call's name.

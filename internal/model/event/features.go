@@ -67,6 +67,8 @@ const (
 	FeatureHiddenFrames
 	// FeatureErasedFrames says that the shim zeroes the kernel's signal frame when an interrupted thread continues.
 	FeatureErasedFrames
+	// FeatureAllocatingFunctions says that the shim hooks the allocator, and the functions with ParallelAllocating.
+	FeatureAllocatingFunctions
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1
@@ -92,6 +94,8 @@ var HookedLibraries = []HookedLibrary{
 	{"libc.so.", 0}, {"libpthread", 0}, {"libssl.so.", 0}, {"libcrypto.so.", 0},
 	{"libssl-", FeatureBundledLibraries}, {"libcrypto-", FeatureBundledLibraries}, {"libz.so.", FeatureParallelCalls},
 	{"libgdbm.so.", FeatureUnmappedGDBM},
+	{"liblzma.so.", FeatureAllocatingFunctions}, {"libbz2.so.", FeatureAllocatingFunctions},
+	{"libzstd.so.", FeatureAllocatingFunctions},
 }
 
 // IsHookedLibrary reports whether a shim with features f hooks the library at libraryPath.

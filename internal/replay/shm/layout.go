@@ -157,6 +157,8 @@ type Thread struct {
 	InstructionTop uint64
 	// Breakpoint is the address of a sites.Breakpoint during replay, or 0. The next two are its stub and its scratch memory.
 	Breakpoint, BreakpointStub, BreakpointScratch uint64
+	// AllocatingCall is the state of a function with event.ParallelAllocating, on the script's stack. Each call clears it.
+	AllocatingCall uint64 `c:"struct allocating_call *"`
 }
 
 // Offsets in a Thread, and so from its Frame.

@@ -62,6 +62,7 @@ var copiedLibraries = [][]hookedFunction{{
 	{"CIPHER", "EVP_DecryptInit_ex", "d, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
 	// The size of the input, and that of the secret at its start, or 0.
 	{"PARALLEL", "EVP_DigestUpdate", "c, " + sharedSecretSize, event.FeatureParallelCalls},
+	newAllocatingHook("PKCS5_PBKDF2_HMAC", "(int)e >= 4096", pbkdf2SetupAllocationCount), // e counts the iterations
 	// The buffer and its size.
 	newRandomHook("RAND_bytes_ex", "b", "c"),
 	newRandomHook("RAND_priv_bytes_ex", "b", "c"),
@@ -102,9 +103,9 @@ var libcFunctions = []hookedFunction{
 	{"ARGUMENT", "gdbm_fd_open", "a, b, c, d | 0x80, e", event.FeatureUnmappedGDBM},
 
 	{"CUSTOM", "memcpy", "", 0},
-	{"STEP", "malloc", "", 0},
-	{"STEP", "pthread_mutex_lock", "CALL_MUTEX_OBSERVER()", 0},
-	{"STEP", "pthread_mutex_unlock", "", 0},
+	{"STEP", "malloc", "DIVERT_ALLOCATING_CALL(hook_malloc, USE_MALLOC)", 0},
+	{"STEP", "pthread_mutex_lock", "DIVERT_ALLOCATING_CALL(hook_pthread_mutex_lock, USE_MUTEX); CALL_MUTEX_OBSERVER()", 0},
+	{"STEP", "pthread_mutex_unlock", "DIVERT_ALLOCATING_CALL(hook_pthread_mutex_unlock, USE_MUTEX)", 0},
 }
 
 // defaultVariables are what getenv returns for variables that are not set.
@@ -140,6 +141,8 @@ func writeHookTable(output *bytes.Buffer) {
 		}
 	}
 	writeHooks(output, libcFunctions, "", "true")
+	writeHooks(output, allocatingFunctions, "", "true")
+	writeAllocatorDecisions(output)
 	output.WriteString("\n\n#define HOOKED_LIBRARIES(X)")
 	for _, library := range event.HookedLibraries {
 		fmt.Fprintf(output, " X(%q, %#x)", library.Prefix, library.Feature)

@@ -141,10 +141,6 @@ var limits = []constant{
 	{"UNCATCHABLE_SIGNALS", newSignalSet(unix.SIGKILL, unix.SIGSTOP)},
 	{"NONFATAL_SIGNALS", newSignalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)},
 
-	// The field cancelhandling of glibc's struct pthread: its offset from robust_head, and the bits for disabled, canceled, exiting and terminated.
-	{"CANCEL_STATE_OFFSET", 0x28},
-	{"CANCEL_STATE_MASK", 0x01 | 0x08 | 0x10 | 0x20},
-	{"CANCEL_STATE_PENDING", 0x08},
 	{"CANCEL_POLL_INTERVAL", uint64(100 * time.Millisecond)},
 
 	// The x86-64 ABI.

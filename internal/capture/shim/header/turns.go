@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"reprise/internal/capture/sites"
 )
 
 // turnLimits are the parameters of client/record_run_lock.c; journal/fair-turns.md has their measurements.
@@ -70,7 +72,7 @@ var (
 )
 
 // unsuitableCode has masks and values for the instructions just before which a thread is not preempted between steps.
-// If the jump that replay writes there covers the end of a basic block, each branch to the next block traps, and the
+// If the jump that replay writes there has to change the start of the next basic block, each branch to that traps, and the
 // search is a hundred times slower. A repeated string instruction can be neither moved nor stopped halfway.
 var unsuitableCode = [][2]uint32{
 	{0xff, 0xc3}, {0xff, 0xeb}, {0x38ff, 0x20ff}, // ret, and the short and indirect jmp
@@ -96,9 +98,18 @@ func writeTurnDecisions(output *bytes.Buffer) {
 	defineMacro("IS_PROMPT_AGE(sample_age)", "(sample_age) && (sample_age) < MIN_SAMPLE_AGE")
 	// The regions are small where a word is more likely a number than a pointer.
 	defineMacro("GET_REGION(address)", "(address) >> ((address) >> 32 ? 28 : 20)")
+	// The field cancelhandling of glibc's struct pthread is at a fixed distance from its robust list.
+	const stateOffset, disabled, canceled, exiting, terminated = 0x28, 0x01, 0x08, 0x10, 0x20
+	defineMacro("IS_CANCELLATION_PENDING(robust_list)", "(read_integer((robust_list) + %d, 4) & %d) == %d",
+		stateOffset, disabled|canceled|exiting|terminated, canceled)
 	var conditions []string
 	for _, pattern := range unsuitableCode {
 		conditions = append(conditions, fmt.Sprintf("((code) & %#x) == %#x", pattern[0], pattern[1]))
 	}
-	defineMacro("IS_UNSUITABLE_CODE(code)", "%s", strings.Join(conditions, " || "))
+	defineMacro("IS_UNSUITABLE_CODE(value)", "{ uint64_t code = (value); %s; }", strings.Join(conditions, " || "))
+	conditions = nil
+	for offset := range sites.JumpSize - 1 {
+		conditions = append(conditions, fmt.Sprintf("IS_UNSUITABLE_CODE(read_integer((address) + %d, 3))", offset))
+	}
+	defineMacro("IS_UNSUITABLE_POSITION(address)", "%s", strings.Join(conditions, " || "))
 }
