@@ -99,8 +99,9 @@ func TestPreemptionOfInterpreterSamplesSlowOuterLoop(t *testing.T) {
 func TestProgressOfPythonLoopsReplays(t *testing.T) {
 	t.Parallel()
 	for name, statement := range map[string]string{
-		"for":       "for index in range(200):\n            for inner in range(250): pass",
-		"while":     "index = 0\n        while index < 250:\n            index, inner = index + 1, 0\n            while inner < 250: inner += 1",
+		"for": "for index in range(200):\n            for inner in range(250): pass",
+		"while": "index = 0\n        while index < 250:\n" +
+			"            index, inner = index + 1, 0\n            while inner < 250: inner += 1",
 		"recursion": "recurse(14)",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -60,7 +60,8 @@ func addFunctionSteps(writer *stubWriter, symbols map[string]uint64, functionNam
 			continue
 		}
 		entryOffset := symbols[name] - text.Vaddr + text.Off
-		if code := readBytes(content, entryOffset, nearJumpSize); code[0] == nearJumpOpcode { // the interpreter calls the target
+		// The interpreter calls the target of a jump.
+		if code := readBytes(content, entryOffset, nearJumpSize); code[0] == nearJumpOpcode {
 			entryOffset += nearJumpSize + uint64(int32(order.Uint32(code[1:])))
 		}
 		code := readBytes(content, entryOffset, searchedSize)
@@ -80,7 +81,8 @@ func measureMovable(code []byte) (movedSize int) {
 		opcode, modRM := code[movedSize+prefixSize], code[movedSize+prefixSize+1]
 		isPushOrConstant, isRelative := opcode&0xf8 == 0x50 || opcode&0xf8 == 0xb8, modRM&0xc7 == 0x05
 		isArithmeticOrMove := bytes.IndexByte([]byte{0x31, 0x39, 0x3b, 0x81, 0x83, 0x85, 0x89, 0x8b, 0x8d}, opcode) >= 0
-		if size == 0 || !isPushOrConstant && (!isArithmeticOrMove || isRelative) && !bytes.HasPrefix(code[movedSize:], []byte(branchTarget)) {
+		if size == 0 || !isPushOrConstant && (!isArithmeticOrMove || isRelative) &&
+			!bytes.HasPrefix(code[movedSize:], []byte(branchTarget)) {
 			return 0
 		}
 		movedSize += size
@@ -88,7 +90,8 @@ func measureMovable(code []byte) (movedSize int) {
 	return movedSize
 }
 
-// hasBranchInto conservatively reports whether a branch in code leads into its first size bytes, other than to the first.
+// hasBranchInto conservatively reports whether a branch in code leads into its first size bytes, other than to
+// the first.
 func hasBranchInto(code []byte, size int) bool {
 	for index := size; index+nearJumpSize <= len(code); index++ {
 		target := 0

@@ -105,7 +105,8 @@ func (w *stubWriter) addStep(offset uint64, moved, counter []byte) (isAdded bool
 	for position := 0; position < len(moved); {
 		size, prefixSize := measureInstruction(moved[position:])
 		var err error
-		if stub, err = appendMoved(stub, w.offset, moved[position:][:size], prefixSize, offset+uint64(position+size)); err != nil {
+		stub, err = appendMoved(stub, w.offset, moved[position:][:size], prefixSize, offset+uint64(position+size))
+		if err != nil {
 			return false
 		}
 		position += size

@@ -136,7 +136,8 @@ func TestMatchingReplaySaysThatVariablesMayDifferAfterPreemption(t *testing.T) {
 	gap, _ := event.FindGap(&event.Event{Kind: event.KindInput, Call: event.CallPreempt}, 4)
 	log := processLog{processes: []event.Process{{Name: "poller", Parent: event.NoParent, Gaps: []event.Gap{gap}}}}
 	for enteredCount, expected := range map[uint64]bool{3: false, 4: true} {
-		result := &replay.Result{Status: replay.StatusStopped, Processes: []replay.ProcessStatus{{EnteredCount: enteredCount}}}
+		result := &replay.Result{Status: replay.StatusStopped,
+			Processes: []replay.ProcessStatus{{EnteredCount: enteredCount}}}
 		summary := report.NewSummary(log, &replay.Options{Plan: &plan.Plan{}}, result, &display.Formatter{})
 		var text strings.Builder
 		err := summary.WriteText(&text)

@@ -72,8 +72,9 @@ var (
 )
 
 // unsuitableCode has masks and values for the instructions just before which a thread is not preempted between steps.
-// If the jump that replay writes there has to change the start of the next basic block, each branch to that traps, and the
-// search is a hundred times slower. A repeated string instruction can be neither moved nor stopped halfway.
+// If the jump that replay writes there has to change the start of the next basic block, each branch to that traps,
+// and the search is a hundred times slower. A repeated string instruction can be neither moved nor
+// stopped halfway.
 var unsuitableCode = [][2]uint32{
 	{0xff, 0xc3}, {0xff, 0xeb}, {0x38ff, 0x20ff}, // ret, and the short and indirect jmp
 	{0xf0fe, 0xa0f2}, {0xf0fffe, 0xa048f2}, // a repeat prefix, an optional REX.W, and an opcode from 0xa0 to 0xaf
