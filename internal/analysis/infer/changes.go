@@ -97,9 +97,8 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 	g := &o.group
 	var writes mutationList
 	g.listMutations()
-	found.staleRequests, found.deviatingRequests = map[requestName]bool{}, map[requestName]bool{}
-	found.staleKeys = map[uint64]bool{}
-	var indexes []int32
+	indexes := g.regionOperations
+	defer func() { g.regionOperations = indexes }()
 	for regionIndex := range int32(len(g.regions)) {
 		current := &g.regions[regionIndex]
 		isDerived, isChanged := o.context.changedRegions[o.context.hashRegion(g.getFirst(regionIndex))]
@@ -117,6 +116,10 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 		var uses valueUses
 		staleValue := digestUnknown
 		for earlier, observer := range o.listChanges(g.operations, indexes) {
+			if found.staleKeys == nil {
+				found.staleRequests, found.deviatingRequests = map[requestName]bool{}, map[requestName]bool{}
+				found.staleKeys = map[uint64]bool{}
+			}
 			if current.hasMutation && o.isCacheable(observer) {
 				found.deviatingRequests[getRequestName(observer)] = true
 			}

@@ -28,6 +28,19 @@ type KeyPast struct {
 	recentValues [4]uint32
 }
 
+// AddPast makes p cover the operations of other too. getClock is as in Compactor.
+func (p *KeyPast) AddPast(other *KeyPast, getClock func(process uint32) *ClockCursor) {
+	isInexact := p.isInexact || other.isInexact
+	if other.HasDropped && *other != *p {
+		time, _ := getClock(p.Process).ConvertTime(p.Time)
+		otherTime, _ := getClock(other.Process).ConvertTime(other.Time)
+		if !p.HasDropped || cmp.Or(cmp.Compare(otherTime, time), slices.Compare(other.recentValues[:], p.recentValues[:])) > 0 {
+			*p = *other
+		}
+	}
+	p.isInexact = isInexact
+}
+
 func getValueTag(field uint64, value Digest) uint32 {
 	return uint32(mixBits(CombineHashes(field, uint64(value)))) | 1
 }
@@ -35,7 +48,7 @@ func getValueTag(field uint64, value Digest) uint32 {
 // readsDroppedValue reports whether an operation is a read of a content that a recently dropped mutation had installed.
 func (c *Context) readsDroppedValue(read *Operation) bool {
 	return c.GetKeyPast != nil && !read.IsMutation() && read.hasFinding(findingRepeated) &&
-		slices.Contains(c.GetKeyPast(read.Key).recentValues[:], getValueTag(read.Field, read.Observed))
+		slices.Contains(c.GetKeyPast(read).recentValues[:], getValueTag(read.Field, read.Observed))
 }
 
 // Compactor removes the operations of a key that cannot matter to any that starts later. It reuses its buffers.

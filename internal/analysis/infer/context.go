@@ -18,15 +18,15 @@ type Context struct {
 	Gaps      []Interval
 	Addresses []*Address
 	// GetFootprint returns the footprint that has the given Operation.GetLabel. It must not be changed.
-	GetFootprint func(label uint64) *protocol.Operation
+	GetFootprint func(label, channelID uint64) *protocol.Operation
 	// GetPlacement returns what Operation.SetOtherPlacement has numbered.
 	GetPlacement func(process uint32, index int64) Placement
-	// GetKeyPast returns what earlier periods have dropped of the key with that Operation.Key. It may be nil.
-	GetKeyPast func(key uint64) *KeyPast
+	// GetKeyPast returns what earlier periods have dropped of the key of an operation. It may be nil.
+	GetKeyPast func(operation *Operation) *KeyPast
 	// Releases are sorted by Start.
 	Releases []Release
 	// ListRefuted returns the assumptions that the configuration denies for a label. It may be nil, and is called concurrently.
-	ListRefuted func(label uint64) Assumptions
+	ListRefuted func(label, channelID uint64) Assumptions
 
 	// hasFindings is true once applyFindings has anything to do.
 	hasFindings bool
@@ -68,6 +68,9 @@ type Address struct {
 	// Findings start as those of the earlier periods, and are a result. EarlierComponentID is their ComponentID, or 0.
 	Findings           Findings
 	EarlierComponentID uint64
+	// IsIndependent starts as in the earlier periods, and is a result. It means that the component has often kept a value that
+	// a write to another had replaced, and has never shown such a write. Two independent components are different servers.
+	IsIndependent bool
 
 	// mayBeStale is true if any read through the address may observe an earlier state.
 	mayBeStale bool
@@ -84,7 +87,7 @@ type Address struct {
 func mayBeSameServer(first, second *Address) bool {
 	differ := func(first, second string) bool { return first != "" && second != "" && first != second }
 	return first.ComponentID != second.ComponentID && first.Protocol != "" && first.Protocol == second.Protocol && !first.IsDeclared &&
-		!second.IsDeclared &&
+		!second.IsDeclared && (!first.IsIndependent || !second.IsIndependent) &&
 		!differ(first.LocalHost, second.LocalHost) && !differ(first.Server.ID, second.Server.ID)
 }
 
@@ -98,7 +101,11 @@ func (c *Context) listRefuted(operation *Operation) Assumptions {
 	if c.ListRefuted == nil {
 		return 0
 	}
-	return c.ListRefuted(c.getLabel(operation))
+	return c.ListRefuted(c.getLabel(operation), c.getAddress(operation).ChannelID)
+}
+
+func (c *Context) getFootprint(operation *Operation) *protocol.Operation {
+	return c.GetFootprint(c.getLabel(operation), c.getAddress(operation).ChannelID)
 }
 
 func (c *Context) getAddress(operation *Operation) *Address { return c.Addresses[operation.Address] }

@@ -93,7 +93,7 @@ func (o *Orderer) relayCommands(operations []Operation) {
 	for index := range operations {
 		if operation := &operations[index]; !operation.hasFlag(flagWide) {
 			if names[operation.Key+operation.Field] == 0 {
-				name := hashSettingName(o.context.GetFootprint(o.context.getLabel(operation)))
+				name := hashSettingName(o.context.getFootprint(operation))
 				names[operation.Key+operation.Field], targets[name] = name, append(targets[name], *operation)
 			}
 			isObserved[observation{names[operation.Key+operation.Field], operation.Observed}] = true

@@ -99,7 +99,7 @@ func (o *Orderer) hasOverlappingLabels(operations []Operation, mayOverlap func(f
 	isSeen := map[uint64]bool{}
 	for index := range operations {
 		if operation := &operations[index]; !isSeen[operation.Field] {
-			added := o.context.GetFootprint(o.context.getLabel(operation))
+			added := o.context.getFootprint(operation)
 			if len(footprints) == maxWindowSize || slices.ContainsFunc(footprints,
 				func(other *protocol.Operation) bool { return mayOverlap(other, added) }) {
 				return true

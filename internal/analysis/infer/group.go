@@ -39,6 +39,8 @@ type group struct {
 	regions                 []region
 	// regionIndexes is the buffer of sortIntoRegions.
 	regionIndexes map[uint64]int32
+	// regionOperations is the buffer of classifyChanges.
+	regionOperations []int32
 	// regionSets holds the two sets of each overlap, at an even index and the next.
 	regionSets     []regionSet
 	listedSetCount int
@@ -85,7 +87,7 @@ func (g *group) getOperations(current *region) []Operation {
 func (o *Orderer) getFootprint(regionIndex int32) *protocol.Operation {
 	current := &o.group.regions[regionIndex]
 	if current.footprint == nil {
-		current.footprint = o.context.GetFootprint(o.context.getLabel(o.group.getFirst(regionIndex)))
+		current.footprint = o.context.getFootprint(o.group.getFirst(regionIndex))
 	}
 	return current.footprint
 }

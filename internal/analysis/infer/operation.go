@@ -38,14 +38,14 @@ type Node struct {
 // Edge says that From took effect before To.
 type Edge struct {
 	From, To Node
-	// Label is the hash of the edge's channel and key; see Operation.GetLabel.
-	Label       uint64
-	Detail      uint64
-	Basis       Basis
-	IsNearGap   bool
-	Rule        Rule
-	Confidence  Confidence
-	Assumptions Assumptions
+	// Label is the hash of the edge's channel and key; see Operation.GetLabel. ChannelID is the argument of that, if the edge has a key.
+	Label, ChannelID uint64
+	Detail           uint64
+	Basis            Basis
+	IsNearGap        bool
+	Rule             Rule
+	Confidence       Confidence
+	Assumptions      Assumptions
 	// IsTimeOrdered means that the recorded times put From first. In a cycle, such an edge outlasts every likely one that rests on values.
 	IsTimeOrdered bool
 	// IsToCheck means that the target is an input, such as a stat, or the end of a stop. That has no number, so To names the access that follows it.

@@ -118,6 +118,7 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	}
 	edge := o.appendEdge()
 	edge.From, edge.To, edge.Label = from.Node, to.Node, o.context.getLabel(labeled)
+	edge.ChannelID = o.context.getAddress(labeled).ChannelID
 	o.gradeEdge(edge, from, to, graded)
 	edge.attachChecks(from, to)
 	switch edge.Basis {

@@ -444,6 +444,6 @@ func (o *Orderer) hasDirectOverlap(current *region) bool {
 	return slices.ContainsFunc(current.sets, func(setIndex int32) bool {
 		mutations := g.regionSets[setIndex^1].mutations.direct.indexes
 		return len(mutations) > 0 && !g.operations[mutations[0]].hasFlag(flagOpaque) &&
-			o.context.GetFootprint(o.context.getLabel(&g.operations[mutations[0]])).Extent != protocol.ExtentComponent
+			o.context.getFootprint(&g.operations[mutations[0]]).Extent != protocol.ExtentComponent
 	})
 }

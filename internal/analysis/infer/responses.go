@@ -69,7 +69,7 @@ func (o *Orderer) listResponses(found *review) {
 func (o *Orderer) emitCopies(histories [][]response, staleRequests map[requestName]bool) {
 	patterns, isCached, lifetime := make([]string, len(histories)), map[string]bool{}, int64(NoEnd)
 	for number, history := range histories {
-		patterns[number] = getURLPattern(string(o.context.GetFootprint(o.context.getLabel(history[0].read)).Key))
+		patterns[number] = getURLPattern(string(o.context.getFootprint(history[0].read).Key))
 		var staleRun *Operation
 		for _, current := range history {
 			if staleRun != nil && isBefore(staleRun, current.first) {

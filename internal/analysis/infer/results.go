@@ -125,7 +125,7 @@ func (o *Orderer) emitStaleListings() {
 			prefix, _, _ = bytes.Cut(prefix, []byte("?"))
 			for _, write := range o.listOverlapWrites(current, &filled, read, func(write *Operation) bool {
 				return isBefore(&filled, write) && isBefore(write, read) && !write.hasFlag(flagUncertain) &&
-					bytes.HasPrefix(o.context.GetFootprint(o.context.getLabel(write)).Key, prefix)
+					bytes.HasPrefix(o.context.getFootprint(write).Key, prefix)
 			}) {
 				o.addEdge(read, write, grade{RuleStaleRead, Guess, BasisMissedWrite, 0})
 			}

@@ -89,7 +89,7 @@ func (o *Orderer) mayBeReverted(earlier, observer *Operation, writes *mutationLi
 		}
 	}
 	findFamily := func(operation *Operation) family {
-		return getFamily(o.context.GetFootprint(o.context.getLabel(operation)))
+		return getFamily(o.context.getFootprint(operation))
 	}
 	return o.hasMutationBetween(&writes.direct, earlier, observer, func(write *Operation) bool {
 		isSibling := !write.hasFlag(flagWide) && !address.isDevice() && findFamily(write) == findFamily(observer)

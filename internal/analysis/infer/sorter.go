@@ -19,7 +19,13 @@ const maxInsertionCount = 12
 
 // SortOperations breaks ties by node, so that the result does not depend on the order of input.
 func (s *Sorter) SortOperations(operations []Operation) {
-	if len(operations) < 2 {
+	const maxDirectCount = 4
+	if len(operations) <= maxDirectCount {
+		for end := 1; end < len(operations); end++ {
+			for index := end; index > 0 && compareStarts(&operations[index], &operations[index-1]) < 0; index-- {
+				operations[index], operations[index-1] = operations[index-1], operations[index]
+			}
+		}
 		return
 	}
 	s.distributeKeys(len(operations), func(index int) int64 { return operations[index].Start })

@@ -51,7 +51,7 @@ func newRecording(addresses ...infer.Address) *recording {
 		address.Traits = decode.GetTraits(address.Protocol)
 		r.context.Addresses = append(r.context.Addresses, address)
 	}
-	r.context.GetFootprint = func(label uint64) *protocol.Operation { return new(r.footprints[label]) }
+	r.context.GetFootprint = func(label, _ uint64) *protocol.Operation { return new(r.footprints[label]) }
 	return r
 }
 

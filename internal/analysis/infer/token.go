@@ -125,7 +125,7 @@ func digestSetting(name uint64, value Digest) Digest {
 // GetSettingToken is GetObservedToken for a short value.
 func (c *Context) GetSettingToken(read *Operation) Operation {
 	label := c.getLabel(read)
-	return read.convertToToken(label, digestSetting(hashSettingName(c.GetFootprint(label)), read.Observed), false)
+	return read.convertToToken(label, digestSetting(hashSettingName(c.getFootprint(read)), read.Observed), false)
 }
 
 // HasShortValue reports whether the operation observed content that is no token.

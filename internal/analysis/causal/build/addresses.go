@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
@@ -94,7 +93,8 @@ func (i *inference) describeAddresses() {
 		}
 		earlier := i.period.owner.history.conclusions[current.id]
 		described.Findings, described.EarlierComponentID = earlier.findings, earlier.componentID
-		i.labels.addLabel(current.channel.ID, func() indexfile.Label { return indexfile.Label{Channel: current.channel.Name} })
+		described.IsIndependent = earlier.isIndependent
+		i.labels.addChannelID(current.channel)
 		i.context.Addresses = append(i.context.Addresses, described)
 	}
 }
@@ -125,7 +125,7 @@ func (i *inference) removeClonedIDs(ctx context.Context) error {
 			defer mutex.Unlock()
 			uses[id] = append(uses[id], use)
 		}
-	}, i.keys.reads, i.keys.writes)
+	}, &i.loadedKeys)
 	maps.DeleteFunc(isShared, func(id string, _ bool) bool { return !infer.HasSeveralSequences(uses[id]) })
 	maps.Copy(isShared, i.period.isClonedID)
 	i.period.isClonedID = isShared

@@ -136,7 +136,7 @@ func (s *scanner) addOpaqueTokens(request *traffic.Request, sent, received []mes
 }
 
 func (i *inference) orderTransfers(ctx context.Context) error {
-	routes := i.listRoutes(func(*infer.Address) route { return route{isSelected: true} })
+	routes := i.listAllRoutes()
 	return i.runParallel(ctx, i.peerTransfers.GetPartitionCount(), func(w *worker, partition int) error {
 		visitTransfers := func(visit func(*infer.Transfer)) {
 			for batch := range i.peerTransfers.AllBatches(partition, 0, 1) {

@@ -66,8 +66,9 @@ type builder struct {
 	resolver *traffic.Resolver
 	clocks   map[string]*infer.HostClock
 	labels   *labelTable
-	// edgeLabels numbers those that the edges of a period have.
-	edgeLabels labelNumbers
+	// labelNumbers numbers those that the edges of a period have. edgeLabels is set at the end of inference.
+	labelNumbers labelNumbers
+	edgeLabels   edgeLabels
 	// kernelState is shared by the scan and all periods. kernelPass is set by the match stage.
 	kernelState *kernel.State
 	kernelPass  *kernel.Pass
@@ -79,8 +80,10 @@ type builder struct {
 	// scanStore is freed after inference, edgeStore after compilation and stepStore after the sweep.
 	scanStore, edgeStore, stepStore *spill.Store
 
-	scans          []processScan
+	scans []processScan
+	// keys is filled by a scan, and loadedKeys by a period.
 	keys, tokens   operationPartitions
+	loadedKeys     loadedKeys
 	opaqueRequests *spill.Partitions[infer.Operation]
 	peerTransfers  *spill.Partitions[infer.Transfer]
 	contacts       *spill.Partitions[infer.Contact]
@@ -103,8 +106,15 @@ type worker struct {
 	pendingLabels   labelBatch
 	// addresses has the addresses that the worker has seen, by ID.
 	addresses map[uint64]*address
-	// operations holds the partition that the worker orders.
-	operations spill.Buffer[infer.Operation]
+	// partition and group hold the operations that the worker orders. addressOffsets is zero between calls of sortByAddress.
+	partition      keyPartition
+	group          spill.Buffer[infer.Operation]
+	addressOffsets []int32
+	sorter         infer.Sorter
+	// recentFootprints has most of those that the worker has added to the section with the number sectionCount.
+	recentFootprints             hashCache
+	sectionCount, maxSectionSize uint64
+	footprint                    []byte
 	// nearbyEdges await the final boundary.
 	nearbyEdges []infer.Edge
 	// spanningPairs are the ends of the emitted edges of spanning requests.
@@ -131,7 +141,10 @@ func (b *builder) runStages(ctx context.Context, stages ...stage) error {
 
 func (b *builder) freeStores() error {
 	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers, b.contacts,
-		b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.edges, b.sources)
+		b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.edges, b.sources, &b.loadedKeys)
+	for index := range b.workers {
+		b.workers[index].group.Free()
+	}
 	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
 }
 
@@ -245,7 +258,7 @@ func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 		edge.From.Request, edge.To.Request = 0, 0
 	}
 	if edge.Label != w.lastLabel || w.lastLabelNumber == 0 {
-		w.lastLabel, w.lastLabelNumber = edge.Label, b.edgeLabels.numberLabel(edge.Label)
+		w.lastLabel, w.lastLabelNumber = edge.Label, b.labelNumbers.numberLabel(labelName{edge.Label, edge.ChannelID})
 	}
 	b.edges.AddRecord(w.index, edge.To.Process).SetEdge(edge, w.lastLabelNumber, flags)
 	if edge.Rule == infer.RuleStaleRead || flags&indexfile.EdgeUnorderedFlag != 0 { // it is listed, but is no part of the graph

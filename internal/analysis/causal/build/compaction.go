@@ -50,16 +50,25 @@ func (p *period) compactState() {
 	}
 }
 
+// dropPrefix keeps the memory for the next step, unless few records remain.
+func dropPrefix[T any](records []T, count int) []T {
+	const maxSpareFactor = 16
+	if maxSpareFactor*(len(records)-count) < cap(records) {
+		return append([]T(nil), records[count:]...)
+	}
+	return records[:copy(records, records[count:])]
+}
+
 // dropExtent drops the records of the part of the process that a period has had.
 func (f *followedProcess) dropExtent(own *extent) {
-	f.marks, f.previous, f.ownedRequestCount = append([]mark(nil), f.marks[len(own.marks):]...), own.end, f.requestCount
+	f.marks, f.previous, f.ownedRequestCount = dropPrefix(f.marks, len(own.marks)), own.end, f.requestCount
 	count := slices.IndexFunc(f.effects, func(record effectRecord) bool {
 		return record.sendAccess > own.end.enteredCount || record.replyAccess != 0 && !own.end.hasExited(record.replyAccess)
 	})
 	if count < 0 {
 		count = len(f.effects)
 	}
-	f.effects, f.effectBase = append([]effectRecord(nil), f.effects[count:]...), f.effectBase+uint32(count)
+	f.effects, f.effectBase = dropPrefix(f.effects, count), f.effectBase+uint32(count)
 	f.lateExits = slices.DeleteFunc(f.lateExits, func(late lateExit) bool { return own.end.hasExited(late.access) })
 	if scan := f.scan; scan != nil {
 		scan.latePolls = nil
@@ -142,18 +151,15 @@ func (c *historyCompactor) isServed(operation infer.Operation) bool {
 func (c *historyCompactor) compactShard(shard, open *historyShard) {
 	clocks := c.newHostClocks()
 	compactor := infer.Compactor{GetClock: clocks.getClock, SettledTime: c.settledTime, MayLag: c.mayLag, Dropped: &shard.dropped}
-	c.compactTable(&shard.keys, func(key *keyHistory) bool {
-		var openOperations []infer.Operation
-		if openKey := open.keys.byKey[key.operations[0].Key]; openKey != nil {
-			openOperations = openKey.operations
-		}
-		compactor.SettledTime = min(c.settledTime, c.findSpanStart(key, openOperations, clocks))
-		return c.compactKey(&compactor, key) || compactor.SettledTime < c.settledTime
+	c.compactTable(&shard.keys, func(key *keyHistory, operations []infer.Operation) ([]infer.Operation, bool) {
+		compactor.SettledTime = min(c.settledTime, c.findSpanStart(operations, open.keys.findOperations(key.hash), clocks))
+		kept, staysActive := c.compactKey(&compactor, operations, &key.past)
+		return kept, staysActive || compactor.SettledTime < c.settledTime
 	})
 	compactor.SettledTime = c.settledTime
-	c.compactTable(&shard.sharedFiles, func(key *keyHistory) bool {
-		key.operations = c.trimOperations(compactor.CompactShared(key.operations), keptFileCount, clocks)
-		return c.owner.history.paths.isRecentlyChanged(key.operations[0].Key) // the next period may look a file up through the name
+	c.compactTable(&shard.sharedFiles, func(key *keyHistory, operations []infer.Operation) ([]infer.Operation, bool) {
+		// The next period may look a file up through the name.
+		return c.trimOperations(compactor.CompactShared(operations), keptFileCount, clocks), c.owner.history.paths.isRecentlyChanged(key.hash)
 	})
 	shard.lookups = c.trimOperations(shard.lookups, 0, clocks)
 	shard.tokens = c.trimOperations(slices.DeleteFunc(shard.tokens, c.isServed), keptTokenCount, clocks)
@@ -164,12 +170,17 @@ func (c *historyCompactor) compactShard(shard, open *historyShard) {
 	shard.transfers, shard.contacts = c.trimTransfers(shard.transfers), c.trimContacts(shard.contacts)
 }
 
-// compactKey reports whether the next period must load the key even if it has no new operation.
-func (c *historyCompactor) compactKey(compactor *infer.Compactor, key *keyHistory) (staysActive bool) {
-	key.operations = slices.DeleteFunc(key.operations, c.isServed)
-	isWhole := true
-	for index := range key.operations {
-		operation := &key.operations[index]
+// compactKey also reports whether the next period must load the key even if it has no new operation.
+func (c *historyCompactor) compactKey(
+	compactor *infer.Compactor, operations []infer.Operation, past *infer.KeyPast,
+) (kept []infer.Operation, staysActive bool) {
+	isWhole, isServed := true, false
+	for index := range operations {
+		operation := &operations[index]
+		if c.results[operation.Address].isRecorded {
+			isServed = true
+			continue
+		}
 		if operation.IsMutation() && !c.isSettled(operation) {
 			if start, _ := compactor.GetClock(operation.Process).ConvertTime(operation.Start); start > c.getLastStart() {
 				c.owner.history.proofs.addOperation(c.owner.scan, operation) // the proofs of the period did not know it
@@ -178,64 +189,44 @@ func (c *historyCompactor) compactKey(compactor *infer.Compactor, key *keyHistor
 		isWhole = isWhole && c.isWhole[operation.Address]
 		staysActive = staysActive || c.isWhole[operation.Address]
 	}
-	for index := 0; !isWhole && index < len(key.operations); index++ {
-		if operation := &key.operations[index]; operation.MayChangeOtherKeys() || c.isWhole[operation.Address] {
+	if isServed {
+		operations = slices.DeleteFunc(operations, c.isServed)
+	}
+	for index := 0; !isWhole && index < len(operations); index++ {
+		if operation := &operations[index]; operation.MayChangeOtherKeys() || c.isWhole[operation.Address] {
 			c.hasCrossWrite[operation.Address].Store(true)
 		}
 	}
 	if !isWhole {
-		key.operations = compactor.CompactKey(key.operations, &key.past)
+		operations = compactor.CompactKey(operations, past)
 	}
-	for index := range key.operations {
-		placementIndex, isSet := key.operations[index].GetPlacementIndex()
-		for first := &c.firstPlacements[key.operations[index].Process]; isSet; {
+	for index := range operations {
+		placementIndex, isSet := operations[index].GetPlacementIndex()
+		for first := &c.firstPlacements[operations[index].Process]; isSet; {
 			known := first.Load()
 			isSet = placementIndex < known && !first.CompareAndSwap(known, placementIndex)
 		}
 	}
-	return staysActive
+	return operations, staysActive
 }
 
-// compactTable applies compact to the active keys, and then evicts those that have been inactive for longest.
-func (c *historyCompactor) compactTable(table *keyTable, compact func(*keyHistory) (staysActive bool)) {
-	table.active = slices.DeleteFunc(table.active, func(key *keyHistory) bool {
-		hash, previousCount := key.operations[0].Key, len(key.operations)
-		key.isActive, key.lastPeriod = compact(key), int32(len(c.owner.merged.periods))
-		table.operationCount += len(key.operations) - previousCount
-		for index := 0; !key.isActive && index < len(key.operations); index++ {
-			key.isActive = !c.isSettled(&key.operations[index])
+// compactTable applies compact, which works in place, to the active keys. It then evicts those that have been inactive for longest.
+func (c *historyCompactor) compactTable(
+	table *keyTable, compact func(*keyHistory, []infer.Operation) (kept []infer.Operation, staysActive bool),
+) {
+	for key := range table.allActive {
+		kept, staysActive := compact(key, table.getOperations(key))
+		for index := 0; !staysActive && index < len(kept); index++ {
+			staysActive = !c.isSettled(&kept[index])
 		}
-		if len(key.operations) == 0 {
-			delete(table.byKey, hash)
-			return true
-		}
-		if spareCount := cap(key.operations) - len(key.operations); spareCount > 0 && (!key.isActive || spareCount > 4*previousCount) {
-			key.operations = slices.Clone(key.operations)
-		}
-		return !key.isActive
-	})
-	table.evictKeys(maxKeptKeyOperationCount / historyShardCount)
-}
-
-// evictKeys removes all inactive keys of the earliest periods until maxCount operations are left. Such a key starts a new history.
-func (t *keyTable) evictKeys(maxCount int) {
-	if t.operationCount <= maxCount {
-		return
+		key.count, key.isActive, key.lastPeriod = int32(len(kept)), staysActive, int32(c.number)
 	}
-	counts := map[int32]int{}
-	for _, key := range t.byKey {
-		if !key.isActive {
-			counts[key.lastPeriod] += len(key.operations)
-		}
+	for _, isSalted := range []bool{false, true} { // so that a few busy servers do not evict the keys of all others
+		table.evictKeys(maxKeptKeyOperationCount/historyShardCount, func(key *keyHistory) bool {
+			return key.hash != table.operations[key.first].Key == isSalted
+		})
 	}
-	lastEvicted, keptCount := int32(-1), 0
-	for _, lastPeriod := range slices.Backward(slices.Sorted(maps.Keys(counts))) {
-		keptCount += counts[lastPeriod]
-		if keptCount > maxCount {
-			lastEvicted, t.operationCount = max(lastEvicted, lastPeriod), t.operationCount-counts[lastPeriod]
-		}
-	}
-	maps.DeleteFunc(t.byKey, func(_ uint64, key *keyHistory) bool { return !key.isActive && key.lastPeriod <= lastEvicted })
+	table.removeUnused()
 }
 
 // trimOperations keeps the operations that are not settled and, for each address, the latest keptCount others and the mutation before them.
@@ -301,13 +292,28 @@ func (c *historyCompactor) saveConclusions() {
 	for index, scanned := range c.owner.scan.addresses.addresses { // the others have only open requests
 		result, current := c.results[index], h.conclusions[scanned.id]
 		current.findings, current.componentID, current.isCompacted = result.Findings, result.ComponentID, !c.isWhole[index]
+		current.isIndependent = result.IsIndependent
 		if hasCrossWrite[result.ComponentID] && current.isCompacted {
 			current.crossHost, current.crossTime = host, host.settledTime
 		}
 		conclusions[scanned.id] = current
 	}
 	h.conclusions, h.isClonedID = conclusions, c.isClonedID
+	c.updateSalts()
 	c.owner.scan.dropUnusedLabels(h)
+}
+
+func (c *historyCompactor) updateSalts() {
+	h, salts, isChanged := &c.owner.history, make(keySalts, len(c.owner.scan.addresses.addresses)), false
+	for index := range salts {
+		if c.results[index].IsIndependent {
+			salts[index] = c.results[index].ComponentID
+		}
+		isChanged = isChanged || salts[index] != h.salts.hashKey(&infer.Operation{Address: uint32(index)})
+	}
+	if h.salts = salts; isChanged {
+		parallel.RunForEach(historyShardCount, func(shard int) { h.shards[shard].keys.changeSalts(salts, c.newHostClocks()) })
+	}
 }
 
 // findBestHost returns the host whose boundary has the least clock error.

@@ -14,10 +14,6 @@ import (
 // compiler holds the buffers that one worker reuses from process to process.
 type compiler struct {
 	*builder
-	// labelIndexes and labelHashes are results of sortEdgeLabels.
-	labelIndexes []uint32
-	labelHashes  []uint64
-
 	loadedEdges, sortedEdges spill.Buffer[indexfile.StoredEdge]
 	effects                  spill.Buffer[effectRecord]
 	offsets, counters        spill.Buffer[uint32]
@@ -47,17 +43,15 @@ func (b *builder) compilePrograms(ctx context.Context) error {
 	}
 	compilerSize := bytesPerEdge*(b.edges.GetCount(tasks[0])+1) + maxProcessSize
 	compilers := make([]compiler, max(min(len(b.workers), compileBudgetFactor*int(b.options.MemoryBudget)/compilerSize), 1))
-	labels, labelIndexes, labelHashes := b.sortEdgeLabels()
 	for index := range compilers {
-		compilers[index] = compiler{builder: b, labelIndexes: labelIndexes, labelHashes: labelHashes,
-			edgeCounts: make([][2]uint32, len(b.processes))}
+		compilers[index] = compiler{builder: b, edgeCounts: make([][2]uint32, len(b.processes))}
 	}
 	b.placeCuts()
 	err := runTasks(ctx, b.workers[:len(compilers)], 1+len(tasks), func(w *worker, task int) error {
 		if task > 0 {
 			return compilers[w.index].compilePartition(tasks[task-1])
 		}
-		return b.period.writeLabels(labels)
+		return b.period.writeLabels(b.edgeLabels.sorted)
 	})
 	parallel.RunForEach(len(compilers), func(index int) { compilers[index].freeBuffers() })
 	b.scans = nil
@@ -171,7 +165,7 @@ func (c *compiler) compareEdges(first, second *indexfile.StoredEdge) int {
 	}
 	return cmp.Or(
 		cmp.Compare(first.FromAccess, second.FromAccess), cmp.Compare(first.GetFromEffect(), second.GetFromEffect()),
-		cmp.Compare(first.Header.GetRule(), second.Header.GetRule()), cmp.Compare(c.labelHashes[first.Label], c.labelHashes[second.Label]),
+		cmp.Compare(first.Header.GetRule(), second.Header.GetRule()), cmp.Compare(c.edgeLabels.hashes[first.Label], c.edgeLabels.hashes[second.Label]),
 		cmp.Compare(first.ToRequest, second.ToRequest), cmp.Compare(first.Header, second.Header), cmp.Compare(first.Detail, second.Detail),
 	)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
@@ -64,7 +63,7 @@ func (s *scanner) getContactPeer(channel *traffic.Channel, endpoint traffic.Endp
 		peer.machine = xxhash.Sum64String(endpoint.Address.IP.Addr().String())
 		peer.partition = uint32(peer.machine)
 	}
-	s.labels.addLabel(channel.ID, func() indexfile.Label { return indexfile.Label{Channel: channel.Name} })
+	s.labels.addChannelID(channel)
 	s.contactPeers[channel] = peer
 	return peer
 }
@@ -218,19 +217,32 @@ func (i *inference) orderContacts(ctx context.Context) error {
 }
 
 // loadContacts adds the scanned contacts and those of the open requests to the partitions of a period. shard is their contactPeer.partition.
-func (l *historyLoader) loadContacts(shard int, contacts, openContacts []infer.Contact) {
-	for _, contact := range slices.Concat(contacts, openContacts) {
-		contact.ConvertTime(l.clocks.getClock(contact.Process))
-		contact.Process = l.indexes[contact.Process]
-		*l.contacts.AddRecord(l.worker.index, uint32(shard)) = contact
+// Without a barrier they have no edge.
+func (l *historyLoader) loadContacts(shard int, batches [][]infer.Contact) {
+	if !slices.ContainsFunc(batches, func(batch []infer.Contact) bool {
+		return slices.ContainsFunc(batch, func(contact infer.Contact) bool { return contact.IsBarrier })
+	}) {
+		return
+	}
+	for _, batch := range batches {
+		for _, contact := range batch {
+			contact.ConvertTime(l.clocks.getClock(contact.Process))
+			contact.Process = l.indexes[contact.Process]
+			*l.contacts.AddRecord(l.worker.index, uint32(shard)) = contact
+		}
 	}
 }
 
 // trimContacts drops the settled ones, whose order a boundary implies.
-func (c *historyCompactor) trimContacts(contacts []infer.Contact) []infer.Contact {
-	return slices.DeleteFunc(contacts, func(contact infer.Contact) bool {
-		return contact.Time < c.owner.processes[contact.Process].host.settledTime
-	})
+func (c *historyCompactor) trimContacts(batches [][]infer.Contact) (kept [][]infer.Contact) {
+	for _, batch := range batches {
+		if batch = slices.DeleteFunc(batch, func(contact infer.Contact) bool {
+			return contact.Time < c.owner.processes[contact.Process].host.settledTime
+		}); len(batch) > 0 {
+			kept = append(kept, batch)
+		}
+	}
+	return kept
 }
 
 // cloneContacts returns a copy with which a probe can add requests, but no socket.

@@ -13,7 +13,7 @@ import (
 func (c *compiler) writeEdges(process uint32, edges []indexfile.StoredEdge) error {
 	stored, encoded, size := &c.metadata.Processes[process], c.encoded.Resize(len(edges)*indexfile.MaxEncodedEdgeSize), 0
 	for index := range edges {
-		edges[index].Label = c.labelIndexes[edges[index].Label]
+		edges[index].Label = c.edgeLabels.indexes[edges[index].Label]
 	}
 	for block := range slices.Chunk(edges, indexfile.EdgesPerBlock) {
 		content := indexfile.EncodeEdges(encoded[size:size], block)

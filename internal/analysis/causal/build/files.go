@@ -57,9 +57,9 @@ func (t *pathTable) dropUnused(h *history) {
 		for _, lookup := range h.shards[index].lookups {
 			kept.lookupPaths[lookup.Key] = t.lookupPaths[lookup.Key]
 		}
-		for _, key := range h.shards[index].sharedFiles.active {
-			if _, isChanged := t.changedNames[key.operations[0].Key]; isChanged {
-				kept.changedNames[key.operations[0].Key] = false
+		for key := range h.shards[index].sharedFiles.allActive {
+			if _, isChanged := t.changedNames[key.hash]; isChanged {
+				kept.changedNames[key.hash] = false
 			}
 		}
 	}
@@ -143,7 +143,7 @@ func (i *inference) orderSharedFiles(ctx context.Context) error {
 		}
 	}
 	return i.runPass(ctx, &pass{
-		partitions: i.sharedFiles, keyMask: wholeKeyMask, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }),
+		input: i.sharedFiles.groupByKey(true), routes: i.listAllRoutes(),
 		order: func(orderer *infer.Orderer, group []infer.Operation) {
 			orderer.OrderShared(group, traffic.MayOverlapInInode)
 		},

@@ -26,6 +26,8 @@ type history struct {
 	conclusions map[uint64]conclusion
 	// isClonedID has each protocol.Server.ID that some period has shown to be that of several servers.
 	isClonedID map[string]bool
+	// salts apply to historyShard.keys.
+	salts keySalts
 }
 
 type historyShard struct {
@@ -33,23 +35,8 @@ type historyShard struct {
 	// These lists are loaded whole.
 	lookups, opaqueRequests, tokens []infer.Operation
 	transfers                       []infer.Transfer
-	contacts                        []infer.Contact
+	contacts                        [][]infer.Contact
 	dropped                         infer.DroppedValues
-}
-
-type keyTable struct {
-	byKey map[uint64]*keyHistory
-	// active are the keys that the next period loads.
-	active         []*keyHistory
-	operationCount int
-}
-
-type keyHistory struct {
-	operations []infer.Operation
-	past       infer.KeyPast
-	// lastPeriod is the number of the last period that has loaded the key.
-	lastPeriod int32
-	isActive   bool
 }
 
 // conclusion is what a period passes on about an address.
@@ -61,21 +48,8 @@ type conclusion struct {
 	crossTime int64
 	// isCompacted means that the component has been too large to keep whole.
 	isCompacted bool
-}
-
-func (t *keyTable) addOperation(operation *infer.Operation) {
-	key := t.byKey[operation.Key]
-	if key == nil {
-		if t.byKey == nil {
-			t.byKey = map[uint64]*keyHistory{}
-		}
-		key = new(keyHistory)
-		t.byKey[operation.Key] = key
-	}
-	if !key.isActive {
-		key.isActive, t.active = true, append(t.active, key)
-	}
-	key.operations, t.operationCount = append(key.operations, *operation), t.operationCount+1
+	// isIndependent is infer.Address.IsIndependent.
+	isIndependent bool
 }
 
 func visitPartition(partition int, visit func(*infer.Operation), sources ...*spill.Partitions[infer.Operation]) {
@@ -97,15 +71,25 @@ func appendPartition[T any](records []T, partition int, sources ...*spill.Partit
 	return records
 }
 
+// listBatches returns the records of a partition without copying them. Its store neither packs nor spills.
+func listBatches[T any](partition int, sources ...*spill.Partitions[T]) (batches [][]T) {
+	for _, source := range sources {
+		batches = slices.AppendSeq(batches, source.AllBatches(partition, 0, 1))
+	}
+	return batches
+}
+
 // addPartition takes what a builder with historyShardCount partitions has scanned.
-func (s *historyShard) addPartition(scan *builder, partition int) {
-	visitPartition(partition, s.keys.addOperation, scan.keys.writes, scan.keys.reads)
-	visitPartition(partition, s.sharedFiles.addOperation, scan.sharedFiles.writes, scan.sharedFiles.reads)
+func (s *historyShard) addPartition(scan *builder, partition int, salts keySalts) {
+	s.keys.addOperations(listBatches(partition, scan.keys.writes, scan.keys.reads), salts)
+	s.sharedFiles.addOperations(listBatches(partition, scan.sharedFiles.writes, scan.sharedFiles.reads), nil)
+	scan.keys.writes.Discard(partition)
+	scan.keys.reads.Discard(partition)
 	s.lookups, s.opaqueRequests = appendPartition(s.lookups, partition, scan.lookups),
 		appendPartition(s.opaqueRequests, partition, scan.opaqueRequests)
 	s.tokens = appendPartition(s.tokens, partition, scan.tokens.writes, scan.tokens.reads)
 	s.transfers = appendPartition(s.transfers, partition, scan.peerTransfers)
-	s.contacts = appendPartition(s.contacts, partition, scan.contacts)
+	s.contacts = append(s.contacts, listBatches(partition, scan.contacts)...)
 }
 
 // addOperations takes what a step has scanned.
@@ -114,13 +98,14 @@ func (h *history) addOperations(scan *builder) {
 		if h.proofs.filter != nil {
 			visitPartition(shard, func(operation *infer.Operation) { h.proofs.addOperation(scan, operation) }, scan.keys.writes)
 		}
-		h.shards[shard].addPartition(scan, shard)
+		h.shards[shard].addPartition(scan, shard, h.salts)
 	})
 }
 
 // getKeyPast implements infer.Context.GetKeyPast.
-func (h *history) getKeyPast(hash uint64) *infer.KeyPast {
-	return &cmp.Or(h.shards[getPartitionKey(hash)%historyShardCount].keys.byKey[hash], &keyHistory{}).past
+func (h *history) getKeyPast(operation *infer.Operation) *infer.KeyPast {
+	table := &h.shards[getPartitionKey(operation.Key)%historyShardCount].keys
+	return &cmp.Or(table.findKey(h.salts.hashKey(operation)), &keyHistory{}).past
 }
 
 // markProcesses sets the elements of isNeeded of the processes of the operations that a period loads. open has the open requests.
@@ -132,25 +117,29 @@ func (h *history) markProcesses(open *[historyShardCount]historyShard, isNeeded 
 	}
 	parallel.RunForEach(historyShardCount, func(index int) {
 		shard := &h.shards[index]
-		lists := [][]infer.Operation{shard.lookups, shard.opaqueRequests, shard.tokens}
-		for _, key := range slices.Concat(shard.keys.active, shard.sharedFiles.active) {
-			lists = append(lists, key.operations)
-		}
-		for hash := range open[index].keys.byKey {
-			if key := shard.keys.byKey[hash]; key != nil && !key.isActive {
-				lists = append(lists, key.operations)
-			}
-		}
-		for _, operations := range lists {
+		markOperations := func(operations []infer.Operation) {
 			for position := range operations {
 				markProcess(operations[position].Process)
 			}
 		}
+		for _, operations := range [][]infer.Operation{shard.lookups, shard.opaqueRequests, shard.tokens} {
+			markOperations(operations)
+		}
+		for _, table := range []*keyTable{&shard.keys, &shard.sharedFiles} {
+			for key := range table.allActive {
+				markOperations(table.getOperations(key))
+			}
+		}
+		for key := range open[index].keys.allActive {
+			markOperations(shard.keys.findOperations(key.hash))
+		}
 		for position := range shard.transfers {
 			markProcess(shard.transfers[position].Process)
 		}
-		for position := range shard.contacts {
-			markProcess(shard.contacts[position].Process)
+		for _, contacts := range shard.contacts {
+			for position := range contacts {
+				markProcess(contacts[position].Process)
+			}
 		}
 	})
 }
@@ -186,12 +175,16 @@ type historyLoader struct {
 // convertOperations returns copies on the common clock, with the processes of the period. They are valid until the next call.
 func (l *historyLoader) convertOperations(operations, openOperations []infer.Operation) []infer.Operation {
 	l.converted = append(append(l.converted[:0], operations...), openOperations...)
-	for index := range l.converted {
-		operation := &l.converted[index]
+	l.convertInPlace(l.converted)
+	return l.converted
+}
+
+func (l *historyLoader) convertInPlace(operations []infer.Operation) {
+	for index := range operations {
+		operation := &operations[index]
 		operation.ConvertTimes(l.clocks.getClock(operation.Process))
 		operation.Process = l.indexes[operation.Process]
 	}
-	return l.converted
 }
 
 func (l *historyLoader) loadOperations(operations, openOperations []infer.Operation, target operationPartitions) {
@@ -207,8 +200,11 @@ func (l *historyLoader) loadOperations(operations, openOperations []infer.Operat
 func (p *period) getLastStart() int64 { return p.stepEndTime + int64(p.owner.limits.Margin/2) }
 
 // loadKey leaves out the values whose writes may lie beyond what has been scanned.
-func (l *historyLoader) loadKey(key *keyHistory, openOperations []infer.Operation) {
-	operations, droppedTime := l.convertOperations(key.operations, openOperations), int64(math.MinInt64)
+func (l *historyLoader) loadKey(target *keyPartition, key *keyHistory, scanned, openOperations []infer.Operation) {
+	first := len(target.operations)
+	target.operations = append(append(target.operations, scanned...), openOperations...)
+	operations, droppedTime := target.operations[first:], int64(math.MinInt64)
+	l.convertInPlace(operations)
 	if key.past.HasDropped {
 		droppedTime, _ = l.clocks.getClock(key.past.Process).ConvertTime(key.past.Time)
 	}
@@ -216,10 +212,10 @@ func (l *historyLoader) loadKey(key *keyHistory, openOperations []infer.Operatio
 	if l.isLast {
 		infer.ForgetUnexplained(operations, l.frontier)
 	}
-	lastStart := l.getLastStart()
+	lastStart, keptCount := l.getLastStart(), 0
 	for index := range operations {
 		operation := &operations[index]
-		isOpen, endsLate := index >= len(key.operations), operation.End > l.frontier && operation.End != infer.NoEnd
+		isOpen, endsLate := index >= len(scanned), operation.End > l.frontier && operation.End != infer.NoEnd
 		if !l.isLast && endsLate {
 			operation.ForgetObservation()
 		}
@@ -231,23 +227,40 @@ func (l *historyLoader) loadKey(key *keyHistory, openOperations []infer.Operatio
 			l.hasDistant[operation.Address].Store(true)
 		}
 		if l.isLast || operation.Start <= lastStart {
-			l.keys.addOperation(l.worker, operation)
+			operations[keptCount] = *operation
+			keptCount++
 		}
 	}
+	target.operations = target.operations[:first+keptCount]
+	target.addRuns(l.worker, operations[0].Key, first)
 }
 
-func (l *historyLoader) loadShard(shard, open *historyShard) {
-	l.preparer.Dropped = &shard.dropped
-	for _, key := range shard.keys.active {
-		if open.keys.byKey[key.operations[0].Key] == nil {
-			l.loadKey(key, nil)
+func (l *historyLoader) loadKeys(target *keyPartition, scanned, open *keyTable) {
+	maxCount := len(open.operations)
+	for index := range scanned.keys {
+		if key := &scanned.keys[index]; key.isActive || open.findKey(key.hash) != nil {
+			maxCount += int(key.count)
 		}
 	}
-	for hash, key := range open.keys.byKey {
-		l.loadKey(cmp.Or(shard.keys.byKey[hash], &keyHistory{}), key.operations)
+	target.reset(maxCount)
+	for key := range scanned.allActive {
+		if open.findKey(key.hash) == nil {
+			l.loadKey(target, key, scanned.getOperations(key), nil)
+		}
 	}
-	for _, key := range shard.sharedFiles.active {
-		l.loadOperations(key.operations, nil, l.sharedFiles)
+	for key := range open.allActive {
+		l.loadKey(target, cmp.Or(scanned.findKey(key.hash), &keyHistory{}), scanned.findOperations(key.hash), open.getOperations(key))
+	}
+	slices.SortFunc(target.runs, func(first, second keyRun) int { return cmp.Compare(first.key, second.key) })
+}
+
+func (l *historyLoader) loadShard(index int) {
+	shard, open := &l.owner.history.shards[index], &l.openShards[index]
+	l.preparer.Dropped = &shard.dropped
+	l.loadKeys(&l.loadedKeys[index], &shard.keys, &open.keys)
+	l.loadContacts(index, slices.Concat(shard.contacts, open.contacts))
+	for key := range shard.sharedFiles.allActive {
+		l.loadOperations(shard.sharedFiles.getOperations(key), nil, l.sharedFiles)
 	}
 	if len(l.owner.history.paths.changedNames) > 0 {
 		l.loadOperations(shard.lookups, nil, operationPartitions{l.lookups, l.lookups})
@@ -285,8 +298,7 @@ func (p *period) loadHistory(ctx context.Context) error {
 			frontier: frontier}
 	}
 	err := p.runParallel(ctx, historyShardCount, func(w *worker, shard int) error {
-		loaders[w.index].loadShard(&p.owner.history.shards[shard], &p.openShards[shard])
-		loaders[w.index].loadContacts(shard, p.owner.history.shards[shard].contacts, p.openShards[shard].contacts)
+		loaders[w.index].loadShard(shard)
 		return nil
 	})
 	p.markSpanning(loaders)

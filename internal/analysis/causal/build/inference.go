@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,10 +41,7 @@ type inference struct {
 	isRecorded map[*traffic.Channel]bool
 }
 
-const (
-	wholeKeyMask    = math.MaxUint64
-	defaultPartSize = 1 << 17
-)
+const defaultPartSize = 1 << 17
 
 func (b *builder) inferEdges(ctx context.Context) error {
 	if err := b.addConfiguredEdges(); err != nil {
@@ -103,7 +99,8 @@ func (b *builder) inferEdges(ctx context.Context) error {
 		b.sources.Flush(writer)
 		return nil
 	})
-	spill.FreeBuffers(b.tokens.reads, b.tokens.writes)
+	spill.FreeBuffers(b.tokens.reads, b.tokens.writes, &b.loadedKeys)
+	b.edgeLabels = b.sortEdgeLabels()
 	return cmp.Or(err, b.scanStore.Close())
 }
 
@@ -124,7 +121,7 @@ func (i *inference) newDistantPass(coupled map[uint64]int, divisions []infer.Div
 		hasDistant[address.ComponentID] = hasDistant[address.ComponentID] || i.period.hasDistant[index].Load()
 	}
 	return &pass{
-		partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true, includesDistant: true,
+		input: i.loadedKeys.asInput(), includesDistant: true,
 		routes: i.listRoutes(func(address *infer.Address) route {
 			return route{address.ComponentID, windows[address.ComponentID] != nil || hasDistant[address.ComponentID]}
 		}),
@@ -145,12 +142,21 @@ func (i *inference) listRoutes(getRoute func(*infer.Address) route) []route {
 	return routes
 }
 
+func (i *inference) listAllRoutes() []route {
+	return i.listRoutes(func(*infer.Address) route { return route{isSelected: true} })
+}
+
+// mayHaveAlias reports whether the runs of a key have several addresses, of which one may reach the server of another.
+func (i *inference) mayHaveAlias(runs []keyRun) bool {
+	return len(runs) > 1 && slices.ContainsFunc(runs, func(run keyRun) bool { return !i.context.Addresses[run.address].IsIndependent })
+}
+
 // surveyAddresses finds the addresses that are one server, and the values that another address may have received.
 func (i *inference) surveyAddresses(ctx context.Context, survey *infer.Survey) error {
 	runSurvey := func(visit func(*infer.Orderer, []infer.Operation, *infer.Survey)) error {
 		undecided := survey.ListUndecided()
 		return i.runPass(ctx, &pass{
-			partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true,
+			input: i.loadedKeys.asInput(), isRelevant: i.mayHaveAlias,
 			routes: i.listRoutes(func(address *infer.Address) route {
 				return route{xxhash.Sum64String(address.Protocol), undecided[address]}
 			}),
@@ -173,12 +179,12 @@ func (i *inference) orderOperations(ctx context.Context) error {
 		return err
 	}
 	err := i.runPass(ctx, &pass{
-		partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true,
+		input: i.loadedKeys.asInput(), isRelevant: func(runs []keyRun) bool { return len(runs) > 1 || runs[0].count > 1 },
 		routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, true} }),
 		order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewKey(group, survey) },
 	})
 	if err == nil && survey.PrepareChanges() && len(i.metadata.Components) > 1 {
-		err = i.visitOperations(ctx, func(_ *worker, operation *infer.Operation) { survey.MatchWrite(operation) }, i.keys.writes, i.tokens.writes, i.opaqueRequests)
+		err = i.visitOperations(ctx, func(_ *worker, operation *infer.Operation) { survey.MatchWrite(operation) }, &i.loadedKeys, i.tokens.writes, i.opaqueRequests)
 	}
 	fed := survey.ListFedComponents()
 	coupled := i.listCoupledComponents(fed)
@@ -195,7 +201,7 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	if len(parts) > max(len(coupled), 1) {
 		review := infer.NewPartReview()
 		if err := i.runPass(ctx, &pass{
-			partitions: components, parts: parts, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), isSurvey: true,
+			input: components.ignoreKeys(), parts: parts, routes: i.listAllRoutes(),
 			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewPart(group, review) },
 		}); err != nil {
 			return err
@@ -204,19 +210,22 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	}
 	for _, current := range []*pass{
 		i.newDistantPass(coupled, divisions),
-		{partitions: i.keys, routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
 		{
-			partitions: components, parts: parts, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), emitsTokens: true,
+			input: i.loadedKeys.asInput(), emitsTokens: true, order: (*infer.Orderer).OrderKey,
+			routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }),
+		},
+		{
+			input: components.ignoreKeys(), parts: parts, routes: i.listAllRoutes(), emitsTokens: true,
 			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderComponent(group, hints) },
 		},
 		{
-			partitions: i.tokens, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), keyMask: wholeKeyMask,
+			input: i.tokens.groupByKey(false), routes: i.listAllRoutes(),
 			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) },
 		},
 		{
-			partitions: operationPartitions{i.opaqueRequests, spill.NewPartitions[infer.Operation](i.scanStore, 0, i.opaqueRequests.GetPartitionCount())},
-			routes:     i.listRoutes(func(address *infer.Address) route { return route{address.ChannelID, true} }),
-			order:      func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, hints) },
+			input:  operationPartitions{i.opaqueRequests, i.newOperations(i.opaqueRequests.GetPartitionCount())}.ignoreKeys(),
+			routes: i.listRoutes(func(address *infer.Address) route { return route{address.ChannelID, true} }),
+			order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, hints) },
 		},
 	} {
 		if err := i.runPass(ctx, current); err != nil {
@@ -231,11 +240,17 @@ func (b *builder) newOperations(partitionCount int) *spill.Partitions[infer.Oper
 	return spill.NewPartitions[infer.Operation](b.scanStore, len(b.workers), max(partitionCount, 1))
 }
 
-// visitOperations visits the operations of hidden components in partitions of equal number.
-func (i *inference) visitOperations(ctx context.Context, visit func(*worker, *infer.Operation), sources ...*spill.Partitions[infer.Operation]) error {
-	routes := i.listRoutes(func(*infer.Address) route { return route{isSelected: true} })
-	return i.runParallel(ctx, sources[0].GetPartitionCount(), func(w *worker, partition int) error {
+// visitOperations visits the operations of hidden components.
+func (i *inference) visitOperations(ctx context.Context, visit func(*worker, *infer.Operation), sources ...operationSource) error {
+	routes, partitionCount := i.listAllRoutes(), 0
+	for _, source := range sources {
+		partitionCount = max(partitionCount, source.GetPartitionCount())
+	}
+	return i.runParallel(ctx, partitionCount, func(w *worker, partition int) error {
 		for _, source := range sources {
+			if partition >= source.GetPartitionCount() {
+				continue
+			}
 			for batch := range source.AllBatches(partition, 0, 1) {
 				for index := range batch {
 					if routes[batch[index].Address].isSelected && !batch[index].IsDistant() {
@@ -258,7 +273,7 @@ func (i *inference) divideComponents(ctx context.Context, coupled map[uint64]int
 		if selected := routes[operation.Address]; selected.isSelected {
 			samples[w.index][selected.salt].AddOperation(operation, partSize)
 		}
-	}, i.keys.reads, i.keys.writes, i.opaqueRequests)
+	}, &i.loadedKeys, i.opaqueRequests)
 	divisions := make([]infer.Division, len(coupled))
 	for componentID, number := range coupled {
 		var total infer.ComponentSample
@@ -307,7 +322,7 @@ func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int
 				addOperation(w, coupled[target], operation.ConvertToWide(true))
 			}
 		}
-	}, i.keys.reads, i.keys.writes, i.opaqueRequests))
+	}, &i.loadedKeys, i.opaqueRequests))
 	for writer := range i.workers {
 		components.reads.Flush(writer)
 		components.writes.Flush(writer)
@@ -372,7 +387,7 @@ func (b *builder) isVetoed(edge *infer.Edge) bool {
 	if edge.Confidence == infer.Recorded {
 		return false
 	}
-	name := b.labels.getLabel(edge.Label)
+	name := b.labels.getLabel(labelName{edge.Label, edge.ChannelID})
 	labels := infer.EdgeLabels{
 		Runs: b.options.Runs, Channel: name.Channel, Key: name.Key, Rule: edge.Rule,
 		From: getAccessID(edge.From).Format(b.processes), To: getAccessID(edge.To).Format(b.processes),

@@ -1,8 +1,9 @@
 package build
 
 import (
+	"cmp"
 	"context"
-	"math"
+	"iter"
 	"slices"
 	"sync"
 
@@ -11,77 +12,183 @@ import (
 	"reprise/internal/base/spill"
 )
 
-// The search for the order of one key runs on one thread, so the busiest key bounds the infer
-// stage. Everything else about a large partition is therefore done by other threads: loading it,
-// sorting it by time, finding the sources of its values, and storing its edges.
+// Inference is a sequence of passes, each of which applies one rule to groups of operations. A period sorts the operations
+// of its keys once. Each pass then copies one group at a time into a buffer that stays in the cache, since the rules modify it.
 
 const (
-	// maxLoadedOperationCount bounds the operations of large partitions that all workers hold at
-	// once. A larger partition, which one key fills, is ordered alone.
-	maxLoadedOperationCount = 13 << 20
-	// Each worker may hold a partition of up to maxSmallOperationCount operations besides, so that none is idle.
-	maxSmallOperationCount = 250_000
-	// An operation in the search of a component takes the memory of partWeight operations of one key.
-	partWeight = 4
-	// A large partition has one thread for every operationsPerLoader operations.
-	operationsPerLoader, minLoaderCount = 200_000, 4
-	// A key is loaded into one bucket of time for every writesPerBucket writes, so that a bucket is sorted within the cache.
-	writesPerBucket = 256
-	maxBucketCount  = 2048
+	// A large group has one thread for every operationsPerThread operations, to find the sources of its values.
+	operationsPerThread, minThreadCount = 200_000, 4
 	// maxRecentReadCount sizes the cache that drops repeated tokens.
 	maxRecentReadCount = 1 << 16
 )
 
-// partitionQueue hands out the largest partition that fits in memory beside those in use.
-type partitionQueue struct {
-	mutex    sync.Mutex
-	released sync.Cond
-	sizes    []int // by partition
-	pending  []int // by descending size
-	// loadedCount is the size of the large partitions in use.
-	loadedCount int
-	// weight is the memory per operation, relative to that of a key.
-	weight int
+// keyRun is the operations of one key and address, by Start.
+type keyRun struct {
+	key          uint64
+	first, count int32
+	address      uint32
+	// hasWrite disregards the distant operations, and hasAnyWrite does not; see infer.Operation.IsDistant.
+	hasWrite, hasAnyWrite, hasDistant bool
 }
 
-func (q *partitionQueue) getLargeSize(partition int) int {
-	if size := q.sizes[partition] * q.weight; size > maxSmallOperationCount {
-		return size
+// keyPartition is the input of one task of a pass.
+type keyPartition struct {
+	operations []infer.Operation
+	// runs are sorted by key.
+	runs   []keyRun
+	buffer spill.Buffer[infer.Operation]
+	// ordersAll means that a group is ordered even if it has no write.
+	ordersAll bool
+}
+
+// reset makes room for up to maxCount operations.
+func (p *keyPartition) reset(maxCount int) {
+	p.operations, p.runs, p.ordersAll = p.buffer.Resize(maxCount)[:0], p.runs[:0], false
+}
+
+// Free releases the memory.
+func (p *keyPartition) Free() {
+	p.buffer.Free()
+	*p = keyPartition{}
+}
+
+// addRuns takes the operations from first on, which have one key.
+func (p *keyPartition) addRuns(w *worker, key uint64, first int) {
+	added := p.operations[first:]
+	w.sorter.SortOperations(added)
+	for index := range added {
+		if added[index].Address != added[0].Address {
+			w.sortByAddress(added)
+			break
+		}
 	}
-	return 0
-}
-
-func (q *partitionQueue) takePartition() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for ; ; q.released.Wait() {
-		if index := slices.IndexFunc(q.pending, func(partition int) bool {
-			size := q.getLargeSize(partition)
-			return q.loadedCount == 0 || size == 0 || q.loadedCount+size <= maxLoadedOperationCount
-		}); index >= 0 {
-			partition := q.pending[index]
-			q.pending, q.loadedCount = slices.Delete(q.pending, index, index+1), q.loadedCount+q.getLargeSize(partition)
-			return partition
+	for index := range added {
+		operation := &added[index]
+		if index == 0 || operation.Address != added[index-1].Address {
+			p.runs = append(p.runs, keyRun{key: key, first: int32(first + index), address: operation.Address})
+		}
+		run := &p.runs[len(p.runs)-1]
+		run.count, run.hasDistant = run.count+1, run.hasDistant || operation.IsDistant()
+		if operation.IsMutation() {
+			run.hasWrite, run.hasAnyWrite = run.hasWrite || !operation.IsDistant(), true
 		}
 	}
 }
 
-func (q *partitionQueue) releasePartition(partition int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.loadedCount -= q.getLargeSize(partition)
-	q.released.Broadcast()
+// sortByAddress is a stable counting sort.
+func (w *worker) sortByAddress(operations []infer.Operation) {
+	var addresses []uint32
+	for index := range operations {
+		address := operations[index].Address
+		if missingCount := int(address) + 1 - len(w.addressOffsets); missingCount > 0 {
+			w.addressOffsets = append(w.addressOffsets, make([]int32, missingCount)...)
+		}
+		if w.addressOffsets[address]++; w.addressOffsets[address] == 1 {
+			addresses = append(addresses, address)
+		}
+	}
+	total := int32(0)
+	for _, address := range addresses {
+		w.addressOffsets[address], total = total, total+w.addressOffsets[address]
+	}
+	unsorted := w.group.Resize(len(operations))
+	for index := range copy(unsorted, operations) {
+		offset := &w.addressOffsets[unsorted[index].Address]
+		operations[*offset] = unsorted[index]
+		*offset++
+	}
+	for _, address := range addresses {
+		w.addressOffsets[address] = 0
+	}
+}
+
+// loadedKeys has the operations of the keys of a period, by the shard of the history.
+type loadedKeys [historyShardCount]keyPartition
+
+// GetPartitionCount implements operationSource.
+func (k *loadedKeys) GetPartitionCount() int { return len(k) }
+
+// GetCount implements operationSource.
+func (k *loadedKeys) GetCount(partition int) int { return len(k[partition].operations) }
+
+// AllBatches implements operationSource.
+func (k *loadedKeys) AllBatches(partition, _, _ int) iter.Seq[[]infer.Operation] {
+	return slices.Values([][]infer.Operation{k[partition].operations})
+}
+
+// Free releases the memory.
+func (k *loadedKeys) Free() {
+	for index := range k {
+		k[index].Free()
+	}
+}
+
+// operationSource is spill.Partitions or loadedKeys.
+type operationSource interface {
+	GetPartitionCount() int
+	GetCount(partition int) int
+	AllBatches(partition, first, stride int) iter.Seq[[]infer.Operation]
+}
+
+// passInput provides the partitions of a pass.
+type passInput struct {
+	// sources have equal numbers of partitions.
+	sources []operationSource
+	// load returns a result that is valid until the worker's next call.
+	load func(w *worker, partition int) *keyPartition
+}
+
+func (k *loadedKeys) asInput() passInput {
+	return passInput{[]operationSource{k}, func(_ *worker, partition int) *keyPartition { return &k[partition] }}
+}
+
+// groupByKey returns an input with the keys that may be both written and read. With includesUnread, those need no read.
+func (p operationPartitions) groupByKey(includesUnread bool) passInput {
+	return passInput{[]operationSource{p.writes, p.reads}, func(w *worker, partition int) *keyPartition {
+		listed, filtered := p.writes, p.reads
+		if !includesUnread && p.reads.GetCount(partition) < p.writes.GetCount(partition) {
+			listed, filtered = filtered, listed
+		}
+		var table keyTable
+		table.addOperations([][]infer.Operation{appendPartition(nil, partition, listed)}, nil)
+		var matches []infer.Operation
+		isMatched := make([]bool, len(table.keys))
+		visitPartition(partition, func(operation *infer.Operation) {
+			if index, isListed := table.indexes[operation.Key]; isListed {
+				matches, isMatched[index] = append(matches, *operation), true
+			}
+		}, filtered)
+		table.addOperations([][]infer.Operation{matches}, nil)
+		w.partition.reset(len(table.operations))
+		for index := range table.keys {
+			if first := len(w.partition.operations); includesUnread || isMatched[index] {
+				w.partition.operations = append(w.partition.operations, table.getOperations(&table.keys[index])...)
+				w.partition.addRuns(w, table.keys[index].hash, first)
+			}
+		}
+		return &w.partition
+	}}
+}
+
+// ignoreKeys returns an input in which each partition counts as one key. It is ordered unless p.writes has nothing of it.
+func (p operationPartitions) ignoreKeys() passInput {
+	return passInput{[]operationSource{p.writes, p.reads}, func(w *worker, partition int) *keyPartition {
+		w.partition.reset(p.writes.GetCount(partition) + p.reads.GetCount(partition))
+		w.partition.operations = appendPartition(w.partition.operations, partition, p.writes, p.reads)
+		w.partition.ordersAll = p.writes.GetCount(partition) > 0
+		w.partition.addRuns(w, 0, 0)
+		return &w.partition
+	}}
 }
 
 // pass divides operations into groups, and calls order for each group that has a write.
 type pass struct {
-	partitions operationPartitions
-	// routes is indexed by address. Operations are in one group if Key&keyMask + route.salt is equal.
-	routes  []route
-	keyMask uint64
-	order   func(*infer.Orderer, []infer.Operation)
-	// isSurvey keeps the partitions for a later pass.
-	isSurvey bool
+	input passInput
+	// routes is indexed by address. Operations are in one group if they have the same key and route.salt.
+	routes []route
+	order  func(*infer.Orderer, []infer.Operation)
+	// isRelevant, if set, takes the runs of a group and reports whether order may do anything with it.
+	isRelevant func([]keyRun) bool
 	// emitsTokens makes tokens of the reads outside those groups, whose values may have arrived through another component.
 	emitsTokens bool
 	// includesDistant selects the operations that no search may have too; see infer.Operation.IsDistant.
@@ -95,54 +202,125 @@ type route struct {
 	isSelected bool
 }
 
-func (p *pass) getGroup(operation *infer.Operation) (group uint64, isSelected bool) {
-	selected := &p.routes[operation.Address]
-	return operation.Key&p.keyMask + selected.salt, selected.isSelected && (p.includesDistant || !operation.IsDistant())
-}
-
 func (i *inference) runPass(ctx context.Context, current *pass) error {
 	if !slices.ContainsFunc(current.routes, func(selected route) bool { return selected.isSelected }) {
 		return nil
 	}
-	partitions := current.partitions
-	queue := &partitionQueue{sizes: make([]int, partitions.writes.GetPartitionCount()), weight: 1}
-	if current.parts != nil {
-		queue.weight = partWeight
+	countOperations := func(partition int) (count int) {
+		for _, source := range current.input.sources {
+			count += source.GetCount(partition)
+		}
+		return count
 	}
-	for partition := range queue.sizes {
-		queue.sizes[partition] = partitions.writes.GetCount(partition) + partitions.reads.GetCount(partition)
-	}
-	queue.released.L, queue.pending = &queue.mutex, listLargestFirst(len(queue.sizes), func(partition int) int { return queue.sizes[partition] })
-	defer parallel.RunForEach(len(i.workers), func(index int) { i.workers[index].operations.Free() })
-	return i.runParallel(ctx, len(queue.pending), func(w *worker, _ int) error {
-		partition := queue.takePartition()
-		defer queue.releasePartition(partition)
-		loader := keyLoader{inference: i, pass: current, partition: partition, threadCount: 1}
-		if queue.sizes[partition] > i.getWindowEventCount() {
-			loader.threadCount = min(max(queue.sizes[partition]/operationsPerLoader, minLoaderCount), len(i.workers))
-			defer i.offloadEdges(w)()
+	tasks := listLargestFirst(current.input.sources[0].GetPartitionCount(), countOperations)
+	tasks = slices.DeleteFunc(tasks, func(partition int) bool { return countOperations(partition) == 0 })
+	defer parallel.RunForEach(len(i.workers), func(index int) {
+		spill.FreeBuffers(&i.workers[index].group, &i.workers[index].partition)
+		i.workers[index].sorter = infer.Sorter{}
+	})
+	return i.runParallel(ctx, len(tasks), func(w *worker, task int) error {
+		if w.orderer.Part = (infer.Part{}); current.parts != nil {
+			w.orderer.Part = current.parts[tasks[task]]
 		}
-		if w.orderer.ThreadCount, w.orderer.Part = loader.threadCount, (infer.Part{}); current.parts != nil {
-			w.orderer.Part = current.parts[partition]
+		visitor := groupVisitor{inference: i, pass: current, worker: w, partition: current.input.load(w, tasks[task])}
+		if i.scanStore.GetError() == nil {
+			visitor.visitKeys()
 		}
-		defer w.orderer.Flush()
-		loader.findKeys()
-		operations := w.operations.Resize(loader.countOperations(w))
-		if len(operations) > maxSmallOperationCount {
-			defer w.operations.Free()
-		}
-		if loader.loadOperations(operations); i.scanStore.GetError() != nil {
-			return i.scanStore.GetError()
-		}
-		for _, key := range loader.keys {
-			current.order(w.orderer, operations[loader.bucketStarts[key.firstBucket]:loader.bucketStarts[key.firstBucket+key.bucketCount]])
-		}
-		return nil
+		w.orderer.Flush()
+		return i.scanStore.GetError()
 	})
 }
 
+// groupVisitor applies a pass to one partition.
+type groupVisitor struct {
+	*inference
+	*pass
+	worker    *worker
+	partition *keyPartition
+	// recentTokens is nil before the first group that is not ordered.
+	recentTokens hashCache
+	// hasCommands means that some undecoded command may send a short value as a token.
+	hasCommands bool
+}
+
+func (v *groupVisitor) visitKeys() {
+	var selected []keyRun
+	getSalt := func(run *keyRun) uint64 { return v.routes[run.address].salt }
+	for runs := v.partition.runs; len(runs) > 0; {
+		selected = selected[:0]
+		for key := runs[0].key; len(runs) > 0 && runs[0].key == key; runs = runs[1:] {
+			if v.routes[runs[0].address].isSelected {
+				selected = append(selected, runs[0])
+			}
+		}
+		slices.SortFunc(selected, func(first, second keyRun) int { return cmp.Compare(getSalt(&first), getSalt(&second)) })
+		for start, end := 0, 0; start < len(selected); start = end {
+			for end < len(selected) && getSalt(&selected[end]) == getSalt(&selected[start]) {
+				end++
+			}
+			if v.isRelevant == nil || v.isRelevant(selected[start:end]) {
+				v.visitGroup(selected[start:end])
+			}
+		}
+	}
+}
+
+func (v *groupVisitor) visitGroup(runs []keyRun) {
+	isOrdered, count := v.partition.ordersAll, 0
+	for _, run := range runs {
+		isOrdered, count = isOrdered || run.hasWrite || run.hasAnyWrite && v.includesDistant, count+int(run.count)
+	}
+	w := v.worker
+	if !isOrdered && (!v.emitsTokens || w.orderer.EmitToken == nil) {
+		return
+	}
+	group := v.partition.operations[runs[0].first:][:runs[0].count]
+	if len(runs) > 1 || v.partition != &w.partition { // otherwise no later pass reads the original
+		group = w.group.Resize(count)[:0]
+		for _, run := range runs {
+			group = append(group, v.partition.operations[run.first:][:run.count]...)
+		}
+	}
+	if !v.includesDistant && slices.ContainsFunc(runs, func(run keyRun) bool { return run.hasDistant }) {
+		group = slices.DeleteFunc(group, func(operation infer.Operation) bool { return operation.IsDistant() })
+	}
+	if len(runs) > 1 {
+		w.sorter.SortOperations(group)
+	}
+	switch w.orderer.ThreadCount = 1; {
+	case !isOrdered:
+		v.emitObservedTokens(group)
+	case len(group) > v.getWindowEventCount():
+		w.orderer.ThreadCount = min(max(len(group)/operationsPerThread, minThreadCount), len(v.workers))
+		defer w.offloadEdges()()
+		v.order(w.orderer, group)
+	default:
+		v.order(w.orderer, group)
+	}
+}
+
+func (v *groupVisitor) emitObservedTokens(reads []infer.Operation) {
+	if v.recentTokens == nil {
+		v.recentTokens = newHashCache(uint64(min(len(v.partition.operations), maxRecentReadCount)))
+		for partition := 0; !v.hasCommands && partition < v.opaqueRequests.GetPartitionCount(); partition++ {
+			v.hasCommands = v.opaqueRequests.GetCount(partition) > 0
+		}
+	}
+	for index := range reads {
+		read := &reads[index]
+		token, isToken := read.GetObservedToken(read.GetLabel(v.context.Addresses[read.Address].ChannelID))
+		if (isToken || v.hasCommands && read.HasShortValue()) &&
+			v.recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
+			if !isToken {
+				token = v.context.GetSettingToken(read)
+			}
+			v.worker.orderer.EmitToken(token)
+		}
+	}
+}
+
 // offloadEdges makes another goroutine store the edges of a worker until finish is called.
-func (i *inference) offloadEdges(w *worker) (finish func()) {
+func (w *worker) offloadEdges() (finish func()) {
 	const queueLength = 16
 	full, empty, addEdges := make(chan []infer.Edge, queueLength), make(chan []infer.Edge, queueLength+1), w.orderer.EmitEdges
 	for range queueLength {
@@ -162,157 +340,5 @@ func (i *inference) offloadEdges(w *worker) (finish func()) {
 		close(full)
 		storing.Wait()
 		w.orderer.EmitEdges = addEdges
-	}
-}
-
-// writtenKey divides the time between the first and last write of a key into buckets.
-type writtenKey struct {
-	firstTime, lastTime      int64
-	writeCount               int
-	firstBucket, bucketCount int
-	bucketsPerNanosecond     float64
-}
-
-func (k *writtenKey) findBucket(time int64) int {
-	return k.firstBucket + min(int(float64(min(max(time, k.firstTime), k.lastTime)-k.firstTime)*k.bucketsPerNanosecond), k.bucketCount-1)
-}
-
-// keyLoader divides the operations of one partition into the groups of a pass, in a counting sort.
-type keyLoader struct {
-	*inference
-	*pass
-	partition, threadCount int
-	keys                   map[uint64]*writtenKey
-	bucketStarts           []int
-	// offsets is where each thread puts its next operation of each bucket.
-	offsets [][]int
-}
-
-func (l *keyLoader) findKeys() {
-	l.keys = map[uint64]*writtenKey{}
-	source := l.partitions.writes
-	// A token makes an edge only if it was both sent and received, so the smaller side lists them.
-	if l.partitions == l.tokens && l.partitions.reads.GetCount(l.partition) < source.GetCount(l.partition) {
-		source = l.partitions.reads
-	}
-	for batch := range source.AllBatches(l.partition, 0, 1) {
-		for index := range batch {
-			operation := &batch[index]
-			group, isSelected := l.getGroup(operation)
-			if !isSelected {
-				continue
-			}
-			key := l.keys[group]
-			if key == nil {
-				key = &writtenKey{firstTime: math.MaxInt64, lastTime: math.MinInt64}
-				l.keys[group] = key
-			}
-			key.firstTime, key.lastTime, key.writeCount = min(key.firstTime, operation.Start), max(key.lastTime, operation.Start), key.writeCount+1
-		}
-	}
-	bucketCount := 0
-	for _, key := range l.keys {
-		key.firstBucket, key.bucketCount = bucketCount, min(key.writeCount/writesPerBucket+1, maxBucketCount)
-		key.bucketsPerNanosecond = float64(key.bucketCount) / float64(key.lastTime-key.firstTime+1)
-		bucketCount += key.bucketCount
-	}
-	l.bucketStarts, l.offsets = make([]int, bucketCount+1), make([][]int, l.threadCount)
-}
-
-func (l *keyLoader) runThreads(run func(thread int)) {
-	var running sync.WaitGroup
-	for thread := 1; thread < l.threadCount; thread++ {
-		running.Go(func() { run(thread) })
-	}
-	run(0)
-	running.Wait()
-}
-
-// visitOperations passes each operation of one thread's share with its key, which is nil if nothing writes it.
-func (l *keyLoader) visitOperations(thread int, visit func(*infer.Operation, *writtenKey)) {
-	var lastHash uint64
-	lastKey := l.keys[lastHash]
-	for _, source := range []*spill.Partitions[infer.Operation]{l.partitions.writes, l.partitions.reads} {
-		for batch := range source.AllBatches(l.partition, thread, l.threadCount) {
-			for index := range batch {
-				operation := &batch[index]
-				if group, isSelected := l.getGroup(operation); isSelected {
-					if group != lastHash {
-						lastHash, lastKey = group, l.keys[group]
-					}
-					visit(operation, lastKey)
-				}
-			}
-		}
-	}
-}
-
-// countOperations returns the number of operations in groups that have a write.
-func (l *keyLoader) countOperations(w *worker) (operationCount int) {
-	var tokenMutex sync.Mutex
-	hasTokens := l.emitsTokens && w.orderer.EmitToken != nil
-	if len(l.keys) == 0 && !hasTokens {
-		return 0
-	}
-	hasCommands := false // only an undecoded command sends a short value as a token
-	for partition := 0; hasTokens && !hasCommands && partition < l.opaqueRequests.GetPartitionCount(); partition++ {
-		hasCommands = l.opaqueRequests.GetCount(partition) > 0
-	}
-	l.runThreads(func(thread int) {
-		counts := make([]int, len(l.bucketStarts))
-		var recentTokens hashCache
-		if hasTokens {
-			recentTokens = newHashCache(uint64(min(l.partitions.reads.GetCount(l.partition), maxRecentReadCount)))
-		}
-		l.visitOperations(thread, func(operation *infer.Operation, key *writtenKey) {
-			if key != nil {
-				counts[key.findBucket(operation.Start)]++
-			} else if hasTokens {
-				token, isToken := operation.GetObservedToken(operation.GetLabel(l.context.Addresses[operation.Address].ChannelID))
-				if (isToken || hasCommands && operation.HasShortValue()) && recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
-					if !isToken {
-						token = l.context.GetSettingToken(operation)
-					}
-					tokenMutex.Lock()
-					defer tokenMutex.Unlock()
-					w.orderer.EmitToken(token)
-				}
-			}
-		})
-		l.offsets[thread] = counts
-	})
-	for bucket := range l.bucketStarts {
-		l.bucketStarts[bucket] = operationCount
-		for _, offsets := range l.offsets {
-			offsets[bucket], operationCount = operationCount, operationCount+offsets[bucket]
-		}
-	}
-	return operationCount
-}
-
-// loadOperations leaves the operations of each key sorted by time, which the Orderer then only confirms.
-func (l *keyLoader) loadOperations(operations []infer.Operation) {
-	if len(operations) > 0 && l.scanStore.GetError() == nil {
-		l.runThreads(func(thread int) {
-			offsets := l.offsets[thread]
-			l.visitOperations(thread, func(operation *infer.Operation, key *writtenKey) {
-				if key != nil {
-					offset := &offsets[key.findBucket(operation.Start)]
-					operations[*offset] = *operation
-					*offset++
-					spill.Prefetch(&operations[min(*offset, len(operations)-1)])
-				}
-			})
-		})
-		l.runThreads(func(thread int) {
-			var sorter infer.Sorter
-			for bucket := thread; bucket < len(l.bucketStarts)-1; bucket += l.threadCount {
-				sorter.SortOperations(operations[l.bucketStarts[bucket]:l.bucketStarts[bucket+1]])
-			}
-		})
-	}
-	if !l.isSurvey {
-		l.partitions.writes.Discard(l.partition)
-		l.partitions.reads.Discard(l.partition)
 	}
 }

@@ -17,13 +17,14 @@ import (
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/parallel"
 	"reprise/internal/base/spill"
 )
 
 // labelTable maps hashes to labels. It is safe for concurrent use.
 type labelTable struct {
 	shards [64]struct {
-		mutex  sync.Mutex `snapshot:"-"`
+		mutex  sync.RWMutex `snapshot:"-"`
 		labels map[uint64]*labelEntry
 		_      cpu.CacheLinePad
 	}
@@ -31,49 +32,82 @@ type labelTable struct {
 	keptCount int
 }
 
+// labelEntry is a channel or a key. It does not change once it is in the table.
 type labelEntry struct {
-	indexfile.Label
-	// isLocal marks a key of a file system or a kernel.
-	isLocal bool
-	// refuted is the result of infer.Config.ListRefuted, if isMatched.
-	refuted   infer.Assumptions
-	isMatched bool
-	// footprint is set for a wide footprint or a row. The parts of any other are in label.Key, with these sizes.
+	channel, key string
+	// footprint is set for a wide footprint or a row. The parts of any other are in key, with these sizes.
 	namespaceSize, keySize, fieldSize int32
 	footprint                         *protocol.Operation
 }
 
-func (t *labelTable) getFootprint(hash uint64) *protocol.Operation {
-	entry, mutex := t.lockLabel(hash, newEmptyLabel)
-	defer mutex.Unlock()
+// labelName is infer.Edge.Label and infer.Edge.ChannelID. The table has a wide footprint, a row and a channel under that hash,
+// and any other key under getSharedHash, so that all servers that have the key share one entry.
+type labelName struct{ hash, channelID uint64 }
+
+// getSharedHash has a salt, since a key and a channel of one text would otherwise have the same hash.
+func (n labelName) getSharedHash() uint64 { return n.hash - n.channelID + 1 }
+
+// missingLabel is never changed.
+var missingLabel labelEntry
+
+func (t *labelTable) lookUpHash(hash uint64) *labelEntry {
+	shard := &t.shards[hash%uint64(len(t.shards))]
+	shard.mutex.RLock()
+	defer shard.mutex.RUnlock()
+	return shard.labels[hash]
+}
+
+func (t *labelTable) findEntry(name labelName) *labelEntry {
+	if entry := t.lookUpHash(name.hash); entry != nil {
+		return entry
+	}
+	return cmp.Or(t.lookUpHash(name.getSharedHash()), &missingLabel)
+}
+
+// addEntry calls newEntry only if hash is not yet in the table.
+func (t *labelTable) addEntry(hash uint64, newEntry func() *labelEntry) {
+	shard := &t.shards[hash%uint64(len(t.shards))]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if shard.labels == nil {
+		shard.labels = map[uint64]*labelEntry{}
+	}
+	if shard.labels[hash] == nil {
+		shard.labels[hash] = newEntry()
+	}
+}
+
+// getFootprint implements infer.Context.GetFootprint.
+func (t *labelTable) getFootprint(label, channelID uint64) *protocol.Operation {
+	entry := t.findEntry(labelName{label, channelID})
 	if entry.footprint != nil {
 		return entry.footprint
 	}
-	text := []byte(entry.Key)
+	text := []byte(entry.key)
 	keyStart := entry.namespaceSize + min(entry.namespaceSize, 1)
 	fieldStart := keyStart + entry.keySize + min(entry.fieldSize, 1)
 	return &protocol.Operation{Namespace: text[:entry.namespaceSize], Key: text[keyStart:][:entry.keySize], Field: text[fieldStart:][:entry.fieldSize]}
 }
 
-// addFootprint adds the label of a decoded operation, which is valid only during the call.
-func (t *labelTable) addFootprint(hash uint64, channel *traffic.Channel, source *protocol.Operation) {
-	entry, mutex := t.lockLabel(hash, newEmptyLabel)
-	defer mutex.Unlock()
-	if entry.Channel != "" {
-		return
-	}
-	if source.IsWide() || source.KeyColumns != "" {
-		entry.footprint = new(source.Clone())
-		entry.footprint.Value, entry.footprint.Previous = protocol.Value{}, protocol.Value{}
-	}
-	if entry.footprint != nil && !source.IsWide() { // other constraints differ between the operations of a row
-		terms := bytes.Split(source.Key, []byte(","))
-		entry.footprint.Constraints = slices.DeleteFunc(entry.footprint.Constraints, func(constraint protocol.Constraint) bool {
-			return !slices.ContainsFunc(terms, func(term []byte) bool { return string(term) == constraint.String() })
-		})
-	}
-	entry.Label, entry.isLocal = indexfile.Label{Channel: channel.Name, Key: source.FormatTarget()}, channel.IsFile
-	entry.namespaceSize, entry.keySize, entry.fieldSize = int32(len(source.Namespace)), int32(len(source.Key)), int32(len(source.Field))
+// addFootprint adds the key of a decoded operation, which is valid only during the call.
+func (t *labelTable) addFootprint(hash uint64, source *protocol.Operation) {
+	t.addEntry(hash, func() *labelEntry {
+		entry := &labelEntry{
+			key: source.FormatTarget(), namespaceSize: int32(len(source.Namespace)), keySize: int32(len(source.Key)),
+			fieldSize: int32(len(source.Field)),
+		}
+		if source.IsWide() || source.KeyColumns != "" {
+			entry.footprint = new(source.Clone())
+			entry.footprint.Value, entry.footprint.Previous = protocol.Value{}, protocol.Value{}
+		}
+		if entry.footprint != nil && !source.IsWide() { // other constraints differ between the operations of a row
+			terms := bytes.Split(source.Key, []byte(","))
+			entry.footprint.Constraints = slices.DeleteFunc(entry.footprint.Constraints, func(constraint protocol.Constraint) bool {
+				return !slices.ContainsFunc(terms, func(term []byte) bool { return string(term) == constraint.String() })
+			})
+		}
+		return entry
+	})
 }
 
 // hashCache remembers most of the hashes that were added to it. It is safe for concurrent use.
@@ -102,103 +136,120 @@ func (c hashCache) addHash(hash uint64) bool {
 	return true
 }
 
-// lockLabel returns the entry of hash, which it creates with newLabel, and the locked mutex that guards it.
-func (t *labelTable) lockLabel(hash uint64, newLabel func() indexfile.Label) (*labelEntry, *sync.Mutex) {
-	shard := &t.shards[hash%uint64(len(t.shards))]
-	shard.mutex.Lock()
-	entry := shard.labels[hash]
-	if entry == nil {
-		if shard.labels == nil {
-			shard.labels = map[uint64]*labelEntry{}
-		}
-		entry = &labelEntry{Label: newLabel()}
-		shard.labels[hash] = entry
-	}
-	return entry, &shard.mutex
-}
-
-// addLabel calls newLabel only if hash is not yet in the table.
-func (t *labelTable) addLabel(hash uint64, newLabel func() indexfile.Label) {
-	_, mutex := t.lockLabel(hash, newLabel)
-	mutex.Unlock()
-}
-
 // addChannel returns the hash of a label that has no key.
 func (t *labelTable) addChannel(name string) uint64 {
 	hash := xxhash.Sum64String(name)
-	t.addLabel(hash, func() indexfile.Label { return indexfile.Label{Channel: name} })
+	t.addEntry(hash, func() *labelEntry { return &labelEntry{channel: name} })
 	return hash
 }
 
-func newEmptyLabel() indexfile.Label { return indexfile.Label{} }
+// addChannelID adds the entry that labelName.channelID names.
+func (t *labelTable) addChannelID(channel *traffic.Channel) {
+	t.addEntry(channel.ID, func() *labelEntry { return &labelEntry{channel: channel.Name} })
+}
 
-func (t *labelTable) getLabel(hash uint64) indexfile.Label {
-	entry, mutex := t.lockLabel(hash, newEmptyLabel)
-	defer mutex.Unlock()
-	return entry.Label
+func (t *labelTable) getLabel(name labelName) indexfile.Label {
+	entry := t.findEntry(name)
+	if entry.channel != "" {
+		return indexfile.Label{Channel: entry.channel}
+	}
+	return indexfile.Label{Channel: t.findEntry(labelName{hash: name.channelID}).channel, Key: entry.key}
 }
 
 // newRefutationFinder returns infer.Context.ListRefuted.
-func (t *labelTable) newRefutationFinder(config *infer.Config) func(hash uint64) infer.Assumptions {
+func (t *labelTable) newRefutationFinder(config *infer.Config) func(label, channelID uint64) infer.Assumptions {
 	if len(config.Triggers)+len(config.Caches) == 0 {
 		return nil
 	}
-	return func(hash uint64) infer.Assumptions {
-		entry, mutex := t.lockLabel(hash, newEmptyLabel)
-		defer mutex.Unlock()
-		if !entry.isMatched && entry.Channel != "" {
-			entry.refuted, entry.isMatched = config.ListRefuted(entry.Channel, entry.Key), true
+	var results sync.Map // infer.Assumptions by label
+	return func(label, channelID uint64) infer.Assumptions {
+		result, isKnown := results.Load(label)
+		if !isKnown {
+			name := t.getLabel(labelName{label, channelID})
+			result, _ = results.LoadOrStore(label, config.ListRefuted(name.Channel, name.Key))
 		}
-		return entry.refuted
+		refuted, _ := result.(infer.Assumptions)
+		return refuted
 	}
 }
 
-// labelNumbers numbers hashes from 1. It is safe for concurrent use.
+// labelNumbers numbers labels from 1. It is safe for concurrent use.
 type labelNumbers struct {
 	shards [64]struct {
 		mutex   sync.Mutex
 		numbers map[uint64]uint32
+		names   []labelName
 		_       cpu.CacheLinePad
 	}
 	count atomic.Uint32
 }
 
-func (n *labelNumbers) numberLabel(hash uint64) uint32 {
-	shard := &n.shards[hash%uint64(len(n.shards))]
+func (n *labelNumbers) numberLabel(name labelName) uint32 {
+	shard := &n.shards[name.hash%uint64(len(n.shards))]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	number := shard.numbers[hash]
+	number := shard.numbers[name.hash]
 	if number == 0 {
 		if shard.numbers == nil {
 			shard.numbers = map[uint64]uint32{}
 		}
 		number = n.count.Add(1)
-		shard.numbers[hash] = number
+		shard.numbers[name.hash], shard.names = number, append(shard.names, name)
 	}
 	return number
 }
 
-// sortEdgeLabels returns the entries of the labels of the edges by text, and the index there of each number.
-// Unlike the numbers, those indexes are the same in every build.
-func (b *builder) sortEdgeLabels() (entries []*labelEntry, indexes []uint32, hashes []uint64) {
-	count := b.edgeLabels.count.Load()
-	byNumber, numbers := make([]*labelEntry, count+1), make([]uint32, 0, count)
-	indexes, hashes = make([]uint32, count+1), make([]uint64, count+1)
-	for shard := range b.edgeLabels.shards {
-		for hash, number := range b.edgeLabels.shards[shard].numbers {
-			entry, mutex := b.labels.lockLabel(hash, newEmptyLabel)
-			mutex.Unlock()
-			byNumber[number], hashes[number], numbers = entry, hash, append(numbers, number)
+// edgeLabels are the labels of the edges of a period.
+type edgeLabels struct {
+	// sorted is by text. indexes has the index there of each result of numberLabel, and hashes its infer.Edge.Label.
+	// Unlike the numbers, those indexes are the same in every build.
+	sorted  []indexfile.Label
+	indexes []uint32
+	hashes  []uint64
+	// localKeys are those of file systems and kernels.
+	localKeys []string
+}
+
+// sortEdgeLabels looks up the shards in parallel, and sorts the channels in parallel.
+func (b *builder) sortEdgeLabels() (result edgeLabels) {
+	count, isLocal := b.labelNumbers.count.Load(), map[string]bool{}
+	byNumber := make([]indexfile.Label, count+1)
+	result.indexes, result.hashes = make([]uint32, count+1), make([]uint64, count+1)
+	parallel.RunForEach(len(b.labelNumbers.shards), func(index int) {
+		shard := &b.labelNumbers.shards[index]
+		for _, name := range shard.names {
+			number := shard.numbers[name.hash]
+			byNumber[number], result.hashes[number] = b.labels.getLabel(name), name.hash
+		}
+		shard.numbers, shard.names = nil, nil
+	})
+	byChannel := map[string][]uint32{}
+	for number := uint32(1); number <= count; number++ {
+		byChannel[byNumber[number].Channel] = append(byChannel[byNumber[number].Channel], number)
+	}
+	channels := slices.Sorted(maps.Keys(byChannel))
+	parallel.RunForEach(len(channels), func(index int) {
+		slices.SortFunc(byChannel[channels[index]], func(first, second uint32) int {
+			if order := strings.Compare(byNumber[first].Key, byNumber[second].Key); order != 0 {
+				return order
+			}
+			return cmp.Compare(result.hashes[first], result.hashes[second])
+		})
+	})
+	for _, current := range b.addresses.addresses {
+		isLocal[current.channel.Name] = isLocal[current.channel.Name] || current.channel.IsFile
+	}
+	result.sorted = make([]indexfile.Label, 0, count)
+	for _, channel := range channels {
+		hasLocalKeys := isLocal[channel]
+		for _, number := range byChannel[channel] {
+			result.sorted, result.indexes[number] = append(result.sorted, byNumber[number]), uint32(len(result.sorted))
+			if hasLocalKeys && byNumber[number].Key != "" {
+				result.localKeys = append(result.localKeys, byNumber[number].Key)
+			}
 		}
 	}
-	slices.SortFunc(numbers, func(first, second uint32) int {
-		a, b := byNumber[first], byNumber[second]
-		return cmp.Or(strings.Compare(a.Channel, b.Channel), strings.Compare(a.Key, b.Key), cmp.Compare(hashes[first], hashes[second]))
-	})
-	for index, number := range numbers {
-		entries, indexes[number] = append(entries, byNumber[number]), uint32(index)
-	}
-	return entries, indexes, hashes
+	return result
 }
 
 // dropUnusedLabels removes the keys that no operation of h has, once those are the majority of many.
@@ -211,21 +262,25 @@ func (b *builder) dropUnusedLabels(h *history) {
 	if labelCount < max(2*b.labels.keptCount, minLabelCount) {
 		return
 	}
-	isUsed := map[uint64]bool{}
-	for index := range h.shards {
-		for _, key := range h.shards[index].keys.byKey {
-			for position := range key.operations {
-				operation := &key.operations[position]
-				isUsed[operation.GetLabel(b.addresses.addresses[operation.Address].channel.ID)] = true
+	var used labelNumbers
+	parallel.RunForEach(len(h.shards), func(index int) {
+		operations, lastLabel := h.shards[index].keys.operations, uint64(0)
+		for position := range operations {
+			channelID := b.addresses.addresses[operations[position].Address].channel.ID
+			if label := operations[position].GetLabel(channelID); label != lastLabel {
+				if lastLabel = label; b.labels.lookUpHash(label) == nil {
+					label = labelName{label, channelID}.getSharedHash()
+				}
+				used.numberLabel(labelName{hash: label})
 			}
 		}
-	}
-	for index := range b.labels.shards {
+	})
+	parallel.RunForEach(len(b.labels.shards), func(index int) {
 		maps.DeleteFunc(b.labels.shards[index].labels, func(hash uint64, entry *labelEntry) bool {
-			return entry.Key != "" && !isUsed[hash]
+			return entry.key != "" && used.shards[index].numbers[hash] == 0
 		})
-	}
-	b.labels.keptCount = len(isUsed)
+	})
+	b.labels.keptCount = int(used.count.Load())
 	clear(b.knownLabels)
 }
 
@@ -239,22 +294,21 @@ type labelBatch struct {
 // labelTarget has the ends of its three parts in labelBatch.text.
 type labelTarget struct {
 	hash                           uint64
-	channel                        *traffic.Channel
 	namespaceEnd, keyEnd, fieldEnd int
 }
 
-func (b *builder) addOperationLabel(w *worker, hash uint64, channel *traffic.Channel, source *protocol.Operation) {
+func (b *builder) addOperationLabel(w *worker, operation *infer.Operation, channelID uint64, source *protocol.Operation) {
 	if source.IsWide() || source.KeyColumns != "" {
-		if b.knownLabels.addHash(hash) {
-			b.labels.addFootprint(hash, channel, source)
+		if hash := operation.GetLabel(channelID); b.knownLabels.addHash(hash) {
+			b.labels.addFootprint(hash, source)
 		}
 		return
 	}
-	batch := &w.pendingLabels
+	batch, hash := &w.pendingLabels, labelName{operation.GetLabel(channelID), channelID}.getSharedHash()
 	spill.Prefetch(&b.knownLabels[b.knownLabels.getIndex(hash)])
 	namespaceEnd := len(batch.text) + len(source.Namespace)
 	batch.text = append(append(append(batch.text, source.Namespace...), source.Key...), source.Field...)
-	batch.targets = append(batch.targets, labelTarget{hash, channel, namespaceEnd, namespaceEnd + len(source.Key), len(batch.text)})
+	batch.targets = append(batch.targets, labelTarget{hash, namespaceEnd, namespaceEnd + len(source.Key), len(batch.text)})
 	if len(batch.targets) == prefetchCount || len(batch.text) > maxPendingLabelSize {
 		b.flushLabels(w)
 	}
@@ -267,7 +321,7 @@ func (b *builder) flushLabels(w *worker) {
 	for index := range batch.targets {
 		target := &batch.targets[index]
 		if b.knownLabels.addHash(target.hash) {
-			b.labels.addFootprint(target.hash, target.channel, &protocol.Operation{
+			b.labels.addFootprint(target.hash, &protocol.Operation{
 				Namespace: batch.text[start:target.namespaceEnd], Key: batch.text[target.namespaceEnd:target.keyEnd], Field: batch.text[target.keyEnd:target.fieldEnd],
 			})
 		}

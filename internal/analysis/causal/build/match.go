@@ -15,7 +15,7 @@ func (b *builder) newKernelStage() kernel.Stage {
 
 func (p *period) matchRecordedEdges(ctx context.Context) (err error) {
 	p.kernelPass, err = p.kernelState.Match(ctx, kernel.PassOptions{
-		Stage: p.newKernelStage(), ScanIndexes: p.numbers, PartitionCount: p.keys.reads.GetPartitionCount(),
+		Stage: p.newKernelStage(), ScanIndexes: p.numbers, PartitionCount: p.contacts.GetPartitionCount(),
 		Clocks: p.clocks, EndTime: min(p.endTime, p.findFrontier()), VisitEvents: p.visitEvents,
 		AddEdge: func(workerIndex int, edge infer.Edge) { p.addEdge(&p.workers[workerIndex], &edge) },
 		PrecedesGraph: func(process, accessNumber uint32) bool {

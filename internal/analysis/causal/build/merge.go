@@ -48,7 +48,7 @@ func (m *mergedIndex) addPeriod(added *period) {
 	if m.isLocalKey == nil {
 		m.isLocalKey = map[string]bool{}
 	}
-	for _, key := range added.localKeys {
+	for _, key := range added.edgeLabels.localKeys {
 		m.isLocalKey[key] = true
 	}
 	for _, rejected := range added.metadata.Rejections {

@@ -78,6 +78,7 @@ func (p *period) probeProcesses(addresses *addressTable) {
 	p.probes = make([]*probe, len(p.owner.processes))
 	_ = b.runParallel(context.Background(), len(p.probes), func(w *worker, number int) error { // nothing can fail
 		if process := p.owner.processes[number]; process.scanner != nil {
+			w.startSection(0)
 			p.probes[number] = process.newProbe(b, w)
 			p.probes[number].addOpenRequests(process, p.getFragmentTime(process))
 		}
@@ -85,7 +86,7 @@ func (p *period) probeProcesses(addresses *addressTable) {
 	})
 	_ = b.flushScan(context.Background())
 	for shard := range p.openShards {
-		p.openShards[shard].addPartition(b, shard)
+		p.openShards[shard].addPartition(b, shard, p.owner.history.salts)
 	}
 }
 
@@ -120,10 +121,10 @@ func (f *followedProcess) newProbe(b *builder, w *worker) *probe {
 func (p *probe) addOpenRequests(process *followedProcess, fragmentTime int64) {
 	process.scanner.decoder.VisitOpenRequests(process.scanner.reader.ListPending(), func(open *traffic.OpenRequest) {
 		if open.Request.Request == nil {
-			p.section.addFootprint(open.Connection.Channel.ID, nil)
+			p.section.addFootprint(p.worker, open.Connection.Channel.ID, nil)
 			return
 		}
-		p.section.addRequest(&open.Request)
+		p.section.addRequest(p.worker, &open.Request)
 		if open.IsFragment && max(open.Send.Last.Time, open.Reply.Last.Time) >= fragmentTime {
 			return
 		}

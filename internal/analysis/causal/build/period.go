@@ -22,6 +22,8 @@ type period struct {
 	*builder
 	owner  *PeriodBuilder
 	isLast bool
+	// number is that of the earlier periods.
+	number int
 	// numbers has the number in the log of each process that the period needs, in the order of the recording. indexes is its inverse.
 	numbers, indexes []uint32
 	// hosts has the infer.HostClock.Host of each process, and probes the probe of each running one. Both are indexed by number.
@@ -45,8 +47,7 @@ type period struct {
 	// isClonedID is history.isClonedID with what the period has found.
 	isClonedID map[string]bool
 
-	stored    indexfile.PeriodMetadata
-	localKeys []string
+	stored indexfile.PeriodMetadata
 }
 
 // addressResult is what inference has found of an address.
@@ -80,6 +81,7 @@ func (l *periodLog) ListClockSamples(bootID string) []event.ClockSample { return
 // newPeriod returns the period that ends with the current step.
 func (p *PeriodBuilder) newPeriod(isLast bool) *period {
 	current := &period{owner: p, isLast: isLast, isCut: isLast, indexes: make([]uint32, len(p.processes)), endTime: infer.NoEnd}
+	current.number = len(p.merged.periods)
 	addresses := &addressTable{}
 	for _, scanned := range p.scan.addresses.addresses {
 		addresses.internAddress(scanned.id, scanned.channel)
@@ -308,14 +310,7 @@ func (p *period) writePeriod(ctx context.Context) error {
 	return p.runStages(ctx, stage{"sweep", p.sweepGraph})
 }
 
-func (p *period) writeLabels(entries []*labelEntry) (err error) {
-	labels := make([]indexfile.Label, len(entries))
-	for index, entry := range entries {
-		labels[index] = entry.Label
-		if entry.isLocal {
-			p.localKeys = append(p.localKeys, entry.Key)
-		}
-	}
+func (p *period) writeLabels(labels []indexfile.Label) (err error) {
 	p.stored.Labels, err = p.file.WriteValue(labels)
 	return err
 }

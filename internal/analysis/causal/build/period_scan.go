@@ -168,6 +168,7 @@ func (p *PeriodBuilder) scanProcess(ctx context.Context, w *worker, number int) 
 		return err
 	}
 	s.worker = w
+	w.startSection(p.scan.processes[number].EventCount)
 	if !process.hasEnded {
 		err = s.scanEvents(ctx)
 		process.hasEnded = err == nil

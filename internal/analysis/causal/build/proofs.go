@@ -69,8 +69,10 @@ func (t *proofTracker) addOperation(scan *builder, operation *infer.Operation) {
 		return
 	}
 	withdrawLabel := func(basis infer.Basis) {
-		if label := operation.GetLabel(scan.addresses.addresses[operation.Address].channel.ID); t.hasHash(label + uint64(basis)) {
-			t.addTag(t.labels, indexfile.GetLabelTag(scan.labels.getLabel(label), basis))
+		channel := scan.addresses.addresses[operation.Address].channel
+		if label := operation.GetLabel(channel.ID); t.hasHash(label + uint64(basis)) {
+			key := scan.labels.findEntry(labelName{label, channel.ID}).key
+			t.addTag(t.labels, indexfile.GetLabelTag(indexfile.Label{Channel: channel.Name, Key: key}, basis))
 		}
 	}
 	if hash, isUnknown := operation.HashWrittenValue(); isUnknown {

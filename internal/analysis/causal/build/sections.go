@@ -2,10 +2,12 @@ package build
 
 import (
 	"cmp"
-	"maps"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 
 	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/protocol"
@@ -20,19 +22,25 @@ import (
 // section describes the requests that a process has emitted since the last period.
 type section struct {
 	firstAccess, lastAccess uint32
-	// footprints has results of indexfile.AppendFootprint. It is nil before the first request.
-	footprints map[string]bool
-	encoded    []byte `snapshot:"-"`
+	// footprints has results of indexfile.AppendFootprint, each after its size as a uvarint. Some may be repeated.
+	footprints []byte
 }
 
-func (s *section) addFootprint(channelID uint64, operation *protocol.Operation) {
-	s.encoded = indexfile.AppendFootprint(s.encoded[:0], channelID, operation)
-	if s.footprints == nil {
-		s.footprints = map[string]bool{}
+// addFootprint takes the worker that has called startSection last for this section.
+func (s *section) addFootprint(w *worker, channelID uint64, operation *protocol.Operation) {
+	w.footprint = indexfile.AppendFootprint(w.footprint[:0], channelID, operation)
+	if w.recentFootprints.addHash(xxhash.Sum64(w.footprint) + w.sectionCount<<8) {
+		s.footprints = append(binary.AppendUvarint(s.footprints, uint64(len(w.footprint))), w.footprint...)
 	}
-	if !s.footprints[string(s.encoded)] {
-		s.footprints[string(s.encoded)] = true
+}
+
+// startSection precedes the calls of addFootprint for one process.
+func (w *worker) startSection(eventCount uint64) {
+	const maxEventCount = 256 << 10
+	if size := min(eventCount, maxEventCount); w.recentFootprints == nil || size > w.maxSectionSize {
+		w.recentFootprints, w.maxSectionSize = newHashCache(2*size), 2*size
 	}
+	w.sectionCount++
 }
 
 func (s *section) addAccesses(first, last uint32) {
@@ -41,14 +49,14 @@ func (s *section) addAccesses(first, last uint32) {
 	}
 }
 
-func (s *section) addRequest(request *traffic.Request) {
+func (s *section) addRequest(w *worker, request *traffic.Request) {
 	s.addAccesses(uint32(request.GetAccess()), uint32(request.GetAccess()))
 	channelID := request.Connection.Channel.ID
 	for index := range request.Operations {
-		s.addFootprint(channelID, &request.Operations[index])
+		s.addFootprint(w, channelID, &request.Operations[index])
 	}
 	if request.MayWriteAnyKey() {
-		s.addFootprint(channelID, &request.ListPossibleWrites()[0])
+		s.addFootprint(w, channelID, &request.ListPossibleWrites()[0])
 	}
 	if len(request.Operations) > 0 && !request.IsOpaque {
 		return
@@ -57,40 +65,37 @@ func (s *section) addRequest(request *traffic.Request) {
 	if !request.IsOpaque || !opaque.GuessCommand(request.Request, &guessed) {
 		opaque.GuessRefusedKey(request.Request, nil, &guessed)
 	}
-	s.addFootprint(channelID, &guessed)
+	s.addFootprint(w, channelID, &guessed)
 	const maxOperandCount = 64
 	operands := request.ListUnlistedOperands()
 	if len(operands) > maxOperandCount {
 		operands = nil
-		s.addFootprint(channelID, nil)
+		s.addFootprint(w, channelID, nil)
 	}
 	for _, operand := range operands {
-		s.addFootprint(channelID, &protocol.Operation{Kind: protocol.KindRead, Key: []byte(operand)})
+		s.addFootprint(w, channelID, &protocol.Operation{Kind: protocol.KindRead, Key: []byte(operand)})
 	}
 }
 
 // writeKeyIndex also gives each process its indexfile.Section.
 func (p *period) writeKeyIndex() (err error) {
-	positions := map[string][]uint32{}
+	byPosition := make([][]byte, len(p.numbers))
 	for index, number := range p.numbers {
 		process, probed := p.getFollowed(index), p.probes[number]
 		own, lastRequest := process.section, process.requestCount
 		if p.isLast && probed != nil { // a reader closes the decoders, and so gets further requests
-			own.footprints, lastRequest = maps.Collect(maps.All(own.footprints)), math.MaxUint32
-			maps.Copy(own.footprints, probed.section.footprints)
+			own.footprints, lastRequest = append(append([]byte{}, own.footprints...), probed.section.footprints...), math.MaxUint32
 			own.addAccesses(probed.section.firstAccess, probed.section.lastAccess)
 			own.addAccesses(process.scan.lastAccess, process.scan.lastAccess)
 		}
 		if own.footprints == nil {
 			continue
 		}
-		for footprint := range own.footprints {
-			positions[footprint] = append(positions[footprint], uint32(index))
-		}
+		byPosition[index] = own.footprints
 		p.metadata.Processes[index].Sections = []indexfile.Section{{LastRequest: lastRequest, FirstAccess: own.firstAccess,
 			LastAccess: own.lastAccess}}
 	}
-	footprints, users := indexfile.EncodeKeyIndex(positions)
+	footprints, users := indexfile.EncodeKeyIndex(byPosition)
 	if !p.isLast {
 		p.stored.KeySummary = indexfile.SummarizeKeys(footprints)
 	}

@@ -101,16 +101,16 @@ func (p *period) keepSpanning() {
 
 // findSpanStart returns the common time from which the spanning operations of a key need its history, or math.MaxInt64.
 // The limits bound the cost of a request that hangs on a busy key.
-func (c *historyCompactor) findSpanStart(key *keyHistory, openOperations []infer.Operation, clocks hostClocks) int64 {
+func (c *historyCompactor) findSpanStart(scanned, openOperations []infer.Operation, clocks hostClocks) int64 {
 	const maxOperationCount, maxOldOperationCount, maxMarginCount = 1 << 16, 1 << 12, 16
 	spanStart, minStart := int64(math.MaxInt64), int64(math.MinInt64)
-	if len(key.operations) > maxOperationCount {
+	if len(scanned) > maxOperationCount {
 		return spanStart
 	}
-	if len(key.operations) > maxOldOperationCount {
+	if len(scanned) > maxOldOperationCount {
 		minStart = c.settledTime - maxMarginCount*int64(c.owner.limits.Margin)
 	}
-	for _, operations := range [][]infer.Operation{key.operations, openOperations} {
+	for _, operations := range [][]infer.Operation{scanned, openOperations} {
 		for index := range operations {
 			operation := &operations[index]
 			if !c.extents[c.indexes[operation.Process]].hasSpanning || !c.isSpanning[followedAccess{operation.Process, operation.Access}] {

@@ -1,12 +1,15 @@
 package indexfile
 
 import (
+	"bytes"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/base/parallel"
 )
 
 // The key index of a period says which processes have a request with each footprint. It has two compressed blocks,
@@ -88,13 +91,53 @@ func decodeFootprint(encoded []byte, storage *protocol.Operation) (channelID uin
 	return channelID, storage
 }
 
-// EncodeKeyIndex takes the ascending positions of the users of each result of AppendFootprint.
-func EncodeKeyIndex(positionsByFootprint map[string][]uint32) (footprints, users []byte) {
-	for _, footprint := range slices.Sorted(maps.Keys(positionsByFootprint)) {
-		positions, previous := positionsByFootprint[footprint], uint32(0)
-		footprints, users = appendText(footprints, footprint), binary.AppendUvarint(users, uint64(len(positions)))
-		for _, position := range positions {
-			users, previous = binary.AppendUvarint(users, uint64(position-previous)), position
+// footprintUse locates a footprint among those of a process.
+type footprintUse struct{ position, offset uint32 }
+
+// EncodeKeyIndex takes, by position, the results of AppendFootprint of each process. Each follows its size as a uvarint.
+// They may be repeated. The footprints with each first byte, which is that of a channel ID, are encoded in parallel.
+func EncodeKeyIndex(byPosition [][]byte) (footprints, users []byte) {
+	var uses [256][]footprintUse
+	for position, content := range byPosition {
+		for r := (varintReader{content: content}); r.hasMore(); {
+			use := footprintUse{uint32(position), uint32(r.offset)}
+			first := r.readText()[0]
+			uses[first] = append(uses[first], use)
+		}
+	}
+	var footprintParts, userParts [len(uses)][]byte
+	parallel.RunForEach(len(uses), func(first int) {
+		footprintParts[first], userParts[first] = encodeUses(byPosition, uses[first])
+	})
+	return slices.Concat(footprintParts[:]...), slices.Concat(userParts[:]...)
+}
+
+// encodeUses takes uses by ascending position.
+func encodeUses(byPosition [][]byte, uses []footprintUse) (footprints, users []byte) {
+	// entry has the first and the last of the uses of one footprint, one for each position. nextUses links them.
+	type entry struct {
+		footprint          []byte
+		first, last, count int32
+	}
+	var entries []entry
+	indexes, nextUses := map[uint64]int32{}, make([]int32, len(uses))
+	for index, use := range uses {
+		r := varintReader{content: byPosition[use.position], offset: int(use.offset)}
+		footprint := r.readText()
+		hash := xxhash.Sum64(footprint)
+		if known, isKnown := indexes[hash]; !isKnown {
+			indexes[hash], entries = int32(len(entries)), append(entries, entry{footprint, int32(index), int32(index), 1})
+		} else if current := &entries[known]; uses[current.last].position != use.position {
+			nextUses[current.last], current.last, current.count = int32(index), int32(index), current.count+1
+		}
+	}
+	slices.SortFunc(entries, func(first, second entry) int { return bytes.Compare(first.footprint, second.footprint) })
+	for _, current := range entries {
+		footprints, users = appendText(footprints, current.footprint), binary.AppendUvarint(users, uint64(current.count))
+		index, previous := current.first, uint32(0)
+		for range current.count {
+			users, previous = binary.AppendUvarint(users, uint64(uses[index].position-previous)), uses[index].position
+			index = nextUses[index]
 		}
 	}
 	return footprints, users

@@ -11,11 +11,17 @@ import (
 func encodeExampleKeyIndex() (footprints, users []byte) {
 	wide := &protocol.Operation{Namespace: []byte("ports"), Extent: protocol.ExtentPrefix}
 	wide.Constraints = []protocol.Constraint{{Column: "vlan", Values: [][]byte{[]byte("10")}}}
-	return EncodeKeyIndex(map[string][]uint32{
+	byPosition := make([][]byte, 301)
+	for footprint, positions := range map[string][]uint32{
 		string(AppendFootprint(nil, 1, &protocol.Operation{Key: []byte("a")})): {0, 300},
-		string(AppendFootprint(nil, 2, wide)):                                  {1, 2},
+		string(AppendFootprint(nil, 2, wide)):                                  {1, 2, 2},
 		string(AppendFootprint(nil, 3, nil)):                                   {2, 5},
-	})
+	} {
+		for _, position := range positions {
+			byPosition[position] = appendText(byPosition[position], footprint)
+		}
+	}
+	return EncodeKeyIndex(byPosition)
 }
 
 func TestKeyIndexListsTheUsersOfSelectedFootprints(t *testing.T) {
