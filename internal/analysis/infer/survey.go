@@ -25,7 +25,9 @@ type Survey struct {
 	changeCounts, explainedCounts map[uint64]int
 	explainers                    map[[2]uint64]struct{}
 	// isDistinct has the pairs of components of which one showed a key unchanged after the other had changed it.
-	isDistinct       map[[2]uint64]bool
+	isDistinct map[[2]uint64]bool
+	// distinctCounts counts, by component, the observations that showed this.
+	distinctCounts   map[uint64]int
 	contested        map[uint64]struct{}
 	stale            map[*Address]bool
 	hasUnknownWriter map[uint64]bool         // by component
@@ -40,7 +42,7 @@ func NewSurvey(context *Context) *Survey {
 		context: context, changeCounts: map[uint64]int{}, explainedCounts: map[uint64]int{},
 		explainers: map[[2]uint64]struct{}{}, contested: map[uint64]struct{}{}, isDistinct: map[[2]uint64]bool{},
 		stale: map[*Address]bool{}, hasUnknownWriter: map[uint64]bool{}, tallies: map[uint64]*effectTally{},
-		changes: map[Digest][]*change{},
+		changes: map[Digest][]*change{}, distinctCounts: map[uint64]int{},
 	}
 	s.addressCounts = map[string]int{}
 	for _, address := range context.Addresses {
@@ -119,6 +121,9 @@ func (o *Orderer) CompareAddresses(operations []Operation, survey *Survey) {
 			first, second := o.context.getAddress(earlier).ComponentID, o.context.getAddress(observer).ComponentID
 			survey.mutex.Lock()
 			survey.isDistinct[[2]uint64{first, second}], survey.isDistinct[[2]uint64{second, first}] = true, true
+			if first != second {
+				survey.distinctCounts[second]++
+			}
 			survey.mutex.Unlock()
 		}
 		for _, own := range groupBy(indexes, func(index int32) uint64 { return o.context.getAddress(&operations[index]).ComponentID }) {
@@ -160,6 +165,27 @@ func (s *Survey) MergeAddresses() {
 			local[0].IsSocketPath != local[1].IsSocketPath && s.isPlausiblePair(local[0], local[1]) {
 			s.mergeComponents(local[0].ComponentID, local[1].ComponentID)
 		}
+	}
+	s.markIndependent(members)
+}
+
+// minDistinctCount is the number of observations from which a component is independent. It keeps small runs, in which
+// comparing all addresses costs little, from relying on that.
+const minDistinctCount = 1024
+
+// markIndependent sets Address.IsIndependent. members has an address of each component before the merges.
+func (s *Survey) markIndependent(members map[uint64]*Address) {
+	isLinked, isIndependent := map[uint64]bool{}, map[uint64]bool{}
+	for pair := range s.explainers {
+		isLinked[members[pair[0]].ComponentID], isLinked[members[pair[1]].ComponentID] = true, true
+	}
+	for _, address := range s.context.Addresses {
+		id := address.ComponentID
+		isIndependent[id] = isIndependent[id] || address.IsIndependent ||
+			address.HasWrites && !isLinked[id] && s.distinctCounts[id] >= minDistinctCount
+	}
+	for _, address := range s.context.Addresses {
+		address.IsIndependent = isIndependent[address.ComponentID]
 	}
 }
 

@@ -54,6 +54,8 @@ type addressUsage struct {
 	followsGap, hasSelectedDatabase bool
 	// batchedCount counts the operations that follow one on another key in their request or pipeline.
 	batchedCount int
+	// sharedSendCount counts those that have the send of the previous operation of their connection.
+	sharedSendCount int
 }
 
 func (u *addressUsage) addUsage(added *addressUsage) {
@@ -62,6 +64,7 @@ func (u *addressUsage) addUsage(added *addressUsage) {
 	u.isDeclared, u.isSocketPath = u.isDeclared || added.isDeclared, u.isSocketPath || added.isSocketPath
 	u.followsGap, u.hasSelectedDatabase = u.followsGap || added.followsGap, u.hasSelectedDatabase || added.hasSelectedDatabase
 	u.hasWrites, u.hasWideFootprints, u.batchedCount = u.hasWrites || added.hasWrites, u.hasWideFootprints || added.hasWideFootprints, u.batchedCount+added.batchedCount
+	u.sharedSendCount += added.sharedSendCount
 }
 
 // hasDerivedState reports whether the servers of a protocol may compute one key from others, as

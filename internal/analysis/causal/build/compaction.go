@@ -24,7 +24,8 @@ const (
 
 // compactState follows the writing of a period other than the last.
 func (p *period) compactState() {
-	margin := int64(p.owner.limits.Margin / 4)
+	margin := p.owner.schedule.margin / 4
+	p.owner.schedule.settleDuration = margin
 	for bootID, host := range p.owner.schedule.hosts {
 		host.settledTime = p.boundaries[bootID] - margin
 	}

@@ -22,7 +22,7 @@ type nearbyEvents struct {
 }
 
 // getMaxShift returns how far the boundary may move on all hosts together. That of a single host may move twice as far in addition.
-func (p *period) getMaxShift() int64 { return int64(p.owner.limits.Margin / 16) }
+func (p *period) getMaxShift() int64 { return p.owner.schedule.margin / 16 }
 
 // findNearbyEvents takes an extent that ends at the earliest boundary.
 func (p *period) findNearbyEvents(process *followedProcess, own *extent) (nearby nearbyEvents) {
@@ -101,7 +101,13 @@ func (p *period) cutPeriod() {
 	for bootID := range p.boundaries {
 		p.boundaries[bootID] += shift
 	}
-	p.extendHosts(crossings)
+	if unmoved := maps.Clone(p.boundaries); !p.extendHosts(crossings) {
+		// Guesses follow the estimated clocks, and the other edges the true ones. Where those differ, together they can lead ever further.
+		p.boundaries = unmoved
+		if !p.extendHosts(slices.DeleteFunc(crossings, func(c crossing) bool { return c.edge.Confidence == infer.Guess })) {
+			p.hasBackwardEdge = true
+		}
+	}
 	parallel.RunForEach(len(p.extents), func(index int) {
 		process, own := p.getFollowed(index), &p.extents[index]
 		added := process.marks[len(own.marks):]
@@ -159,9 +165,9 @@ func (p *period) findShift(crossings []crossing) int64 {
 }
 
 // extendHosts moves the boundary of each host past the sources of the edges that nothing could wait for otherwise.
-// It sets hasBackwardEdge if one remains that is more than a guess.
-func (p *period) extendHosts(crossings []crossing) {
-	limits := maps.Clone(p.boundaries)
+// It reports whether all that remain are guesses.
+func (p *period) extendHosts(crossings []crossing) (isClosed bool) {
+	limits, isClosed := maps.Clone(p.boundaries), true
 	getHost := func(node infer.Node) string { return p.processes[node.Process].Script.BootID }
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
@@ -171,8 +177,9 @@ func (p *period) extendHosts(crossings []crossing) {
 			case c.sourceTime < limits[host]+2*p.getMaxShift():
 				p.boundaries[host], hasMoved = c.sourceTime+1, true
 			case c.edge.Confidence > infer.Guess && p.locateGate(c.edge) != beforePeriod:
-				p.hasBackwardEdge = true
+				isClosed = false
 			}
 		}
 	}
+	return isClosed
 }

@@ -196,8 +196,8 @@ func (l *historyLoader) loadOperations(operations, openOperations []infer.Operat
 }
 
 // getLastStart returns the common time after which a period other than the last loads no operation of a key. The clock errors
-// are below Margin/8, so an operation that ends by the frontier cannot have observed one.
-func (p *period) getLastStart() int64 { return p.stepEndTime + int64(p.owner.limits.Margin/2) }
+// are below an eighth of the margin, so an operation that ends by the frontier cannot have observed one.
+func (p *period) getLastStart() int64 { return p.stepEndTime + p.owner.schedule.margin/2 }
 
 // loadKey leaves out the values whose writes may lie beyond what has been scanned.
 func (l *historyLoader) loadKey(target *keyPartition, key *keyHistory, scanned, openOperations []infer.Operation) {
@@ -291,7 +291,7 @@ func (p *period) listCrossTimes() []int64 {
 func (p *period) loadHistory(ctx context.Context) error {
 	p.hasDistant = make([]atomic.Bool, len(p.addresses.addresses))
 	frontier := p.findFrontier()
-	preparer := infer.KeyPreparer{CrossTimes: p.listCrossTimes(), GetPlacement: p.getPlacement, MinSpan: int64(p.owner.limits.Margin / 4)}
+	preparer := infer.KeyPreparer{CrossTimes: p.listCrossTimes(), GetPlacement: p.getPlacement, MinSpan: p.owner.schedule.settleDuration}
 	loaders := make([]historyLoader, len(p.workers))
 	for index := range loaders {
 		loaders[index] = historyLoader{period: p, worker: &p.workers[index], clocks: p.newHostClocks(), preparer: preparer,

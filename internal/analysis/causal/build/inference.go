@@ -122,6 +122,10 @@ func (i *inference) newDistantPass(coupled map[uint64]int, divisions []infer.Div
 	}
 	return &pass{
 		input: i.loadedKeys.asInput(), includesDistant: true,
+		isRelevant: func(runs []keyRun) bool {
+			return windows[i.context.Addresses[runs[0].address].ComponentID] != nil ||
+				slices.ContainsFunc(runs, func(run keyRun) bool { return run.hasDistant })
+		},
 		routes: i.listRoutes(func(address *infer.Address) route {
 			return route{address.ComponentID, windows[address.ComponentID] != nil || hasDistant[address.ComponentID]}
 		}),
@@ -188,9 +192,10 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	}
 	fed := survey.ListFedComponents()
 	coupled := i.listCoupledComponents(fed)
+	pipelined, pipelineErr := i.selectPipelines(ctx, coupled, fed)
 	isCoupled := func(componentID uint64) bool { _, isListed := coupled[componentID]; return isListed }
 	survey.Apply(isCoupled)
-	if err != nil {
+	if err := cmp.Or(err, pipelineErr, i.orderPipelines(ctx, pipelined)); err != nil {
 		return err
 	}
 	components, divisions, parts, err := i.gatherComponents(ctx, coupled, fed)
@@ -211,7 +216,7 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	for _, current := range []*pass{
 		i.newDistantPass(coupled, divisions),
 		{
-			input: i.loadedKeys.asInput(), emitsTokens: true, order: (*infer.Orderer).OrderKey,
+			input: i.loadedKeys.asInput(), emitsTokens: true, order: pipelined.orderKey,
 			routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }),
 		},
 		{

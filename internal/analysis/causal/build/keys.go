@@ -193,6 +193,8 @@ type pass struct {
 	emitsTokens bool
 	// includesDistant selects the operations that no search may have too; see infer.Operation.IsDistant.
 	includesDistant bool
+	// isReadOnly means that order does not modify its group.
+	isReadOnly bool
 	// parts is indexed by partition, or is nil if the groups are no components.
 	parts []infer.Part
 }
@@ -275,13 +277,15 @@ func (v *groupVisitor) visitGroup(runs []keyRun) {
 		return
 	}
 	group := v.partition.operations[runs[0].first:][:runs[0].count]
-	if len(runs) > 1 || v.partition != &w.partition { // otherwise no later pass reads the original
+	dropsDistant := !v.includesDistant && slices.ContainsFunc(runs, func(run keyRun) bool { return run.hasDistant })
+	mayModify := isOrdered && !v.isReadOnly || dropsDistant
+	if len(runs) > 1 || mayModify && v.partition != &w.partition { // no later pass reads the worker's own partition
 		group = w.group.Resize(count)[:0]
 		for _, run := range runs {
 			group = append(group, v.partition.operations[run.first:][:run.count]...)
 		}
 	}
-	if !v.includesDistant && slices.ContainsFunc(runs, func(run keyRun) bool { return run.hasDistant }) {
+	if dropsDistant {
 		group = slices.DeleteFunc(group, func(operation infer.Operation) bool { return operation.IsDistant() })
 	}
 	if len(runs) > 1 {

@@ -91,7 +91,7 @@ func (p *PeriodBuilder) newPeriod(isLast bool) *period {
 	for bootID, host := range p.schedule.hosts {
 		samples := p.log.ListClockSamples(bootID)
 		if log.samples[bootID] = samples; !isLast { // a host that has just started keeps its first sample
-			log.samples[bootID] = samples[:max(countSamples(samples, p.getSampleHorizon(host.boundary)), min(len(samples), 1))]
+			log.samples[bootID] = samples[:max(countSamples(samples, p.getSampleHorizon(host)), min(len(samples), 1))]
 		}
 	}
 	newClocks := infer.NewRecentHostClocks
@@ -197,19 +197,23 @@ func hasLostProcess(log event.Log) bool {
 }
 
 // areClocksKnown reports whether the boundary is one instant for all processes that have events near it.
+// It sets schedule.clockError.
 func (p *period) areClocksKnown() bool {
+	s := &p.owner.schedule
+	s.clockError = 0
 	for index := range p.processes {
 		process := p.getFollowed(index)
 		if len(process.marks) == 0 || len(p.clocks) == 1 {
 			continue
 		}
 		converted, clockError := p.getClock(uint32(index)).ConvertTime(min(p.getBoundary(process.host), process.span.LastTime+1))
-		isAtBoundary := p.getBoundary(process.host) <= process.span.LastTime
-		if limit := int64(p.owner.limits.Margin / 8); clockError == infer.UnknownError || isAtBoundary && max(converted-p.endTime, p.endTime-converted, int64(clockError)) > limit {
-			return false
+		if clockError == infer.UnknownError {
+			s.clockError = infer.UnknownError
+		} else if p.getBoundary(process.host) <= process.span.LastTime {
+			s.clockError = max(s.clockError, converted-p.endTime, p.endTime-converted, int64(clockError))
 		}
 	}
-	return true
+	return s.clockError != infer.UnknownError && s.clockError <= s.margin/8
 }
 
 // loadProcess sets the scan of a process, and its extent up to the earliest boundary.
@@ -273,7 +277,7 @@ func (p *PeriodBuilder) findLastTime(process *followedProcess) int64 {
 // findFrontier returns the common time after which the period may lack a write that some request has observed.
 func (p *period) findFrontier() int64 {
 	if !p.isLast {
-		return p.endTime + int64(p.owner.limits.Margin/4)
+		return p.endTime + p.owner.schedule.margin/4
 	}
 	lastTimes := map[string]int64{}
 	for _, process := range p.owner.processes {

@@ -99,7 +99,7 @@ func (p *PeriodBuilder) prepareStep(ctx context.Context) error {
 	for _, process := range p.processes {
 		if process.events != nil {
 			process.events.SetContext(ctx)
-			process.events.Horizon, process.events.Floor = p.getHorizon(process.host.boundary), process.host.floor
+			process.events.Horizon, process.events.Floor = p.schedule.getHorizon(process.host), process.host.floor
 		}
 	}
 	b.kernelState.BeginStep(b.newKernelStage())

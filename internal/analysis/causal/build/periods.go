@@ -29,13 +29,14 @@ import (
 
 // PeriodOptions set how a recording is divided. Tests lower them. The zero value selects the defaults.
 type PeriodOptions struct {
-	// Step is the longest time between the instants at which a period can end, and Margin how far the scan reads past one.
+	// Step is the time after which a period ends if it has MinEventCount events, and Margin how far the scan reads past that at most.
 	Step, Margin time.Duration
 	// MinEventCount is the least number of entries and exits in a period, except in the last.
 	MinEventCount int
 	// MinRunEventCount is the least number of events in a recording that has several steps.
 	MinRunEventCount uint64
-	// StepEventCount, if positive, is the number of entries and exits above which steps get shorter, down to Margin.
+	// StepEventCount, if positive, is the number of entries and exits from which a period ends sooner. A step then takes at
+	// most Margin, so that a sudden burst cannot fill the memory.
 	StepEventCount int
 	// MaxWholeOperationCount, if positive, replaces maxWholeOperationCount.
 	MaxWholeOperationCount int
@@ -127,7 +128,7 @@ func (p *PeriodBuilder) ExtendUntil(
 	backlog = time.Nanosecond
 	for _, host := range p.schedule.hosts {
 		if samples := log.ListClockSamples(host.bootID); len(samples) > 0 {
-			backlog = max(backlog, time.Duration(samples[len(samples)-1].Monotonic-p.getHorizon(host.boundary)))
+			backlog = max(backlog, time.Duration(samples[len(samples)-1].Monotonic-p.schedule.getHorizon(host)))
 		}
 	}
 	return backlog, nil
@@ -243,9 +244,11 @@ func (p *PeriodBuilder) runStep(ctx context.Context, isFinal bool) (isDone bool,
 	for _, process := range p.processes {
 		eventCount += countMarks(process.marks, process.host.boundary+p.schedule.stepDuration)
 	}
-	if eventCount < max(p.limits.MinEventCount, 1) {
+	if !p.isPeriodDue(eventCount) {
 		err := p.finishStep(nil)
-		p.schedule.skipEmptySteps(distance)
+		if eventCount < max(p.limits.MinEventCount, 1) {
+			p.schedule.skipEmptySteps(distance)
+		}
 		return false, err
 	}
 	boundaries, err := p.tryPeriod(ctx, eventCount)
@@ -260,7 +263,7 @@ func (p *PeriodBuilder) runStep(ctx context.Context, isFinal bool) (isDone bool,
 func (p *PeriodBuilder) tryPeriod(ctx context.Context, eventCount int) (map[string]int64, error) {
 	current := p.newPeriod(false)
 	defer current.freeStores() //nolint:errcheck // the stages report the errors of the stores
-	if eventCount < maxUnalignedEventCount && !current.areClocksKnown() {
+	if !current.areClocksKnown() && eventCount < maxUnalignedEventCount {
 		return nil, nil
 	}
 	if err := current.inferPeriod(ctx); err != nil {

@@ -42,6 +42,12 @@ type schedule struct {
 	stepCount, emptyStepCount  int
 	// stepDuration is that of the current step, and previousDuration that of the previous one.
 	stepDuration, previousDuration int64
+	// margin and previousMargin are how far the scan reads past their ends.
+	margin, previousMargin int64
+	// periodDuration is that of the steps since the last period. settleDuration is how much of that period is not settled.
+	periodDuration, settleDuration int64
+	// clockError is the largest bound that the last attempt at a period has found at its boundary.
+	clockError int64
 	// markCount is the number of entries and exits that the current step has read.
 	markCount int
 }
@@ -52,34 +58,54 @@ const maxTime = int64(1) << 61
 // wallClockReference is the key of readings that relates the hosts which share no measured reference.
 const wallClockReference = ""
 
+// Where the events are dense, a step takes as little as 1/minStepDivisor of PeriodOptions.Margin. Its margin shrinks with the
+// square of that, but stays above marginsPerClockError times the error of the clocks.
+const minStepDivisor, marginsPerClockError = 4, 16
+
 // newSchedule starts with a short step if the length of the steps adapts, since nothing shows yet how busy the run is.
 func (p *PeriodBuilder) newSchedule() schedule {
 	s := schedule{hosts: map[string]*followedHost{}, firstTimes: map[event.ProcessKey]int64{}, stepDuration: int64(p.limits.Step)}
-	if p.isShort {
+	if s.margin = int64(p.limits.Margin); p.isShort {
 		s.stepDuration = endlessStep
 	} else if p.limits.StepEventCount > 0 {
-		s.stepDuration = int64(p.limits.Margin)
+		s.stepDuration = s.margin / minStepDivisor
 	}
 	return s
 }
 
-// adaptStepDuration returns the duration of a step that has StepEventCount events at the rate of the current one.
-func (p *PeriodBuilder) adaptStepDuration() int64 {
-	s := &p.schedule
+// adaptStep returns the duration and the margin of the next step, which has at most twice StepEventCount events at the rate of
+// the margin of the current one. It takes the hosts at the boundary between the two.
+func (p *PeriodBuilder) adaptStep() (duration, margin int64) {
+	s, maxMargin := &p.schedule, float64(p.limits.Margin)
 	if p.limits.StepEventCount == 0 {
-		return s.stepDuration
+		return s.stepDuration, s.margin
 	}
-	duration := float64(s.stepDuration) * float64(p.limits.StepEventCount) / float64(max(s.markCount, 1))
-	return int64(min(max(duration, float64(p.limits.Margin)), float64(p.limits.Step), 2*float64(s.stepDuration)))
+	rate := 0.0 // events for each nanosecond
+	for _, process := range p.processes {
+		if count := len(process.marks) - countMarks(process.marks, process.host.boundary); count > 0 {
+			rate += float64(count) / float64(max(process.host.floor-process.host.boundary, s.margin/2))
+		}
+	}
+	share := min(max(2*float64(p.limits.StepEventCount)/(rate*maxMargin), 1.0/minStepDivisor), 1)
+	margin = min(max(int64(share*share*maxMargin), marginsPerClockError*s.clockError), int64(maxMargin))
+	return max(int64(share*maxMargin), margin), margin
 }
 
-func (p *PeriodBuilder) getHorizon(boundary int64) int64 {
-	return boundary + p.schedule.stepDuration + int64(p.limits.Margin)
+// isPeriodDue reports whether a period of eventCount events should end with the current step.
+func (p *PeriodBuilder) isPeriodDue(eventCount int) bool {
+	s := &p.schedule
+	return eventCount >= max(p.limits.MinEventCount, 1) &&
+		(eventCount >= p.limits.StepEventCount || s.periodDuration+s.stepDuration >= int64(p.limits.Step))
+}
+
+// getHorizon returns the time before which the current step reads the events of a host. A margin that shrinks does not lower it.
+func (s *schedule) getHorizon(host *followedHost) int64 {
+	return max(host.boundary+s.stepDuration+s.margin, host.floor)
 }
 
 // getSampleHorizon precedes the horizon, since an agent saves a sample up to a second after the events of its time.
-func (p *PeriodBuilder) getSampleHorizon(boundary int64) int64 {
-	return p.getHorizon(boundary) - int64(3*p.limits.Margin/8)
+func (p *PeriodBuilder) getSampleHorizon(host *followedHost) int64 {
+	return p.schedule.getHorizon(host) - int64(3*p.limits.Margin/8)
 }
 
 func countSamples(samples []event.ClockSample, endTime int64) int {
@@ -99,7 +125,7 @@ func (s *schedule) checkSamples(log event.Log) error {
 func (p *PeriodBuilder) isStepSaved() bool {
 	for number, process := range p.processes {
 		samples := p.log.ListClockSamples(process.host.bootID)
-		if growing.IsRunning(&p.log.ListProcesses()[number]) && countSamples(samples, p.getHorizon(process.host.boundary)+int64(p.limits.Margin/4)) == len(samples) {
+		if growing.IsRunning(&p.log.ListProcesses()[number]) && countSamples(samples, p.schedule.getHorizon(process.host)+int64(p.limits.Margin/4)) == len(samples) {
 			return false
 		}
 	}
@@ -180,8 +206,8 @@ func (p *PeriodBuilder) startProcesses(ctx context.Context) (distance uint64, er
 		switch {
 		case err != nil:
 			return 0, fmt.Errorf("process %s: %w", process.Name, err)
-		case firstTime >= p.getHorizon(host.boundary):
-			distance = min(distance, uint64(firstTime-p.getHorizon(host.boundary)))
+		case firstTime >= s.getHorizon(host):
+			distance = min(distance, uint64(firstTime-s.getHorizon(host)))
 		case firstTime < host.floor:
 			return 0, fmt.Errorf("the start of process %s: %w", process.Name, growing.ErrChanged)
 		default:
@@ -206,7 +232,7 @@ func (p *PeriodBuilder) findHost(bootID string, firstTime int64) (*followedHost,
 		return host, nil
 	}
 	boundary, isRelated := findBoundary(samples, s.previousReadings)
-	if isRelated && firstTime < boundary+s.previousDuration+int64(p.limits.Margin) {
+	if isRelated && firstTime < boundary+s.previousDuration+s.previousMargin {
 		return nil, growing.ErrChanged
 	}
 	if boundary, isRelated = findBoundary(samples, s.readings); isRelated {
@@ -258,7 +284,7 @@ func (p *PeriodBuilder) finishStep(boundaries map[string]int64) error {
 		if host.boundary > maxTime {
 			return fmt.Errorf("host %s has events after %d ns, so the recording is damaged", bootID, host.boundary)
 		}
-		host.floor, host.sampleFloor = p.getHorizon(host.boundary), p.getSampleHorizon(host.boundary)
+		host.floor, host.sampleFloor = s.getHorizon(host), p.getSampleHorizon(host)
 		host.sampleCount = countSamples(p.log.ListClockSamples(bootID), host.sampleFloor)
 		if host.boundary += s.stepDuration; boundaries != nil {
 			host.boundary = boundaries[bootID]
@@ -267,7 +293,11 @@ func (p *PeriodBuilder) finishStep(boundaries map[string]int64) error {
 	if s.emptyStepCount++; s.markCount > 0 {
 		s.emptyStepCount = 0
 	}
-	s.previousDuration, s.stepDuration = s.stepDuration, p.adaptStepDuration()
+	if s.periodDuration += s.stepDuration; boundaries != nil {
+		s.periodDuration = 0
+	}
+	s.previousDuration, s.previousMargin = s.stepDuration, s.margin
+	s.stepDuration, s.margin = p.adaptStep()
 	s.previousReadings, s.readings, s.stepCount, s.markCount = s.readings, s.findReadings(&p.log), s.stepCount+1, 0
 	return nil
 }
@@ -280,6 +310,7 @@ func (s *schedule) skipEmptySteps(distance uint64) {
 	if s.emptyStepCount < keptStepCount || stepCount <= keptStepCount || s.stepDuration != s.previousDuration {
 		return
 	}
+	s.periodDuration += (stepCount - keptStepCount) * s.stepDuration
 	for _, host := range s.hosts {
 		host.boundary += (stepCount - keptStepCount) * s.stepDuration
 	}
@@ -288,7 +319,7 @@ func (s *schedule) skipEmptySteps(distance uint64) {
 // alignBoundaries returns the end of the current step on each host, at one instant of the common clock, and that instant.
 // It moves no end by more than a quarter of the margin.
 func (p *PeriodBuilder) alignBoundaries(clocks map[string]*infer.HostClock) (boundaries map[string]int64, common int64) {
-	bootIDs, leastError, limit := slices.Sorted(maps.Keys(p.schedule.hosts)), int64(math.MaxInt64), int64(p.limits.Margin/4)
+	bootIDs, leastError, limit := slices.Sorted(maps.Keys(p.schedule.hosts)), int64(math.MaxInt64), p.schedule.margin/4
 	for _, bootID := range bootIDs {
 		converted, clockError := clocks[bootID].ConvertTime(p.schedule.hosts[bootID].boundary + p.schedule.stepDuration)
 		if int64(clockError) < leastError {
