@@ -75,6 +75,7 @@ func (b burst) generate() *burstLog {
 			process.ConnectSocket(firstBurstSocket+server, fmt.Sprint(host, ":", 10000+script*b.serverCount+server),
 				fmt.Sprintf("10.2.0.%d:6379", 1+server))
 		}
+		process.SetTime(time.Millisecond) // so that the next script starts before its requests too
 		requests, effectTimes := b.drawRequests(random)
 		for index, effectTime := range effectTimes {
 			effects = append(effects, effect{effectTime, uint32(script), uint32(index)})

@@ -46,6 +46,8 @@ type group struct {
 	listedSetCount int
 	// estimates replaces Operation.estimateEffect, unless it is empty.
 	estimates []int64
+	// isPipelined means that a PipelineOrder has set them.
+	isPipelined bool
 
 	// firstWrites is empty until hasEarlierDuplicate needs it.
 	firstWrites map[fieldValue]*Operation
@@ -208,7 +210,7 @@ func (o *Orderer) divideGroup(operations []Operation) {
 	g.operations, g.entries, g.capacity = operations, g.entryBuffer.Resize(len(operations)), max(g.capacity, len(operations))
 	g.byStart, g.regionSets, g.listedSetCount, g.estimates = nil, g.regionSets[:0], 0, g.estimates[:0]
 	g.firstWrites, g.hasUnknownWriter = nil, len(operations) > 0 && o.context.getAddress(&operations[0]).hasUnknownWriter
-	g.subscriptions, g.deletes = nil, nil
+	g.subscriptions, g.deletes, g.isPipelined = nil, nil, false
 	g.regions = append(g.regions[:0], region{end: int32(len(operations))})
 	for index := range operations {
 		if operations[index].Key != operations[0].Key || operations[index].Field != operations[0].Field {
@@ -284,7 +286,10 @@ func (o *Orderer) orderRegions() []int32 {
 	}
 	o.estimateByRevision()
 	o.estimateByResults()
-	order := o.findLinearization()
+	order := o.followEstimates()
+	if order == nil {
+		order = o.findLinearization()
+	}
 	if len(g.regions) == 1 {
 		o.emitLinearization(order)
 		return order

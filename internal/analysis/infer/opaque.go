@@ -9,11 +9,16 @@ import (
 // effects implies the others.
 const maxTimingEdgeCount = 16
 
+// From minBusyCount requests on, each gets one timing edge besides that of the chain, which keeps most of the order if a cycle
+// rejects a guess. Otherwise the edges of a request grow with the number that overlap it.
+const minBusyCount = 16 << 10
+
 // OrderOpaque orders the undecoded requests of one component, any two of which may conflict.
 // Every call of OrderToken with hints has returned.
 func (o *Orderer) OrderOpaque(operations []Operation, hints *Hints) {
 	o.setGroup(operations)
-	o.orderDisjoint()
+	isBusy := len(operations) >= minBusyCount
+	latestSources := o.orderDisjoint(isBusy)
 	o.orderUnansweredOpaque()
 	o.learnEffectModel()
 	estimates := make([]int64, len(operations))
@@ -38,12 +43,15 @@ func (o *Orderer) OrderOpaque(operations []Operation, hints *Hints) {
 				graded.basis, graded.detail = BasisReadBack, 0
 			}
 			o.addEdge(from, to, graded)
+		} else if isBusy && latestSources[keys[position].index] != from {
+			o.addEdge(from, to, gradeByTime(RuleTiming, from, to))
 		}
 	}
 }
 
-// orderDisjoint emits the transitive reduction of isBefore.
-func (o *Orderer) orderDisjoint() {
+// orderDisjoint emits the transitive reduction of isBefore. If isBusy, it emits only the edge from the predecessor
+// of each request that started last, and returns those.
+func (o *Orderer) orderDisjoint(isBusy bool) (latestSources []*Operation) {
 	var recent []*Operation // the requests that may directly precede a later one, by Start
 	for index := range o.operations {
 		operation := &o.operations[index]
@@ -57,15 +65,19 @@ func (o *Orderer) orderDisjoint() {
 				latest = other
 			}
 			o.addEdge(other, operation, gradeByTime(RuleTiming, other, operation))
-			if edgeCount++; edgeCount == maxTimingEdgeCount {
+			if edgeCount++; edgeCount == maxTimingEdgeCount || isBusy {
 				break
 			}
+		}
+		if isBusy {
+			latestSources = append(latestSources, latest)
 		}
 		recent = o.dropSettled(recent, operation.Start)
 		if operation.End != NoEnd {
 			recent = append(recent[max(len(recent)-maxWindowSize, 0):], operation)
 		}
 	}
+	return latestSources
 }
 
 // dropSettled removes the requests that precede one which certainly ended before now on every host.

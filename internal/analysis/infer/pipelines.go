@@ -401,5 +401,68 @@ func (o *Orderer) OrderPipelinedKey(operations []Operation, p *PipelineOrder) {
 			g.estimates = append(g.estimates, operations[index].estimateEffect())
 		}
 	}
+	g.isPipelined = true
 	o.orderRegions()
+}
+
+// followEstimates returns the writes of a pipelined key by their estimates, each followed by its reads, if the values and the
+// times allow that order. Otherwise it returns nil. The search would not use the clock error where the PipelineOrder has.
+func (o *Orderer) followEstimates() []int32 {
+	g, keys := &o.group, o.sortKeys[:0]
+	if !g.isPipelined || len(g.regions) > 1 || g.regions[0].mayBeStale || g.regions[0].hasUnknownSource {
+		return nil
+	}
+	for index := range g.operations {
+		operation, analysis := &g.operations[index], &g.entries[index]
+		if !operation.isPlainRegister() || analysis.source < sourceInitial {
+			return nil
+		}
+		// The low bit puts a read after a write of the same time.
+		switch rank := 2*g.estimates[index] + 1; {
+		case analysis.isExcluded:
+		case operation.IsMutation():
+			keys = append(keys, sortKey{rank - 1, int32(index)})
+		case analysis.source == sourceInitial:
+			keys = append(keys, sortKey{math.MinInt64, int32(index)})
+		case analysis.source >= 0:
+			keys = append(keys, sortKey{2*g.estimates[analysis.source] + 1, int32(index)})
+		default:
+			keys = append(keys, sortKey{rank, int32(index)})
+		}
+	}
+	o.sortKeys = keys
+	slices.SortFunc(keys, func(first, second sortKey) int {
+		if first.time != second.time {
+			return cmp.Compare(first.time, second.time)
+		}
+		return int(first.index - second.index)
+	})
+	order := o.search.orderBuffer.Resize(len(keys))
+	for position, key := range keys {
+		order[position] = key.index
+	}
+	if len(order) == 0 || !g.isLinearization(order) {
+		return nil
+	}
+	return order
+}
+
+// isLinearization reports whether each operation of the only region finds its source or its value, and precedes no write or
+// latest operation that ended before it started.
+func (g *group) isLinearization(order []int32) bool {
+	owner, state, latest := int32(sourceInitial), g.regions[0].initial, &g.operations[order[0]]
+	for _, index := range order {
+		operation, source := &g.operations[index], g.entries[index].source
+		if source == sourceAmbiguous && !matchDigests(state, operation.Observed) || source != sourceAmbiguous && source != owner ||
+			isBefore(operation, latest) || owner >= 0 && isBefore(operation, &g.operations[owner]) {
+			return false
+		}
+		if operation.IsMutation() {
+			owner, state = index, operation.Installed
+		}
+		if operation.Start > latest.Start {
+			latest = operation
+		}
+	}
+	return true
 }

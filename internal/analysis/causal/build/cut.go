@@ -103,7 +103,7 @@ func (p *period) cutPeriod() {
 	}
 	if unmoved := maps.Clone(p.boundaries); !p.extendHosts(crossings) {
 		// Guesses follow the estimated clocks, and the other edges the true ones. Where those differ, together they can lead ever further.
-		p.boundaries = unmoved
+		p.boundaries, p.cutsGuesses = unmoved, true
 		if !p.extendHosts(slices.DeleteFunc(crossings, func(c crossing) bool { return c.edge.Confidence == infer.Guess })) {
 			p.hasBackwardEdge = true
 		}

@@ -1,0 +1,113 @@
+package causal_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
+)
+
+// smallBurst has 200,000 requests, and pipelines that overlap on each server.
+var smallBurst = burst{
+	scriptCount: 40, hostCount: 4, serverCount: 2, keyCount: 1000, duration: 2 * time.Second,
+	latency: time.Millisecond, clockError: 100 * time.Microsecond,
+}
+
+func TestPipelinesNeedNoSearch(t *testing.T) {
+	t.Parallel()
+	load := smallBurst
+	load.duration /= 4
+	log := load.generate()
+	searched := log.scoreIndex(t, openIndexWithOptions(t, log, causal.Options{}))
+	inserted := log.scoreIndex(t, openIndexWithOptions(t, log, causal.Options{PartSize: 20_000}))
+	t.Logf("one search: %+v; without: %+v", searched, inserted)
+	if inserted == searched {
+		t.Fatal("PartSize has not selected another method")
+	}
+	if wrongCount := inserted.reversedCounts[infer.Likely] + inserted.reversedCounts[infer.Proven]; wrongCount > 0 {
+		t.Errorf("%d proven or likely edges are reversed", wrongCount)
+	}
+	if actual, expected := inserted.reversedCounts[infer.Guess], searched.reversedCounts[infer.Guess]; actual > expected+expected/10 {
+		t.Errorf("%d guesses are reversed, and %d with one search", actual, expected)
+	}
+	if edgeCount := inserted.edgeCounts[infer.Guess]; inserted.rejectedCount > edgeCount/1000 {
+		t.Errorf("%d of %d guesses are rejected, expected at most 0.1%%", inserted.rejectedCount, edgeCount)
+	}
+	if actual, expected := inserted.edgeCounts[infer.Proven], searched.edgeCounts[infer.Proven]; actual < expected {
+		t.Errorf("%d edges are proven, and %d with one search", actual, expected)
+	}
+}
+
+// The servers become independent, the steps and margins shrink, and the writes are ordered without a search.
+func TestDensePeriodsSurviveFailovers(t *testing.T) {
+	t.Parallel()
+	load := smallBurst
+	load.scriptCount, load.duration = 20, time.Second
+	log := load.generate()
+	periods := causal.PeriodOptions{Step: 4 * time.Second, Margin: 400 * time.Millisecond, MinRunEventCount: 1, StepEventCount: 15_000}
+	follower := periodFollower{t: t, options: causal.Options{Periods: periods, PartSize: 2000}}
+	follower.restart()
+	for backlog := time.Second; backlog > 0; follower.failOver(log) {
+
+		if _, err := follower.runBuilder(func() (err error) {
+			backlog, err = follower.builder.ExtendUntil(t.Context(), log, time.Now())
+			return err
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if follower.requireBatchResult(log); follower.restartCount > 0 || follower.failoverCount < 5 {
+		t.Errorf("%d restarts and %d failovers, expected none and at least 5", follower.restartCount, follower.failoverCount)
+	}
+	index := openIndexWithOptions(t, log, follower.options)
+	score := log.scoreIndex(t, index)
+	if t.Logf("%d periods: %+v", index.CountPeriods(), score); index.CountPeriods() < 5 {
+		t.Errorf("%d periods, expected at least 5, since each step would have over twice StepEventCount events", index.CountPeriods())
+	}
+	if wrongCount := score.reversedCounts[infer.Likely] + score.reversedCounts[infer.Proven] + score.crossServerCount; wrongCount > 0 {
+		t.Errorf("%d edges are reversed although they are no guesses, or link two servers", wrongCount)
+	}
+}
+
+func TestPeriodsEndWithInexactClocks(t *testing.T) {
+	t.Parallel()
+	log, requests := workload{
+		processCount: 40, requestCount: 1000, keyCount: 20, valueCount: 1 << 40, latency: 200 * time.Microsecond,
+		thinkTime: 10 * time.Millisecond, hostCount: 10, clockError: 50 * time.Millisecond, commands: registerCommands,
+	}.simulate()
+	inferenceCount := 0
+	index := openIndexWithOptions(t, log, causal.Options{
+		Periods: causal.PeriodOptions{Step: 2 * time.Second, Margin: 2 * time.Second, MinEventCount: 1, MinRunEventCount: 1},
+		OnStage: func(name string) {
+			if name == "infer" {
+				inferenceCount++
+			}
+		},
+	})
+	if index.CountPeriods() < 5 || inferenceCount != index.CountPeriods() {
+		t.Errorf("%d periods took %d inferences, expected at least 5 with one each", index.CountPeriods(), inferenceCount)
+	}
+	divided, whole := scoreOpenIndex(t, log, listTruth(requests), index), scoreIndex(t, log, listTruth(requests))
+	t.Logf("without periods: %v", whole)
+	divided.requirePrecision(t)
+	divided.requireRecall(t, whole.readsAndWrites.all.getPercent()-0.5)
+}
+
+func TestBusyUndecodedPeerHasFewEdges(t *testing.T) {
+	t.Parallel()
+	load := workload{
+		processCount: 200, requestCount: 100, keyCount: 100_000, valueCount: 1 << 40, latency: 200 * time.Microsecond,
+		thinkTime: 20 * time.Millisecond, hostCount: 20, clockError: 300 * time.Microsecond, commands: registerCommands, isOpaque: true,
+	}
+	log, requests := load.simulate()
+	index := openIndexWithOptions(t, log, causal.Options{})
+	timingEdges := slices.DeleteFunc(listEdges(t, index), func(edge causal.Edge) bool { return edge.Rule != infer.RuleTiming })
+	if len(timingEdges) > 2*len(requests) {
+		t.Errorf("%d requests have %d timing edges, expected at most two each", len(requests), len(timingEdges))
+	}
+	score := scoreOpenIndex(t, log, listTruth(requests), index)
+	score.requirePrecision(t)
+	score.requireRecall(t, 99)
+}
