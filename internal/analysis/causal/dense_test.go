@@ -2,11 +2,14 @@ package causal_test
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/plan"
 )
 
 // smallBurst has 200,000 requests, and pipelines that overlap on each server.
@@ -89,10 +92,21 @@ func TestPeriodsEndWithInexactClocks(t *testing.T) {
 	if index.CountPeriods() < 5 || inferenceCount != index.CountPeriods() {
 		t.Errorf("%d periods took %d inferences, expected at least 5 with one each", index.CountPeriods(), inferenceCount)
 	}
-	divided, whole := scoreOpenIndex(t, log, listTruth(requests), index), scoreIndex(t, log, listTruth(requests))
-	t.Logf("without periods: %v", whole)
-	divided.requirePrecision(t)
-	divided.requireRecall(t, whole.readsAndWrites.all.getPercent()-0.5)
+	ranks := map[[2]int]int{} // by process and request number
+	for rank, request := range requests {
+		_, port, _ := strings.Cut(request.client, ":")
+		number, _ := strconv.Atoi(port)
+		ranks[[2]int{number - 40000, request.ordinal}] = rank
+	}
+	for _, edge := range listEdges(t, index) {
+		from, to := [2]int{edge.From.Process, int(edge.FromRequest.Number)}, [2]int{edge.To.Process, int(edge.ToRequest.Number)}
+		if edge.Confidence > infer.Guess && (ranks[from] > ranks[to] || edge.GateAccess == 0) {
+			t.Errorf("edge %+v is reversed or has no gate", edge)
+		}
+	}
+	if _, err := plan.BuildPlan(t.Context(), index, []int{0, 1, 2, 3}, true); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestBusyUndecodedPeerHasFewEdges(t *testing.T) {

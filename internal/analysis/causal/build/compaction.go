@@ -299,7 +299,7 @@ func (c *historyCompactor) saveConclusions() {
 		}
 		conclusions[scanned.id] = current
 	}
-	h.conclusions, h.isClonedID, h.cutsGuesses = conclusions, c.isClonedID, c.cutsGuesses
+	h.conclusions, h.isClonedID = conclusions, c.isClonedID
 	c.updateSalts()
 	c.owner.scan.dropUnusedLabels(h)
 }

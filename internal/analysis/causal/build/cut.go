@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/base/parallel"
@@ -160,27 +159,12 @@ func (p *period) findShift(crossings []crossing) int64 {
 }
 
 // closeBoundary sets hasBackwardEdge if it fails. Guesses follow the estimated clocks, and the other edges the true ones. Where
-// those differ, both together can lead ever further. The boundary then follows the others alone, if possible up to the sends of
-// their targets, so that no edge of the next period leads to a request from which one of this period starts.
+// those differ, both together can lead ever further. The boundary then follows the others alone.
 func (p *period) closeBoundary(crossings []crossing) {
-	const maxExactError = int64(10 * time.Millisecond)
-	unmoved := maps.Clone(p.boundaries)
-	if p.owner.schedule.clockError <= maxExactError && p.extendHosts(crossings) {
-		return
+	if unmoved := maps.Clone(p.boundaries); !p.extendHosts(crossings) {
+		p.boundaries, crossings = unmoved, slices.DeleteFunc(crossings, func(c crossing) bool { return c.edge.Confidence == infer.Guess })
+		p.hasBackwardEdge = !p.extendHosts(crossings) || p.hasBackwardEdge
 	}
-	crossings = slices.DeleteFunc(crossings, func(c crossing) bool { return c.edge.Confidence == infer.Guess })
-	bySend := slices.Clone(crossings)
-	for index := range bySend {
-		if c := &bySend[index]; c.targetTime != math.MinInt64 {
-			c.gateTime = c.targetTime
-		}
-	}
-	for _, attempt := range [][]crossing{bySend, crossings} {
-		if p.boundaries, p.cutsGuesses = maps.Clone(unmoved), true; p.extendHosts(attempt) {
-			return
-		}
-	}
-	p.hasBackwardEdge = true
 }
 
 // extendHosts moves the boundary of each host past the sources of the edges that nothing could wait for otherwise.

@@ -181,8 +181,6 @@ func (p *period) placeEdgeToEarlierPeriod(edge *infer.Edge, source periodSide) (
 		return 0, false
 	case edge.Rule == infer.RuleStaleRead:
 		return indexfile.EdgeUnorderedFlag, true
-	case source == inPeriod && p.owner.history.cutsGuesses && edge.Confidence == infer.Guess && !p.wasSpanning(edge):
-		gate = beforePeriod // the edges from its target may already lead to its source
 	case source == inPeriod && gate == inPeriod:
 		return indexfile.EdgeAtReplyFlag, true
 	}

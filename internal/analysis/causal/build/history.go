@@ -26,8 +26,6 @@ type history struct {
 	conclusions map[uint64]conclusion
 	// isClonedID has each protocol.Server.ID that some period has shown to be that of several servers.
 	isClonedID map[string]bool
-	// cutsGuesses is that of the last period.
-	cutsGuesses bool
 	// salts apply to historyShard.keys.
 	salts keySalts
 }

@@ -41,8 +41,6 @@ type period struct {
 	stepEndTime int64
 	// hasBackwardEdge means that an edge would have to be rejected if the period ended there. It may be gone one step later.
 	hasBackwardEdge bool
-	// cutsGuesses means that the boundary disregards the guesses.
-	cutsGuesses bool
 	// hasDistant and results are indexed by address.
 	hasDistant []atomic.Bool
 	results    []addressResult
