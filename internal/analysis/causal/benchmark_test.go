@@ -35,10 +35,13 @@ import (
 var (
 	benchmarkEventCount = flag.Int("events", 3_000_000, "number of generated events in BenchmarkBuild")
 	benchmarkRecording  = flag.String("recording", "", "export file, or run in REPRISE_HOME, that BenchmarkBuild indexes instead of generated events")
-	benchmarkLoad       = flag.String("load", "redis", "generated requests: redis, listing (the same with one KEYS), sql or burst")
-	benchmarkScripts    = flag.Int("burst-scripts", 400, "number of scripts of the burst")
-	benchmarkLatency    = flag.Duration("latency", 300*time.Microsecond, "mean delay of the burst's network, in each direction")
-	benchmarkClockError = flag.Duration("clock-error", 300*time.Microsecond, "bound of the clock offsets of the burst's hosts")
+	benchmarkLoad       = flag.String("load", "redis",
+		"generated requests: redis, listing (the same with one KEYS), sql or burst")
+	benchmarkScripts = flag.Int("burst-scripts", 400, "number of scripts of the burst")
+	benchmarkLatency = flag.Duration("latency", 300*time.Microsecond,
+		"mean delay of the burst's network, in each direction")
+	benchmarkClockError = flag.Duration("clock-error", 300*time.Microsecond,
+		"bound of the clock offsets of the burst's hosts")
 	shouldPlan          = flag.Bool("plan", false, "also time the plans for 10 and for all processes")
 	isWhole             = flag.Bool("whole", false, "do not divide a long run into periods")
 	shouldCheckSections = flag.Bool("sections", false, "also compare each section with a decoding from the start")
@@ -53,7 +56,8 @@ func BenchmarkBuild(b *testing.B) {
 		log, parentDirectory = openBenchmarkRecording(b)
 	} else if *benchmarkLoad == "burst" {
 		log = burst{
-			scriptCount: *benchmarkScripts, hostCount: *benchmarkScripts / 20, serverCount: *benchmarkScripts / 20, keyCount: 100_000,
+			scriptCount: *benchmarkScripts, hostCount: *benchmarkScripts / 20, serverCount: *benchmarkScripts / 20,
+			keyCount: 100_000,
 			duration: time.Duration(*benchmarkEventCount / *benchmarkScripts) * time.Second / 10_000,
 			latency:  *benchmarkLatency, clockError: *benchmarkClockError,
 		}.generate()

@@ -85,7 +85,8 @@ func (b burst) generate() *burstLog {
 		process.AccessCount += uint64(2 * len(requests))
 	}
 	slices.SortFunc(effects, func(first, second effect) int {
-		return cmp.Or(int(first.time)-int(second.time), int(first.script)-int(second.script), int(first.index)-int(second.index))
+		return cmp.Or(int(first.time)-int(second.time), int(first.script)-int(second.script),
+			int(first.index)-int(second.index))
 	})
 	values := make([][2]uint32, b.serverCount*b.keyCount)
 	for rank, current := range effects {

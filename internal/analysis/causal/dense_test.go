@@ -32,7 +32,8 @@ func TestPipelinesNeedNoSearch(t *testing.T) {
 	if wrongCount := inserted.reversedCounts[infer.Likely] + inserted.reversedCounts[infer.Proven]; wrongCount > 0 {
 		t.Errorf("%d proven or likely edges are reversed", wrongCount)
 	}
-	if actual, expected := inserted.reversedCounts[infer.Guess], searched.reversedCounts[infer.Guess]; actual > expected+expected/10 {
+	actual, expected := inserted.reversedCounts[infer.Guess], searched.reversedCounts[infer.Guess]
+	if actual > expected+expected/10 {
 		t.Errorf("%d guesses are reversed, and %d with one search", actual, expected)
 	}
 	if edgeCount := inserted.edgeCounts[infer.Guess]; inserted.rejectedCount > edgeCount/1000 {
@@ -49,7 +50,8 @@ func TestDensePeriodsSurviveFailovers(t *testing.T) {
 	load := smallBurst
 	load.scriptCount, load.duration = 20, time.Second
 	log := load.generate()
-	periods := causal.PeriodOptions{Step: 4 * time.Second, Margin: 400 * time.Millisecond, MinRunEventCount: 1, StepEventCount: 15_000}
+	periods := causal.PeriodOptions{Step: 4 * time.Second, Margin: 400 * time.Millisecond, MinRunEventCount: 1,
+		StepEventCount: 15_000}
 	follower := periodFollower{t: t, options: causal.Options{Periods: periods, PartSize: 2000}}
 	follower.restart()
 	for backlog := time.Second; backlog > 0; follower.failOver(log) {
@@ -67,9 +69,11 @@ func TestDensePeriodsSurviveFailovers(t *testing.T) {
 	index := openIndexWithOptions(t, log, follower.options)
 	score := log.scoreIndex(t, index)
 	if t.Logf("%d periods: %+v", index.CountPeriods(), score); index.CountPeriods() < 5 {
-		t.Errorf("%d periods, expected at least 5, since each step would have over twice StepEventCount events", index.CountPeriods())
+		t.Errorf("%d periods, expected at least 5, since each step would have over twice StepEventCount events",
+			index.CountPeriods())
 	}
-	if wrongCount := score.reversedCounts[infer.Likely] + score.reversedCounts[infer.Proven] + score.crossServerCount; wrongCount > 0 {
+	wrongCount := score.reversedCounts[infer.Likely] + score.reversedCounts[infer.Proven] + score.crossServerCount
+	if wrongCount > 0 {
 		t.Errorf("%d edges are reversed although they are no guesses, or link two servers", wrongCount)
 	}
 }
@@ -99,7 +103,8 @@ func TestPeriodsEndWithInexactClocks(t *testing.T) {
 		ranks[[2]int{number - 40000, request.ordinal}] = rank
 	}
 	for _, edge := range listEdges(t, index) {
-		from, to := [2]int{edge.From.Process, int(edge.FromRequest.Number)}, [2]int{edge.To.Process, int(edge.ToRequest.Number)}
+		from, to := [2]int{edge.From.Process, int(edge.FromRequest.Number)},
+			[2]int{edge.To.Process, int(edge.ToRequest.Number)}
 		if edge.Confidence > infer.Guess && (ranks[from] > ranks[to] || edge.GateAccess == 0) {
 			t.Errorf("edge %+v is reversed or has no gate", edge)
 		}
@@ -113,11 +118,13 @@ func TestBusyUndecodedPeerHasFewEdges(t *testing.T) {
 	t.Parallel()
 	load := workload{
 		processCount: 200, requestCount: 100, keyCount: 100_000, valueCount: 1 << 40, latency: 200 * time.Microsecond,
-		thinkTime: 20 * time.Millisecond, hostCount: 20, clockError: 300 * time.Microsecond, commands: registerCommands, isOpaque: true,
+		thinkTime: 20 * time.Millisecond, hostCount: 20, clockError: 300 * time.Microsecond, commands: registerCommands,
+		isOpaque: true,
 	}
 	log, requests := load.simulate()
 	index := openIndexWithOptions(t, log, causal.Options{})
-	timingEdges := slices.DeleteFunc(listEdges(t, index), func(edge causal.Edge) bool { return edge.Rule != infer.RuleTiming })
+	timingEdges := slices.DeleteFunc(listEdges(t, index),
+		func(edge causal.Edge) bool { return edge.Rule != infer.RuleTiming })
 	if len(timingEdges) > 2*len(requests) {
 		t.Errorf("%d requests have %d timing edges, expected at most two each", len(requests), len(timingEdges))
 	}

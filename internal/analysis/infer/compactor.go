@@ -34,7 +34,8 @@ func (p *KeyPast) AddPast(other *KeyPast, getClock func(process uint32) *ClockCu
 	if other.HasDropped && *other != *p {
 		time, _ := getClock(p.Process).ConvertTime(p.Time)
 		otherTime, _ := getClock(other.Process).ConvertTime(other.Time)
-		if !p.HasDropped || cmp.Or(cmp.Compare(otherTime, time), slices.Compare(other.recentValues[:], p.recentValues[:])) > 0 {
+		if !p.HasDropped || cmp.Or(cmp.Compare(otherTime, time),
+			slices.Compare(other.recentValues[:], p.recentValues[:])) > 0 {
 			*p = *other
 		}
 	}

@@ -68,8 +68,9 @@ type Address struct {
 	// Findings start as those of the earlier periods, and are a result. EarlierComponentID is their ComponentID, or 0.
 	Findings           Findings
 	EarlierComponentID uint64
-	// IsIndependent starts as in the earlier periods, and is a result. It means that the component has often kept a value that
-	// a write to another had replaced, and has never shown such a write. Two independent components are different servers.
+	// IsIndependent starts as in the earlier periods, and is a result. It means that the component has often kept a value
+	// that a write to another had replaced, and has never shown such a write.
+	// Two independent components are different servers.
 	IsIndependent bool
 
 	// mayBeStale is true if any read through the address may observe an earlier state.

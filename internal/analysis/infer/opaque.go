@@ -9,8 +9,8 @@ import (
 // effects implies the others.
 const maxTimingEdgeCount = 16
 
-// From minBusyCount requests on, each gets one timing edge besides that of the chain, which keeps most of the order if a cycle
-// rejects a guess. Otherwise the edges of a request grow with the number that overlap it.
+// From minBusyCount requests on, each gets one timing edge besides that of the chain, which keeps most of the order if
+// a cycle rejects a guess. Otherwise the edges of a request grow with the number that overlap it.
 const minBusyCount = 16 << 10
 
 // OrderOpaque orders the undecoded requests of one component, any two of which may conflict.

@@ -38,7 +38,8 @@ type Node struct {
 // Edge says that From took effect before To.
 type Edge struct {
 	From, To Node
-	// Label is the hash of the edge's channel and key; see Operation.GetLabel. ChannelID is the argument of that, if the edge has a key.
+	// Label is the hash of the edge's channel and key; see Operation.GetLabel.
+	// ChannelID is the argument of that, if the edge has a key.
 	Label, ChannelID uint64
 	Detail           uint64
 	Basis            Basis

@@ -7,22 +7,26 @@ import (
 	"sync/atomic"
 )
 
-// The keys of a store that gets pipelines cannot be ordered separately: the guesses of two keys and the order of the connections
-// would form cycles. One search of all keys avoids that, but backtracks often when many pipelines overlap. If each value has
-// one write, the only choice is the order of the writes of each key, and a PipelineOrder makes it without a search:
+// The keys of a store that gets pipelines cannot be ordered separately: the guesses of two keys and the order of the
+// connections would form cycles. One search of all keys avoids that, but backtracks often when many pipelines overlap.
+// If each value has one write, the only choice is the order of the writes of each key, and a PipelineOrder makes it
+// without a search:
 //
 //  1. AddKey links each observer to the write of its value.
 //  2. Each node gets the earliest time that its send, its connection and its source allow.
 //  3. The writes are inserted into the lists of their keys by their estimated effects. An insertion raises the times of
-//     what follows, and is undone if that closes a cycle or passes a reply. The write then goes before the previous one.
+//     what follows, and is undone if that closes a cycle or passes a reply.
+//     The write then goes before the previous one.
 //
-// The times are only the estimates of OrderKey, whose grades rest on the evidence. A wrong choice costs a rejected guess.
+// The times are only the estimates of OrderKey, whose grades rest on the evidence.
+// A wrong choice costs a rejected guess.
 
 const (
 	// maxRaisedCount bounds the nodes that one insertion may move, and maxInsertionDistance the writes that it may pass.
 	maxRaisedCount, maxInsertionDistance = 4096, 32
-	// At a dead end, each of maxAttemptCount attempts undoes twice as many insertions, from minUndoneCount on. All attempts
-	// together repeat at most repeatsPerChain insertions for each chain. The solver forgets them after maxUndoableCount.
+	// At a dead end, each of maxAttemptCount attempts undoes twice as many insertions, from minUndoneCount on. All
+	// attempts together repeat at most repeatsPerChain insertions for each chain.
+	// The solver forgets them after maxUndoableCount.
 	minUndoneCount, maxAttemptCount, repeatsPerChain, maxUndoableCount = 16, 6, 1, 16 << 10
 	// A component in which more than one operation in operationsPerIrregular has no known source needs OrderComponent.
 	operationsPerIrregular = 64
@@ -44,8 +48,8 @@ type pipelineNode struct {
 	source, firstObserver, nextObserver nodeIndex
 	// successor is the next write of the key.
 	successor nodeIndex
-	// A write without a source starts a chain of writes that have one, which ends with chainEnd. previousChain is the start of
-	// the chain before it, and key the node of the initial state, whose previousChain is the last so far.
+	// A write without a source starts a chain of writes that have one, which ends with chainEnd. previousChain is the
+	// start of the chain before it, and key the node of the initial state, whose previousChain is the last so far.
 	chainEnd, previousChain, key nodeIndex
 	connection                   uint32
 	// address is 1 plus Operation.Address, or 0 if the effect has no node.
@@ -71,7 +75,8 @@ type pipelinedAddress struct {
 
 // NewPipelineOrder takes the range of each process, and a bound on the calls of AddPipelinedKey.
 func NewPipelineOrder(context *Context, ranges []EffectRange, keyCount int) *PipelineOrder {
-	p := &PipelineOrder{ranges: ranges, firstNodes: []nodeIndex{1}, addresses: make([]pipelinedAddress, len(context.Addresses))}
+	p := &PipelineOrder{ranges: ranges, firstNodes: []nodeIndex{1},
+		addresses: make([]pipelinedAddress, len(context.Addresses))}
 	for index, effects := range ranges {
 		p.firstNodes = append(p.firstNodes, p.firstNodes[index]+nodeIndex(effects.Count))
 	}
@@ -145,7 +150,8 @@ func (p *PipelineOrder) linkObserver(sourceIndex, observerIndex nodeIndex) {
 	}
 }
 
-// IsRegular reports whether the values give the source of nearly every operation of an address. It follows all calls of AddPipelinedKey.
+// IsRegular reports whether the values give the source of nearly every operation of an address.
+// It follows all calls of AddPipelinedKey.
 func (p *PipelineOrder) IsRegular(address int) bool {
 	totals := &p.addresses[address]
 	return totals.irregularCount.Load()*operationsPerIrregular <= totals.operationCount.Load()
@@ -154,7 +160,8 @@ func (p *PipelineOrder) IsRegular(address int) bool {
 // PipelineSpan is consecutive nodes of one address.
 type PipelineSpan struct{ first, end nodeIndex }
 
-// LinkConnections orders the nodes of one process, and calls add for each span of them. It may run concurrently for different processes.
+// LinkConnections orders the nodes of one process, and calls add for each span of them.
+// It may run concurrently for different processes.
 func (p *PipelineOrder) LinkConnections(process int, add func(address int, span PipelineSpan)) {
 	lastNodes := map[uint32]nodeIndex{} // by connection
 	for index, end := p.firstNodes[process], p.firstNodes[process+1]; index < end; {
@@ -171,7 +178,8 @@ func (p *PipelineOrder) LinkConnections(process int, add func(address int, span 
 			} else if node.address != first.address || node.connection != first.connection {
 				break
 			}
-			if previous != 0 && node.connection != 0 && p.nodes[previous].address == node.address && p.nodes[previous].end >= node.time {
+			if previous != 0 && node.connection != 0 && p.nodes[previous].address == node.address &&
+				p.nodes[previous].end >= node.time {
 				p.nodes[previous].next = index
 			}
 			previous, span.end = index, index+1
@@ -186,8 +194,8 @@ type pipelineSolver struct {
 	nodes []pipelineNode
 	// insertions are the last ones. raised has the previous time of each node that they have moved.
 	insertions []insertion
-	raised []sortKey
-	stack  []nodeIndex
+	raised     []sortKey
+	stack      []nodeIndex
 	// slack is the time by which a node may pass its end.
 	slack int64
 }
@@ -202,7 +210,8 @@ type insertion struct {
 // OrderWrites takes all spans of an address, after Survey.Apply. It may run concurrently for different addresses.
 func (p *PipelineOrder) OrderWrites(context *Context, address int, spans []PipelineSpan) {
 	slices.SortFunc(spans, func(first, second PipelineSpan) int {
-		return cmp.Or(cmp.Compare(p.nodes[first.first].time, p.nodes[second.first].time), cmp.Compare(first.first, second.first))
+		return cmp.Or(cmp.Compare(p.nodes[first.first].time, p.nodes[second.first].time),
+			cmp.Compare(first.first, second.first))
 	})
 	allNodes := func(yield func(nodeIndex, *pipelineNode) bool) {
 		for _, span := range spans {
@@ -233,8 +242,9 @@ func (p *PipelineOrder) OrderWrites(context *Context, address int, spans []Pipel
 	s.insertChains(chains, clockSlack)
 }
 
-// insertChains takes the chains by their estimates. If one fits nowhere, an earlier guess was wrong. The last insertions are then
-// undone, and repeated after those of its key. If that does not help, the search of the key decides.
+// insertChains takes the chains by their estimates. If one fits nowhere, an earlier guess was wrong. The last
+// insertions are then undone, and repeated after those of its key.
+// If that does not help, the search of the key decides.
 func (s *pipelineSolver) insertChains(chains []sortKey, clockSlack int64) {
 	repeatBudget, attemptCount, deepestPosition := repeatsPerChain*len(chains), 0, 0
 	s.raised = s.raised[:0]
@@ -317,8 +327,8 @@ func (s *pipelineSolver) findLatestTime(write nodeIndex) int64 {
 	return end
 }
 
-// raiseNode moves a node and all that follows it to time, unless they are later. It fails if it would move the write origin or a
-// read of that, or pass an end.
+// raiseNode moves a node and all that follows it to time, unless they are later. It fails if it would move the write
+// origin or a read of that, or pass an end.
 func (s *pipelineSolver) raiseNode(start nodeIndex, time int64, origin nodeIndex) bool {
 	maxCount := len(s.raised) + maxRaisedCount
 	for s.stack = append(s.stack[:0], start); len(s.stack) > 0; {
@@ -361,7 +371,8 @@ func (s *pipelineSolver) linkWrites(write, next nodeIndex) bool {
 	return true
 }
 
-// insertChain puts a chain at the last position in the list of its key at which it fits. It reports whether there is one.
+// insertChain puts a chain at the last position in the list of its key at which it fits.
+// It reports whether there is one.
 func (s *pipelineSolver) insertChain(start nodeIndex) bool {
 	key, end, raisedCount := s.nodes[start].key, s.findChainEnd(start), len(s.raised)
 	following, previous := nodeIndex(0), s.nodes[key].previousChain
@@ -373,7 +384,8 @@ func (s *pipelineSolver) insertChain(start nodeIndex) bool {
 			return true
 		}
 		s.undoRaises(raisedCount)
-		if s.nodes[previousEnd].successor = following; previous == key || s.nodes[previous].end+s.slack < s.nodes[start].time {
+		if s.nodes[previousEnd].successor = following; previous == key ||
+			s.nodes[previous].end+s.slack < s.nodes[start].time {
 			break
 		}
 		following, previous = previous, s.nodes[previous].previousChain
@@ -405,8 +417,9 @@ func (o *Orderer) OrderPipelinedKey(operations []Operation, p *PipelineOrder) {
 	o.orderRegions()
 }
 
-// followEstimates returns the writes of a pipelined key by their estimates, each followed by its reads, if the values and the
-// times allow that order. Otherwise it returns nil. The search would not use the clock error where the PipelineOrder has.
+// followEstimates returns the writes of a pipelined key by their estimates, each followed by its reads, if the values
+// and the times allow that order. Otherwise it returns nil. The search would not use the clock error where the
+// PipelineOrder has.
 func (o *Orderer) followEstimates() []int32 {
 	g, keys := &o.group, o.sortKeys[:0]
 	if !g.isPipelined || len(g.regions) > 1 || g.regions[0].mayBeStale || g.regions[0].hasUnknownSource {
@@ -447,13 +460,14 @@ func (o *Orderer) followEstimates() []int32 {
 	return order
 }
 
-// isLinearization reports whether each operation of the only region finds its source or its value, and precedes no write or
-// latest operation that ended before it started.
+// isLinearization reports whether each operation of the only region finds its source or its value, and precedes no
+// write or latest operation that ended before it started.
 func (g *group) isLinearization(order []int32) bool {
 	owner, state, latest := int32(sourceInitial), g.regions[0].initial, &g.operations[order[0]]
 	for _, index := range order {
 		operation, source := &g.operations[index], g.entries[index].source
-		if source == sourceAmbiguous && !matchDigests(state, operation.Observed) || source != sourceAmbiguous && source != owner ||
+		if source == sourceAmbiguous && !matchDigests(state, operation.Observed) || source != sourceAmbiguous &&
+			source != owner ||
 			isBefore(operation, latest) || owner >= 0 && isBefore(operation, &g.operations[owner]) {
 			return false
 		}

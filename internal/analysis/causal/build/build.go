@@ -106,7 +106,8 @@ type worker struct {
 	pendingLabels   labelBatch
 	// addresses has the addresses that the worker has seen, by ID.
 	addresses map[uint64]*address
-	// partition and group hold the operations that the worker orders. addressOffsets is zero between calls of sortByAddress.
+	// partition and group hold the operations that the worker orders.
+	// addressOffsets is zero between calls of sortByAddress.
 	partition      keyPartition
 	group          spill.Buffer[infer.Operation]
 	addressOffsets []int32

@@ -160,7 +160,8 @@ func (c *historyCompactor) compactShard(shard, open *historyShard) {
 	compactor.SettledTime = c.settledTime
 	c.compactTable(&shard.sharedFiles, func(key *keyHistory, operations []infer.Operation) ([]infer.Operation, bool) {
 		// The next period may look a file up through the name.
-		return c.trimOperations(compactor.CompactShared(operations), keptFileCount, clocks), c.owner.history.paths.isRecentlyChanged(key.hash)
+		return c.trimOperations(compactor.CompactShared(operations), keptFileCount, clocks),
+			c.owner.history.paths.isRecentlyChanged(key.hash)
 	})
 	shard.lookups = c.trimOperations(shard.lookups, 0, clocks)
 	shard.tokens = c.trimOperations(slices.DeleteFunc(shard.tokens, c.isServed), keptTokenCount, clocks)
@@ -211,7 +212,8 @@ func (c *historyCompactor) compactKey(
 	return operations, staysActive
 }
 
-// compactTable applies compact, which works in place, to the active keys. It then evicts those that have been inactive for longest.
+// compactTable applies compact, which works in place, to the active keys.
+// It then evicts those that have been inactive for longest.
 func (c *historyCompactor) compactTable(
 	table *keyTable, compact func(*keyHistory, []infer.Operation) (kept []infer.Operation, staysActive bool),
 ) {

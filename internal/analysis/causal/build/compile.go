@@ -165,7 +165,8 @@ func (c *compiler) compareEdges(first, second *indexfile.StoredEdge) int {
 	}
 	return cmp.Or(
 		cmp.Compare(first.FromAccess, second.FromAccess), cmp.Compare(first.GetFromEffect(), second.GetFromEffect()),
-		cmp.Compare(first.Header.GetRule(), second.Header.GetRule()), cmp.Compare(c.edgeLabels.hashes[first.Label], c.edgeLabels.hashes[second.Label]),
+		cmp.Compare(first.Header.GetRule(), second.Header.GetRule()),
+		cmp.Compare(c.edgeLabels.hashes[first.Label], c.edgeLabels.hashes[second.Label]),
 		cmp.Compare(first.ToRequest, second.ToRequest), cmp.Compare(first.Header, second.Header), cmp.Compare(first.Detail, second.Detail),
 	)
 }

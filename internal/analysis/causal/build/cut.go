@@ -158,11 +158,12 @@ func (p *period) findShift(crossings []crossing) int64 {
 	return shift
 }
 
-// closeBoundary sets hasBackwardEdge if it fails. Guesses follow the estimated clocks, and the other edges the true ones. Where
-// those differ, both together can lead ever further. The boundary then follows the others alone.
+// closeBoundary sets hasBackwardEdge if it fails. Guesses follow the estimated clocks, and the other edges the true
+// ones. Where those differ, both together can lead ever further. The boundary then follows the others alone.
 func (p *period) closeBoundary(crossings []crossing) {
 	if unmoved := maps.Clone(p.boundaries); !p.extendHosts(crossings) {
-		p.boundaries, crossings = unmoved, slices.DeleteFunc(crossings, func(c crossing) bool { return c.edge.Confidence == infer.Guess })
+		p.boundaries, crossings = unmoved, slices.DeleteFunc(crossings,
+			func(c crossing) bool { return c.edge.Confidence == infer.Guess })
 		p.hasBackwardEdge = !p.extendHosts(crossings) || p.hasBackwardEdge
 	}
 }

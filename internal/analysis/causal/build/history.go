@@ -249,7 +249,8 @@ func (l *historyLoader) loadKeys(target *keyPartition, scanned, open *keyTable) 
 		}
 	}
 	for key := range open.allActive {
-		l.loadKey(target, cmp.Or(scanned.findKey(key.hash), &keyHistory{}), scanned.findOperations(key.hash), open.getOperations(key))
+		l.loadKey(target, cmp.Or(scanned.findKey(key.hash), &keyHistory{}), scanned.findOperations(key.hash),
+			open.getOperations(key))
 	}
 	slices.SortFunc(target.runs, func(first, second keyRun) int { return cmp.Compare(first.key, second.key) })
 }
@@ -291,7 +292,8 @@ func (p *period) listCrossTimes() []int64 {
 func (p *period) loadHistory(ctx context.Context) error {
 	p.hasDistant = make([]atomic.Bool, len(p.addresses.addresses))
 	frontier := p.findFrontier()
-	preparer := infer.KeyPreparer{CrossTimes: p.listCrossTimes(), GetPlacement: p.getPlacement, MinSpan: p.owner.schedule.settleDuration}
+	preparer := infer.KeyPreparer{CrossTimes: p.listCrossTimes(), GetPlacement: p.getPlacement,
+		MinSpan: p.owner.schedule.settleDuration}
 	loaders := make([]historyLoader, len(p.workers))
 	for index := range loaders {
 		loaders[index] = historyLoader{period: p, worker: &p.workers[index], clocks: p.newHostClocks(), preparer: preparer,

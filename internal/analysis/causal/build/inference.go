@@ -152,7 +152,8 @@ func (i *inference) listAllRoutes() []route {
 
 // mayHaveAlias reports whether the runs of a key have several addresses, of which one may reach the server of another.
 func (i *inference) mayHaveAlias(runs []keyRun) bool {
-	return len(runs) > 1 && slices.ContainsFunc(runs, func(run keyRun) bool { return !i.context.Addresses[run.address].IsIndependent })
+	return len(runs) > 1 && slices.ContainsFunc(runs,
+		func(run keyRun) bool { return !i.context.Addresses[run.address].IsIndependent })
 }
 
 // surveyAddresses finds the addresses that are one server, and the values that another address may have received.
@@ -183,12 +184,14 @@ func (i *inference) orderOperations(ctx context.Context) error {
 		return err
 	}
 	err := i.runPass(ctx, &pass{
-		input: i.loadedKeys.asInput(), isRelevant: func(runs []keyRun) bool { return len(runs) > 1 || runs[0].count > 1 },
-		routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, true} }),
-		order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewKey(group, survey) },
+		input:      i.loadedKeys.asInput(),
+		isRelevant: func(runs []keyRun) bool { return len(runs) > 1 || runs[0].count > 1 },
+		routes:     i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, true} }),
+		order:      func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewKey(group, survey) },
 	})
 	if err == nil && survey.PrepareChanges() && len(i.metadata.Components) > 1 {
-		err = i.visitOperations(ctx, func(_ *worker, operation *infer.Operation) { survey.MatchWrite(operation) }, &i.loadedKeys, i.tokens.writes, i.opaqueRequests)
+		err = i.visitOperations(ctx, func(_ *worker, operation *infer.Operation) { survey.MatchWrite(operation) },
+			&i.loadedKeys, i.tokens.writes, i.opaqueRequests)
 	}
 	fed := survey.ListFedComponents()
 	coupled := i.listCoupledComponents(fed)
@@ -213,11 +216,14 @@ func (i *inference) orderOperations(ctx context.Context) error {
 		}
 		i.context.ApplyReview(review)
 	}
+	opaque := operationPartitions{i.opaqueRequests, i.newOperations(i.opaqueRequests.GetPartitionCount())}
 	for _, current := range []*pass{
 		i.newDistantPass(coupled, divisions),
 		{
 			input: i.loadedKeys.asInput(), emitsTokens: true, order: pipelined.orderKey,
-			routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }),
+			routes: i.listRoutes(func(address *infer.Address) route {
+				return route{address.ComponentID, !isCoupled(address.ComponentID)}
+			}),
 		},
 		{
 			input: components.ignoreKeys(), parts: parts, routes: i.listAllRoutes(), emitsTokens: true,
@@ -228,7 +234,7 @@ func (i *inference) orderOperations(ctx context.Context) error {
 			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) },
 		},
 		{
-			input:  operationPartitions{i.opaqueRequests, i.newOperations(i.opaqueRequests.GetPartitionCount())}.ignoreKeys(),
+			input:  opaque.ignoreKeys(),
 			routes: i.listRoutes(func(address *infer.Address) route { return route{address.ChannelID, true} }),
 			order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, hints) },
 		},
@@ -246,7 +252,9 @@ func (b *builder) newOperations(partitionCount int) *spill.Partitions[infer.Oper
 }
 
 // visitOperations visits the operations of hidden components.
-func (i *inference) visitOperations(ctx context.Context, visit func(*worker, *infer.Operation), sources ...operationSource) error {
+func (i *inference) visitOperations(
+	ctx context.Context, visit func(*worker, *infer.Operation), sources ...operationSource,
+) error {
 	routes, partitionCount := i.listAllRoutes(), 0
 	for _, source := range sources {
 		partitionCount = max(partitionCount, source.GetPartitionCount())

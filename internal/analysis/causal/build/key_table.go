@@ -7,7 +7,8 @@ import (
 	"reprise/internal/analysis/infer"
 )
 
-// keyTable groups operations by key. It has no pointer for each key, so the collector does not scan it, and a snapshot copies it whole.
+// keyTable groups operations by key. It has no pointer for each key, so the collector does not scan it, and a snapshot
+// copies it whole.
 type keyTable struct {
 	// keys divide operations into consecutive ranges. Their order is arbitrary.
 	keys       []keyHistory
@@ -127,7 +128,8 @@ func (t *keyTable) removeUnused() {
 	t.operations = kept
 }
 
-// evictKeys empties the selected inactive keys of the earliest periods, until maxCount operations of such keys are left.
+// evictKeys empties the selected inactive keys of the earliest periods, until maxCount operations of such keys are
+// left.
 // Such a key starts a new history.
 func (t *keyTable) evictKeys(maxCount int, isSelected func(*keyHistory) bool) {
 	if len(t.operations) <= maxCount {

@@ -12,8 +12,9 @@ import (
 	"reprise/internal/base/spill"
 )
 
-// Inference is a sequence of passes, each of which applies one rule to groups of operations. A period sorts the operations
-// of its keys once. Each pass then copies one group at a time into a buffer that stays in the cache, since the rules modify it.
+// Inference is a sequence of passes, each of which applies one rule to groups of operations. A period sorts the
+// operations of its keys once. Each pass then copies one group at a time into a buffer that stays in the cache, since
+// the rules modify it.
 
 const (
 	// A large group has one thread for every operationsPerThread operations, to find the sources of its values.
@@ -170,7 +171,8 @@ func (p operationPartitions) groupByKey(includesUnread bool) passInput {
 	}}
 }
 
-// ignoreKeys returns an input in which each partition counts as one key. It is ordered unless p.writes has nothing of it.
+// ignoreKeys returns an input in which each partition counts as one key.
+// It is ordered unless p.writes has nothing of it.
 func (p operationPartitions) ignoreKeys() passInput {
 	return passInput{[]operationSource{p.writes, p.reads}, func(w *worker, partition int) *keyPartition {
 		w.partition.reset(p.writes.GetCount(partition) + p.reads.GetCount(partition))
@@ -326,7 +328,8 @@ func (v *groupVisitor) emitObservedTokens(reads []infer.Operation) {
 // offloadEdges makes another goroutine store the edges of a worker until finish is called.
 func (w *worker) offloadEdges() (finish func()) {
 	const queueLength = 16
-	full, empty, addEdges := make(chan []infer.Edge, queueLength), make(chan []infer.Edge, queueLength+1), w.orderer.EmitEdges
+	full, empty, addEdges := make(chan []infer.Edge, queueLength), make(chan []infer.Edge, queueLength+1),
+		w.orderer.EmitEdges
 	for range queueLength {
 		empty <- nil
 	}

@@ -40,8 +40,8 @@ type labelEntry struct {
 	footprint                         *protocol.Operation
 }
 
-// labelName is infer.Edge.Label and infer.Edge.ChannelID. The table has a wide footprint, a row and a channel under that hash,
-// and any other key under getSharedHash, so that all servers that have the key share one entry.
+// labelName is infer.Edge.Label and infer.Edge.ChannelID. The table has a wide footprint, a row and a channel under
+// that hash, and any other key under getSharedHash, so that all servers that have the key share one entry.
 type labelName struct{ hash, channelID uint64 }
 
 // getSharedHash has a salt, since a key and a channel of one text would otherwise have the same hash.
@@ -102,9 +102,10 @@ func (t *labelTable) addFootprint(hash uint64, source *protocol.Operation) {
 		}
 		if entry.footprint != nil && !source.IsWide() { // other constraints differ between the operations of a row
 			terms := bytes.Split(source.Key, []byte(","))
-			entry.footprint.Constraints = slices.DeleteFunc(entry.footprint.Constraints, func(constraint protocol.Constraint) bool {
-				return !slices.ContainsFunc(terms, func(term []byte) bool { return string(term) == constraint.String() })
-			})
+			entry.footprint.Constraints = slices.DeleteFunc(entry.footprint.Constraints,
+				func(constraint protocol.Constraint) bool {
+					return !slices.ContainsFunc(terms, func(term []byte) bool { return string(term) == constraint.String() })
+				})
 		}
 		return entry
 	})
@@ -297,7 +298,9 @@ type labelTarget struct {
 	namespaceEnd, keyEnd, fieldEnd int
 }
 
-func (b *builder) addOperationLabel(w *worker, operation *infer.Operation, channelID uint64, source *protocol.Operation) {
+func (b *builder) addOperationLabel(
+	w *worker, operation *infer.Operation, channelID uint64, source *protocol.Operation,
+) {
 	if source.IsWide() || source.KeyColumns != "" {
 		if hash := operation.GetLabel(channelID); b.knownLabels.addHash(hash) {
 			b.labels.addFootprint(hash, source)

@@ -29,14 +29,15 @@ import (
 
 // PeriodOptions set how a recording is divided. Tests lower them. The zero value selects the defaults.
 type PeriodOptions struct {
-	// Step is the time after which a period ends if it has MinEventCount events, and Margin how far the scan reads past that at most.
+	// Step is the time after which a period ends if it has MinEventCount events, and Margin how far the scan reads past
+	// that at most.
 	Step, Margin time.Duration
 	// MinEventCount is the least number of entries and exits in a period, except in the last.
 	MinEventCount int
 	// MinRunEventCount is the least number of events in a recording that has several steps.
 	MinRunEventCount uint64
-	// StepEventCount, if positive, is the number of entries and exits from which a period ends sooner. A step then takes at
-	// most Margin, so that a sudden burst cannot fill the memory.
+	// StepEventCount, if positive, is the number of entries and exits from which a period ends sooner. A step then takes
+	// at most Margin, so that a sudden burst cannot fill the memory.
 	StepEventCount int
 	// MaxWholeOperationCount, if positive, replaces maxWholeOperationCount.
 	MaxWholeOperationCount int

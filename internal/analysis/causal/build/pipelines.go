@@ -20,7 +20,9 @@ type pipelines struct {
 
 // listPipelinedAddresses returns, by address, whether it is a whole component that only its pipelines couple, and whose
 // requests have sends of their own. It selects none if one search of each is cheap.
-func (i *inference) listPipelinedAddresses(coupled map[uint64]int, fed map[uint64][]uint64) (isSelected []bool, runCount int) {
+func (i *inference) listPipelinedAddresses(
+	coupled map[uint64]int, fed map[uint64][]uint64,
+) (isSelected []bool, runCount int) {
 	addressCounts, isFed := map[uint64]int{}, map[uint64]bool{}
 	for _, address := range i.context.Addresses {
 		addressCounts[address.ComponentID]++
@@ -33,9 +35,10 @@ func (i *inference) listPipelinedAddresses(coupled map[uint64]int, fed map[uint6
 	for index, address := range i.context.Addresses {
 		current, id := i.addresses.addresses[index], address.ComponentID
 		_, isCoupled := coupled[id]
-		isSelected = append(isSelected, isCoupled && addressCounts[id] == 1 && !isFed[id] && !i.isRecorded[current.channel] &&
-			address.HasManyBatches && !current.usage.hasWideFootprints && !address.HasHiddenSchema() && !address.HasUnknownSession &&
-			current.usage.sharedSendCount*operationsPerBatch <= current.usage.operationCount)
+		isAlone := addressCounts[id] == 1 && !isFed[id] && !i.isRecorded[current.channel]
+		hasOverlaps := current.usage.hasWideFootprints || address.HasHiddenSchema() || address.HasUnknownSession
+		hasOwnSends := current.usage.sharedSendCount*operationsPerBatch <= current.usage.operationCount
+		isSelected = append(isSelected, isCoupled && address.HasManyBatches && isAlone && !hasOverlaps && hasOwnSends)
 	}
 	operationCount := 0
 	for shard := range i.loadedKeys {
@@ -51,8 +54,11 @@ func (i *inference) listPipelinedAddresses(coupled map[uint64]int, fed map[uint6
 	return isSelected, runCount
 }
 
-// selectPipelines links the values of the components that may need no search, and removes those that need none from coupled.
-func (i *inference) selectPipelines(ctx context.Context, coupled map[uint64]int, fed map[uint64][]uint64) (pipelines, error) {
+// selectPipelines links the values of the components that may need no search, and removes those that need none from
+// coupled.
+func (i *inference) selectPipelines(
+	ctx context.Context, coupled map[uint64]int, fed map[uint64][]uint64,
+) (pipelines, error) {
 	isSelected, runCount := i.listPipelinedAddresses(coupled, fed)
 	result := pipelines{isSelected: isSelected}
 	if !slices.Contains(isSelected, true) {
@@ -60,7 +66,8 @@ func (i *inference) selectPipelines(ctx context.Context, coupled map[uint64]int,
 	}
 	ranges, routes := make([]infer.EffectRange, len(i.processes)), make([]route, len(isSelected))
 	for index := range ranges {
-		ranges[index] = infer.EffectRange{Base: i.period.extents[index].effectBase, Count: uint32(len(i.period.extents[index].effects))}
+		ranges[index] = infer.EffectRange{Base: i.period.extents[index].effectBase,
+			Count: uint32(len(i.period.extents[index].effects))}
 	}
 	for index := range routes {
 		routes[index] = route{uint64(index), isSelected[index]}

@@ -58,8 +58,8 @@ const maxTime = int64(1) << 61
 // wallClockReference is the key of readings that relates the hosts which share no measured reference.
 const wallClockReference = ""
 
-// Where the events are dense, a step takes as little as 1/minStepDivisor of PeriodOptions.Margin. Its margin shrinks with the
-// square of that, but stays above marginsPerClockError times the error of the clocks.
+// Where the events are dense, a step takes as little as 1/minStepDivisor of PeriodOptions.Margin. Its margin shrinks
+// with the square of that, but stays above marginsPerClockError times the error of the clocks.
 const minStepDivisor, marginsPerClockError = 4, 16
 
 // newSchedule starts with a short step if the length of the steps adapts, since nothing shows yet how busy the run is.
@@ -73,8 +73,8 @@ func (p *PeriodBuilder) newSchedule() schedule {
 	return s
 }
 
-// adaptStep returns the duration and the margin of the next step, which has at most twice StepEventCount events at the rate of
-// the margin of the current one. It takes the hosts at the boundary between the two.
+// adaptStep returns the duration and the margin of the next step, which has at most twice StepEventCount events at the
+// rate of the margin of the current one. It takes the hosts at the boundary between the two.
 func (p *PeriodBuilder) adaptStep() (duration, margin int64) {
 	s, maxMargin := &p.schedule, float64(p.limits.Margin)
 	if p.limits.StepEventCount == 0 {
@@ -98,7 +98,8 @@ func (p *PeriodBuilder) isPeriodDue(eventCount int) bool {
 		(eventCount >= p.limits.StepEventCount || s.periodDuration+s.stepDuration >= int64(p.limits.Step))
 }
 
-// getHorizon returns the time before which the current step reads the events of a host. A margin that shrinks does not lower it.
+// getHorizon returns the time before which the current step reads the events of a host.
+// A margin that shrinks does not lower it.
 func (s *schedule) getHorizon(host *followedHost) int64 {
 	return max(host.boundary+s.stepDuration+s.margin, host.floor)
 }
@@ -125,7 +126,8 @@ func (s *schedule) checkSamples(log event.Log) error {
 func (p *PeriodBuilder) isStepSaved() bool {
 	for number, process := range p.processes {
 		samples := p.log.ListClockSamples(process.host.bootID)
-		if growing.IsRunning(&p.log.ListProcesses()[number]) && countSamples(samples, p.schedule.getHorizon(process.host)+int64(p.limits.Margin/4)) == len(samples) {
+		if growing.IsRunning(&p.log.ListProcesses()[number]) &&
+			countSamples(samples, p.schedule.getHorizon(process.host)+int64(p.limits.Margin/4)) == len(samples) {
 			return false
 		}
 	}

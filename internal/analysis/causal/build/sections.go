@@ -84,7 +84,8 @@ func (p *period) writeKeyIndex() (err error) {
 		process, probed := p.getFollowed(index), p.probes[number]
 		own, lastRequest := process.section, process.requestCount
 		if p.isLast && probed != nil { // a reader closes the decoders, and so gets further requests
-			own.footprints, lastRequest = append(append([]byte{}, own.footprints...), probed.section.footprints...), math.MaxUint32
+			own.footprints, lastRequest = append(append([]byte{}, own.footprints...), probed.section.footprints...),
+				math.MaxUint32
 			own.addAccesses(probed.section.firstAccess, probed.section.lastAccess)
 			own.addAccesses(process.scan.lastAccess, process.scan.lastAccess)
 		}

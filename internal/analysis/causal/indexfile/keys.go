@@ -94,7 +94,8 @@ func decodeFootprint(encoded []byte, storage *protocol.Operation) (channelID uin
 // footprintUse locates a footprint among those of a process.
 type footprintUse struct{ position, offset uint32 }
 
-// EncodeKeyIndex takes, by position, the results of AppendFootprint of each process. Each follows its size as a uvarint.
+// EncodeKeyIndex takes, by position, the results of AppendFootprint of each process.
+// Each follows its size as a uvarint.
 // They may be repeated. The footprints with each first byte, which is that of a channel ID, are encoded in parallel.
 func EncodeKeyIndex(byPosition [][]byte) (footprints, users []byte) {
 	var uses [256][]footprintUse
