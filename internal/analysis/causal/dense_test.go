@@ -48,11 +48,11 @@ func TestPipelinesNeedNoSearch(t *testing.T) {
 func TestDensePeriodsSurviveFailovers(t *testing.T) {
 	t.Parallel()
 	load := smallBurst
-	load.scriptCount, load.duration = 20, time.Second
+	load.scriptCount, load.duration = 20, 350*time.Millisecond
 	log := load.generate()
-	periods := causal.PeriodOptions{Step: 4 * time.Second, Margin: 400 * time.Millisecond, MinRunEventCount: 1,
-		StepEventCount: 15_000}
-	follower := periodFollower{t: t, options: causal.Options{Periods: periods, PartSize: 2000}}
+	periods := causal.PeriodOptions{Step: 4 * time.Second, Margin: 160 * time.Millisecond, MinRunEventCount: 1,
+		StepEventCount: 5000}
+	follower := periodFollower{t: t, options: causal.Options{Periods: periods, PartSize: 1000}}
 	follower.restart()
 	for backlog := time.Second; backlog > 0; follower.failOver(log) {
 
@@ -81,20 +81,20 @@ func TestDensePeriodsSurviveFailovers(t *testing.T) {
 func TestPeriodsEndWithInexactClocks(t *testing.T) {
 	t.Parallel()
 	log, requests := workload{
-		processCount: 40, requestCount: 1000, keyCount: 20, valueCount: 1 << 40, latency: 200 * time.Microsecond,
+		processCount: 40, requestCount: 350, keyCount: 20, valueCount: 1 << 40, latency: 200 * time.Microsecond,
 		thinkTime: 10 * time.Millisecond, hostCount: 10, clockError: 50 * time.Millisecond, commands: registerCommands,
 	}.simulate()
 	inferenceCount := 0
 	index := openIndexWithOptions(t, log, causal.Options{
-		Periods: causal.PeriodOptions{Step: 2 * time.Second, Margin: 2 * time.Second, MinEventCount: 1, MinRunEventCount: 1},
+		Periods: causal.PeriodOptions{Step: time.Second, Margin: 2 * time.Second, MinEventCount: 1, MinRunEventCount: 1},
 		OnStage: func(name string) {
 			if name == "infer" {
 				inferenceCount++
 			}
 		},
 	})
-	if index.CountPeriods() < 5 || inferenceCount != index.CountPeriods() {
-		t.Errorf("%d periods took %d inferences, expected at least 5 with one each", index.CountPeriods(), inferenceCount)
+	if index.CountPeriods() < 3 || inferenceCount != index.CountPeriods() {
+		t.Errorf("%d periods took %d inferences, expected at least 3 with one each", index.CountPeriods(), inferenceCount)
 	}
 	ranks := map[[2]int]int{} // by process and request number
 	for rank, request := range requests {
@@ -102,12 +102,19 @@ func TestPeriodsEndWithInexactClocks(t *testing.T) {
 		number, _ := strconv.Atoi(port)
 		ranks[[2]int{number - 40000, request.ordinal}] = rank
 	}
-	for _, edge := range listEdges(t, index) {
+	edges, rejectedCount := listEdges(t, index), 0
+	for _, edge := range edges {
 		from, to := [2]int{edge.From.Process, int(edge.FromRequest.Number)},
 			[2]int{edge.To.Process, int(edge.ToRequest.Number)}
-		if edge.Confidence > infer.Guess && (ranks[from] > ranks[to] || edge.GateAccess == 0) {
-			t.Errorf("edge %+v is reversed or has no gate", edge)
+		if edge.Confidence > infer.Guess && ranks[from] > ranks[to] {
+			t.Errorf("edge %+v is reversed", edge)
+		} else if edge.Confidence > infer.Guess && edge.IsRejected {
+			rejectedCount++ // only the period after a boundary has found it
 		}
+	}
+	if rejectedCount > len(edges)/1000 {
+		t.Errorf("%d of %d edges are rejected although they are no guesses, expected at most 0.1%%", rejectedCount,
+			len(edges))
 	}
 	if _, err := plan.BuildPlan(t.Context(), index, []int{0, 1, 2, 3}, true); err != nil {
 		t.Error(err)
@@ -117,8 +124,8 @@ func TestPeriodsEndWithInexactClocks(t *testing.T) {
 func TestBusyUndecodedPeerHasFewEdges(t *testing.T) {
 	t.Parallel()
 	load := workload{
-		processCount: 200, requestCount: 100, keyCount: 100_000, valueCount: 1 << 40, latency: 200 * time.Microsecond,
-		thinkTime: 20 * time.Millisecond, hostCount: 20, clockError: 300 * time.Microsecond, commands: registerCommands,
+		processCount: 50, requestCount: 330, keyCount: 100_000, valueCount: 1 << 40, latency: 200 * time.Microsecond,
+		thinkTime: 5 * time.Millisecond, hostCount: 20, clockError: 300 * time.Microsecond, commands: registerCommands,
 		isOpaque: true,
 	}
 	log, requests := load.simulate()

@@ -24,10 +24,9 @@ import (
 const (
 	// maxRaisedCount bounds the nodes that one insertion may move, and maxInsertionDistance the writes that it may pass.
 	maxRaisedCount, maxInsertionDistance = 4096, 32
-	// At a dead end, each of maxAttemptCount attempts undoes twice as many insertions, from minUndoneCount on. All
-	// attempts together repeat at most repeatsPerChain insertions for each chain.
-	// The solver forgets them after maxUndoableCount.
-	minUndoneCount, maxAttemptCount, repeatsPerChain, maxUndoableCount = 16, 6, 1, 16 << 10
+	// At a dead end, each of maxAttemptCount attempts undoes twice as many insertions, from minUndoneCount on. The solver
+	// forgets them after maxUndoableCount. All attempts together repeat that many, and one for each chain.
+	minUndoneCount, maxAttemptCount, maxUndoableCount = 16, 6, 16 << 10
 	// A component in which more than one operation in operationsPerIrregular has no known source needs OrderComponent.
 	operationsPerIrregular = 64
 )
@@ -246,7 +245,7 @@ func (p *PipelineOrder) OrderWrites(context *Context, address int, spans []Pipel
 // insertions are then undone, and repeated after those of its key.
 // If that does not help, the search of the key decides.
 func (s *pipelineSolver) insertChains(chains []sortKey, clockSlack int64) {
-	repeatBudget, attemptCount, deepestPosition := repeatsPerChain*len(chains), 0, 0
+	repeatBudget, attemptCount, deepestPosition := len(chains)+maxUndoableCount, 0, 0
 	s.raised = s.raised[:0]
 	for position := 0; position < len(chains); position++ {
 		if position > deepestPosition {
