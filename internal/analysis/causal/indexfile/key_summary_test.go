@@ -8,11 +8,11 @@ import (
 )
 
 func summarizeOperations(operations ...*protocol.Operation) KeySummary {
-	positions := map[string][]uint32{}
+	var listed []byte
 	for _, operation := range operations {
-		positions[string(AppendFootprint(nil, 7, operation))] = []uint32{0}
+		listed = appendText(listed, AppendFootprint(nil, 7, operation))
 	}
-	footprints, _ := EncodeKeyIndex(positions)
+	footprints, _ := EncodeKeyIndex([][]byte{listed})
 	return SummarizeKeys(footprints)
 }
 
