@@ -38,7 +38,7 @@ func newTaskServer(client *quorum.Client, coreCount int, arguments ...string) *d
 
 // runTasks answers a dispatch.Server, with the identity of a store or config.WorkerName.
 func runTasks(ctx context.Context, identityName string) error {
-	const niceness, gcPercent, threadCount = 19, 400, 2
+	const niceness, gcPercent, threadCount = 15, 400, 2
 	lowerPriority(niceness)
 	runtime.GOMAXPROCS(threadCount)
 	debug.SetGCPercent(gcPercent)

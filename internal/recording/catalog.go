@@ -93,6 +93,7 @@ type Catalog struct {
 	largeRunSize       uint64
 	repackCoreCount    int
 	pageBlockCount     int
+	tableBlockCount    int
 }
 
 // NewCatalog returns a catalog. It does no I/O.
@@ -108,6 +109,7 @@ func NewCatalog(options Options) *Catalog {
 		},
 		silentStreamAge:    silentStreamAge,
 		pageBlockCount:     pack.PageBlockCount,
+		tableBlockCount:    tableBlockCount,
 		checkpointInterval: checkpointInterval, largeRunSize: cmp.Or(options.LargeRunSize, defaultLargeRunSize), repackCoreCount: runtime.GOMAXPROCS(0),
 	}
 }

@@ -333,7 +333,7 @@ func (f *Follower) extendRun(ctx context.Context, run *quorum.Run, now time.Time
 		return err
 	}
 	f.startExtension(ctx, &extensionTarget{opened, now})
-	return f.savePackWindows(ctx)
+	return f.saveTables(ctx)
 }
 
 // normalizeManifest is sealManifest for a manifest that is never saved, and whose ID and encoding nothing reads.
@@ -408,7 +408,7 @@ func (f *Follower) publishPack(ctx context.Context, opened *Recording) error {
 		return err
 	}
 	windows := f.getPackWindows()
-	return opened.announcePack(ctx, locateBlocks(&opened.pack.Load().Index, windows.names, windows.starts))
+	return opened.announcePack(ctx, windows.describePack(&opened.pack.Load().Index))
 }
 
 // adoptLostTails makes the follower agree with a reader, which gives up on a silent host sooner. Otherwise

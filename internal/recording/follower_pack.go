@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"slices"
 	"sort"
 
 	"golang.org/x/sys/unix"
+
+	"reprise/internal/recording/pack"
+	"reprise/internal/storage/quorum"
 )
 
 const (
@@ -24,6 +28,48 @@ type packWindows struct {
 	names  []string
 	starts []int64
 	size   int64
+	tables packTables
+}
+
+// packTables locate the blockCount blocks that precede the offset end.
+type packTables struct {
+	saved      []pack.Table
+	end        int64
+	blockCount int
+}
+
+// A table has about tableBlockCount blocks, and a page of it tablePageBlockCount.
+const tableBlockCount, tablePageBlockCount = 1 << 16, 128
+
+// saveTables is savePackWindows, and then saves the locations of the blocks that no table has, if those are many.
+// It must not run between the extension of a recording and its publication, whose cut blocks no table has.
+func (f *Follower) saveTables(ctx context.Context) error {
+	f.packMutex.Lock()
+	defer f.packMutex.Unlock()
+	err := f.savePackWindowsLocked(ctx)
+	windows, minCount := f.packWindows, f.catalog.tableBlockCount
+	if err != nil || f.pack.CountBlocks()-windows.tables.blockCount < minCount {
+		return err
+	}
+	tables := packTables{slices.Clip(windows.tables.saved), windows.size, f.pack.CountBlocks()}
+	for _, listed := range pack.SplitByBlockCount(f.pack.ListBlocksFrom(windows.tables.end), minCount+minCount/2) {
+		for _, process := range listed {
+			windows.locateBlocks(process.Blocks)
+		}
+		content, pages, err := pack.EncodeTable(ctx, listed, tablePageBlockCount)
+		table := pack.Table{Pages: pages}
+		if err == nil {
+			table.Window, err = f.saveWindow(ctx, "", quorum.NewBytesContent(content))
+		}
+		if err != nil {
+			return err
+		}
+		tables.saved = append(tables.saved, table)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.packWindows.tables = tables
+	return nil
 }
 
 // windowUpload is a window that is being saved. name and err are set once isDone is closed.
@@ -105,6 +151,7 @@ func (f *Follower) inheritWindows(windows packWindows) {
 			f.addPackWindow(name, windows.size)
 		}
 	}
+	f.packWindows.tables = windows.tables
 	f.localStart.Store(windows.size)
 }
 

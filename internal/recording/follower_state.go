@@ -57,6 +57,9 @@ func (s *followerState) listWindows() map[string]bool {
 	for _, name := range s.windows.names {
 		isListed[name] = true
 	}
+	for _, table := range s.windows.tables.saved {
+		isListed[table.Window] = true
+	}
 	for _, file := range s.files {
 		for _, frame := range file.saved.Ranges {
 			isListed[frame.Window] = true

@@ -181,7 +181,10 @@ func decodeWindowNames(encoded []byte, isPack bool) (names []string) {
 	if isPack {
 		var index pack.Index
 		_ = decodeGob(encoded, &index)
-		return index.Windows
+		for _, table := range index.Tables {
+			names = append(names, table.Window)
+		}
+		return append(names, index.Windows...)
 	}
 	var list chunkList
 	_ = decodeGob(encoded, &list)

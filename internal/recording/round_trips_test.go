@@ -111,14 +111,14 @@ type shellRun struct {
 
 const shellRunName = "shells"
 
-func saveShellRun(t *testing.T, scriptCount, windowCount int) *shellRun {
+func saveShellRun(t *testing.T, scriptCount, windowCount, tableBlockCount int) *shellRun {
 	const hostCount, childCount, programCount, libraryCount = 2, 4, 3, 12
 	run := &shellRun{fixture: startFixture(t), log: eventtest.NewLog()}
 	files := []FollowedFile{{Name: "counted", NewBuilder: func(file *os.File) (FileBuilder, error) { return &countingBuilder{file: file}, nil }}}
 	follower, err := NewFollower(run.newCatalog(), shellRunName, files, slog.New(slog.DiscardHandler))
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = follower.Close() })
-	run.follower, follower.catalog.pageBlockCount = follower, 256
+	run.follower, follower.catalog.pageBlockCount, follower.catalog.tableBlockCount = follower, 256, tableBlockCount
 	var blobs []quorum.Blob
 	for index := range programCount * libraryCount {
 		content := fmt.Appendf(nil, "library %d", index)
@@ -253,8 +253,16 @@ func (r *shellRun) countCommandRounds(t *testing.T) map[string]int {
 }
 
 // The large run has 14 times the processes and 6 times the windows of the small one.
-func TestSequentialRoundTripsOfColdCommands(t *testing.T) {
-	small, large := saveShellRun(t, 18, 4).countCommandRounds(t), saveShellRun(t, 44, 24).countCommandRounds(t)
+func TestSequentialRoundTripsOfColdCommands(t *testing.T) { checkRoundTrips(t, tableBlockCount) }
+
+func TestSequentialRoundTripsWithTablesOfOlderBlocks(t *testing.T) {
+	t.Parallel()
+	checkRoundTrips(t, 300)
+}
+
+func checkRoundTrips(t *testing.T, tableBlockCount int) {
+	small := saveShellRun(t, 18, 4, tableBlockCount).countCommandRounds(t)
+	large := saveShellRun(t, 44, 24, tableBlockCount).countCommandRounds(t)
 	t.Logf("small: %v, large: %v", small, large)
 	for name, limits := range map[string]struct{ total, growth int }{
 		"seal": {10, 0}, "open": {5, 0}, "replay of two scripts": {12, 2}, "dump of one script": {14, 3}, "derived file": {12, 2},

@@ -89,20 +89,28 @@ func readWindow(ctx context.Context, client *quorum.Client, run string, selected
 	return content, err
 }
 
-// locateBlocks returns a copy of a local index whose blocks refer to windows. starts has the offset in the file of each window.
-func locateBlocks(local *pack.Index, windows []string, starts []int64) *pack.Index {
-	published := &pack.Index{ClockSamples: local.ClockSamples, Windows: windows}
-	published.PackSamples()
-	for _, blocks := range local.Blocks {
-		blocks = slices.Clone(blocks)
-		for index := range blocks {
-			block := &blocks[index]
-			block.Chunk = sort.Search(len(starts), func(window int) bool { return starts[window] > block.Offset }) - 1
-			block.Offset -= starts[block.Chunk]
-		}
-		published.Blocks = append(published.Blocks, blocks)
+// describePack returns the published form of a local index, without the blocks that the tables have.
+func (w *packWindows) describePack(local *pack.Index) *pack.Index {
+	published := &pack.Index{
+		Blocks: make([][]pack.StoredBlock, len(local.Blocks)), ClockSamples: local.ClockSamples, Windows: w.names,
+		Tables: w.tables.saved,
 	}
+	published.PackSamples()
+	_ = forEachProcess(len(local.Blocks), func(index int) error {
+		published.Blocks[index] = w.locateBlocks(pack.SelectBlocksFrom(local.Blocks[index], w.tables.end))
+		return nil
+	})
 	return published
+}
+
+// locateBlocks makes blocks refer to windows instead of the file.
+func (w *packWindows) locateBlocks(blocks []pack.StoredBlock) []pack.StoredBlock {
+	for index := range blocks {
+		block := &blocks[index]
+		block.Chunk = sort.Search(len(w.starts), func(window int) bool { return w.starts[window] > block.Offset }) - 1
+		block.Offset -= w.starts[block.Chunk]
+	}
+	return blocks
 }
 
 // OpenTransientEventsAt combines OpenEventsAt and OpenTransientEvents.

@@ -172,12 +172,12 @@ func TestTasksSurviveTheFaultsOfAMachine(t *testing.T) {
 	}
 }
 
-func TestIdleMachineGetsATaskBeforeTheFollower(t *testing.T) {
+func TestMachineRunsTasksInTurnOnItsConnections(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	f.addMachine("", nil)
 	pool := f.newPool(pki.RoleStore)
-	pool.durations[upperKind] = time.Hour // a busy machine is not overtaken
+	pool.local.slotCount = 0 // a busy machine is not overtaken
 	f.runTasks(pool, 2)
 	f.runTasks(pool, 2)
 	if counts := pool.GetCounts(); counts != (Counts{Remote: 4}) {

@@ -3,7 +3,7 @@
 //	follower: Pool ─TLS─▶ store or worker: Server ─pipes─▶ child process: Execute
 //
 // A Pool keeps one connection for each task in flight, and repeats a task elsewhere if its machine fails, is silent or
-// is slow. A Server only copies bytes between a connection and one of its child processes, which have the lowest
+// is slow. A Server only copies bytes between a connection and one of its child processes, which have a low
 // priority and write no file. The name of the protocol has the build ID, so another build fails in the TLS handshake.
 package dispatch
 

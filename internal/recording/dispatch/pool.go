@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A task is repeated once it has taken hedgeFactor times as long as the recent ones of its kind, and minHedgeDelay.
-	hedgeFactor, minHedgeDelay = 4, time.Second
+	// A task is repeated once it has taken hedgeFactor times as long as the recent ones of its kind, within these bounds.
+	hedgeFactor, minHedgeDelay, maxHedgeDelay = 4, time.Second, 5 * time.Second
 	// maxRemoteAttemptCount machines get a task before the follower runs it itself.
 	maxRemoteAttemptCount = 2
 	// A machine that fails or is overtaken gets no task for minSuspension, or for twice as long as the last time.
@@ -160,6 +160,7 @@ func (p *Pool) GetCounts() Counts {
 }
 
 // takeSlot returns the machine with the least load that is not in used, or else nil and a channel on which to wait.
+// A repetition prefers the follower, since whatever has delayed one machine may delay the next.
 func (p *Pool) takeSlot(used []*machineState, isLocalOnly bool) (chosen *machineState, changed <-chan struct{}) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -169,7 +170,7 @@ func (p *Pool) takeSlot(used []*machineState, isLocalOnly bool) (chosen *machine
 			chosen = machine
 		}
 	}
-	if chosen == nil && p.local.runningCount < p.local.slotCount {
+	if (chosen == nil || len(used) > 0) && p.local.runningCount < p.local.slotCount {
 		chosen = p.local
 	}
 	if chosen == nil {
@@ -184,7 +185,7 @@ func (p *Pool) takeSlot(used []*machineState, isLocalOnly bool) (chosen *machine
 func (p *Pool) getHedgeDelay(kind task.Kind) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return max(hedgeFactor*p.durations[kind], minHedgeDelay)
+	return min(max(hedgeFactor*p.durations[kind], minHedgeDelay), maxHedgeDelay)
 }
 
 // outcome is the end of one attempt.

@@ -207,19 +207,27 @@ func listClockSamples(input *Input, states []*streamState) map[string][]event.Cl
 	byHost := map[string][]event.ClockSample{}
 	for index, state := range states {
 		stream := &input.Streams[index]
-		if count, _ := slices.BinarySearch(state.sampleLengths, stream.SegmentCount+1); count > 0 {
-			byHost[stream.BootID] = append(byHost[stream.BootID], state.samples[:count]...)
+		if count, _ := slices.BinarySearch(state.sampleLengths, stream.SegmentCount+1); count == 0 {
+			continue
+		} else if known := byHost[stream.BootID]; known == nil { // the recordings of a follower share them
+			byHost[stream.BootID] = state.samples[:count:count]
+		} else {
+			byHost[stream.BootID] = append(known, state.samples[:count]...)
 		}
 	}
-	for _, samples := range byHost {
-		slices.SortFunc(samples, func(a, b event.ClockSample) int {
-			if a.Monotonic != b.Monotonic {
-				return cmp.Compare(a.Monotonic, b.Monotonic)
-			}
-			return cmp.Or(cmp.Compare(a.Reference, b.Reference), cmp.Compare(a.Offset, b.Offset))
-		})
+	for bootID, samples := range byHost {
+		if !slices.IsSortedFunc(samples, compareSamples) {
+			byHost[bootID] = slices.SortedFunc(slices.Values(samples), compareSamples)
+		}
 	}
 	return byHost
+}
+
+func compareSamples(a, b event.ClockSample) int {
+	if a.Monotonic != b.Monotonic {
+		return cmp.Compare(a.Monotonic, b.Monotonic)
+	}
+	return cmp.Or(cmp.Compare(a.Reference, b.Reference), cmp.Compare(a.Offset, b.Offset))
 }
 
 func (p *repacker) writeIndex(samples map[string][]event.ClockSample) error {

@@ -10,6 +10,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
@@ -33,7 +34,8 @@ type Growing struct {
 	coreCount int `snapshot:"-"`
 	streams   map[string]*streamState
 	// blocks are in event order. An event is equal in all streams that have it, so it is packed once, whichever supplies it later.
-	blocks map[event.ProcessKey][]StoredBlock
+	blocks     map[event.ProcessKey][]StoredBlock
+	blockCount int
 }
 
 // streamState is what has been read of one stream.
@@ -106,10 +108,20 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 	}
 	// Most processes of a long run have ended, and take only one look-up.
 	missing, index := &Input{Streams: input.Streams}, &Index{Blocks: make([][]StoredBlock, len(input.Processes))}
-	for processIndex, process := range input.Processes {
-		if blocks := g.blocks[process.Key]; isExactCover(blocks, process.Spans) {
-			index.Blocks[processIndex] = slices.Clip(blocks)
-		} else if process.Spans = g.listMissingSpans(&process); len(process.Spans) > 0 {
+	const chunkLength = 8192
+	parallel.RunForEach((len(input.Processes)+chunkLength-1)/chunkLength, func(chunk int) {
+		for number := chunk * chunkLength; number < min((chunk+1)*chunkLength, len(input.Processes)); number++ {
+			if blocks := g.blocks[input.Processes[number].Key]; isExactCover(blocks, input.Processes[number].Spans) {
+				index.Blocks[number] = slices.Clip(blocks)
+			}
+		}
+	})
+	for processIndex := range input.Processes {
+		if index.Blocks[processIndex] != nil {
+			continue
+		}
+		process := input.Processes[processIndex]
+		if process.Spans = g.listMissingSpans(&process); len(process.Spans) > 0 {
 			missing.Processes = append(missing.Processes, process)
 		}
 	}
@@ -132,6 +144,7 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 				blocks = slices.Clone(blocks)
 			}
 			g.blocks[writer.key] = slices.Insert(blocks, position, writer.blocks...)
+			g.blockCount += len(writer.blocks)
 		}
 	}
 	index.ClockSamples = listClockSamples(input, states)

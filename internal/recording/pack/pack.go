@@ -53,6 +53,8 @@ type Index struct {
 	Windows []string
 	// Pages replaces Blocks in a large published pack.
 	Pages []Page
+	// Tables have the older blocks of a pack with Windows, which Blocks and Pages then lack.
+	Tables []Table
 	// PackedSamples replaces ClockSamples in the published form of such a pack.
 	PackedSamples map[string]PackedSamples
 }
@@ -69,6 +71,7 @@ type Pack struct {
 	reader io.ReaderAt
 
 	pages        []loadedPage // by index in Pages
+	tables       tableCache
 	maxBlockSize int
 }
 

@@ -54,7 +54,7 @@ func OpenPublished(index *Index, processCount, maxBlockSize int) (*Pack, error) 
 	for pageIndex := range opened.pages {
 		opened.pages[pageIndex].loading = make(chan struct{}, 1)
 	}
-	if err := opened.UnpackSamples(); err != nil {
+	if err := cmp.Or(opened.UnpackSamples(), opened.openTables(processCount)); err != nil {
 		return nil, err
 	} else if len(index.Pages) == 0 {
 		return opened, opened.validateBlocks(index.Blocks, processCount)

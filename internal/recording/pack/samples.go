@@ -1,10 +1,13 @@
 package pack
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
 )
 
@@ -36,6 +39,8 @@ func packSamples(samples []event.ClockSample) (packed PackedSamples) {
 
 func (p PackedSamples) unpackSamples() (samples []event.ClockSample, err error) {
 	previous := make([]event.ClockSample, len(p.References))
+	const typicalSize = 12
+	samples = slices.Grow(samples, len(p.Encoded)/typicalSize)
 	for encoded := p.Encoded; len(encoded) > 0; {
 		var values [5]int64
 		for index := range values {
@@ -60,23 +65,29 @@ func (p PackedSamples) unpackSamples() (samples []event.ClockSample, err error) 
 
 // PackSamples replaces ClockSamples by PackedSamples.
 func (i *Index) PackSamples() {
-	i.PackedSamples = map[string]PackedSamples{}
-	for bootID, samples := range i.ClockSamples {
-		i.PackedSamples[bootID] = packSamples(samples)
-	}
+	i.PackedSamples, _ = convertHosts(i.ClockSamples, func(samples []event.ClockSample) (PackedSamples, error) {
+		return packSamples(samples), nil
+	})
 	i.ClockSamples = nil
 }
 
 // UnpackSamples reverses PackSamples, if that has been applied.
 func (i *Index) UnpackSamples() (err error) {
-	if i.ClockSamples == nil {
-		i.ClockSamples = map[string][]event.ClockSample{}
-	}
-	for bootID, packed := range i.PackedSamples {
-		if i.ClockSamples[bootID], err = packed.unpackSamples(); err != nil {
-			return err
-		}
+	if i.PackedSamples != nil || i.ClockSamples == nil {
+		i.ClockSamples, err = convertHosts(i.PackedSamples, PackedSamples.unpackSamples)
 	}
 	i.PackedSamples = nil
-	return nil
+	return err
+}
+
+// convertHosts converts the values of byHost on all cores.
+func convertHosts[From, To any](byHost map[string]From, convert func(From) (To, error)) (map[string]To, error) {
+	bootIDs, converted := slices.Collect(maps.Keys(byHost)), map[string]To{}
+	values, err := parallel.MapSlice(context.Background(), bootIDs, func(_ context.Context, bootID string) (To, error) {
+		return convert(byHost[bootID])
+	})
+	for index, bootID := range bootIDs {
+		converted[bootID] = values[index]
+	}
+	return converted, err
 }
