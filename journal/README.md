@@ -152,6 +152,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The typical run with release 0.4.0](time-typical-run-0.4.0.md)
 - [The typical run with one index and ranged reads](time-typical-run.md)
 - [The typical run with shared recordings and levels](time-typical-run-2.md)
+- [The fleet-wide run and the burst](time-fleet-run.md)
 
 ## Bugs
 

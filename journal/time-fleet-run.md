@@ -2,3 +2,33 @@
 
 **Question.** What fails first with 3,000 scripts, and with 2 million accesses/s: the agents, the stores, the follower, the trailing workers or the commands?
 [One follower's limits](follower-limits.md) were estimated from runs of a fortieth of that size. The scripts alone need over 60 cores, so one machine cannot answer this.
+
+## Method
+
+Separate machines, 2 ms apart: two groups of stores and three workers with 8 cores each, 75 hosts with 2, two machines for the services, and an engineer's with 8.
+The commands are those of [the workloads](../docs/workloads.md#on-several-machines). Each run was made once. The hypervisor took 6% of the median machine's cores, and up to 52%.
+
+## One follower
+
+Build `81b477e6`. Both runs were cut short, since the answer was plain after three minutes.
+
+| | The burst | The fleet-wide run |
+|---|---|---|
+| Load | 400 scripts for 166 s, 1.8 million accesses/s, 307 million in all | 3,000 scripts for 516 s after 180 s of launches, 320,000 accesses/s, 96,099 processes |
+| Segments | 2.4 GB, 8 bytes for each access | 4.4 GB, 22 bytes |
+| Gaps and refusals | None | None |
+| Save of an access: typical; slowest 1%; slowest | 35 ms; 70 ms; 2.5 s | 35 ms; 90 ms; 1 s |
+| Everything saved, s after the scripts' deadline: half of the hosts; 90%; the last | 0.4; 3.9; 4.4 | 10; 13; 14. A shell script outlasts the deadline by 14 s |
+| The median host: computing; sending; disk; waiting, % | 37; 6; 0; 50 | 26; 3; 0; 65 |
+| Cores of an agent; of a store | 0.08; 0.5 to 0.6 | 0.07; 0.4 to 0.9 |
+| The follower's cores, of 8; its memory | 3.0; 3.2 GB | 3.1; 3.7 GB |
+| The index's lag | 89 s after 109 s, and then it published no more | 194 s after 307 s |
+| Trailing | One worker of three, 173 s behind | Mostly one worker, up to 216 s behind |
+| **Ten scripts, `--from failure`** (limit about 2 s, E; target 10 s) | **Had not begun after 150 s** | **Had not begun after 70 s** |
+| `why`, ten scripts from their start, `history` | Not run | None ended within 70 s |
+
+Recording is no obstacle. The commands waited for 90 to 96% of their time, for the one follower, while five stores and two workers were idle.
+
+A minute of the follower's profile in the fleet-wide run had the pack at 33%, of which chained segments 25%, the secrets at 22% and the garbage collector at 20%. The index had about 15%.
+These phases take turns. Each seal that a trailing worker requested stopped the index for a publication of the pack, which took 7 to 66 s, and a state of 150 to 190 MB stopped everything for 8 to 9 s.
+All derived data went to one group, whose stores had three times the bytes of the other's.
