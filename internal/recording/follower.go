@@ -376,7 +376,7 @@ func (f *Follower) extendPack(ctx context.Context, manifest *sealedManifest) (*R
 		return nil, followerError{err}
 	}
 	f.extensionSize = max(f.pack.GetSize()-startSize, f.extensionSize-f.extensionSize/8)
-	opened := f.catalog.newRecording(&resolved{manifest: manifest, source: quorumSource{f.catalog, manifest.Manifest}})
+	opened := f.catalog.newReadOnlyRecording(manifest)
 	opened.pack.Store(f.pack.Open(index))
 	return opened, nil
 }

@@ -19,6 +19,7 @@ import (
 )
 
 // A checkpoint of a script's processes is the derived object memory1/SCRIPT/VERSION/STREAM-TIME-SIZE-SHA256-BASE-WORK.
+// A suffix may follow, which puts it in the group of the stream.
 // It belongs to the run, so it serves each later recording of a script that is still running.
 const memoryPrefix, memoryNameFormat = "memory1/", "%d-%d-%x-%x-%d"
 
@@ -162,5 +163,6 @@ func (r *Recording) SaveCheckpoint(ctx context.Context, script *event.Script, ve
 	if err := r.catalog.client.CheckRoomForDerived(ctx); err != nil {
 		return err
 	}
+	name = r.catalog.client.NameBesideStream(run, r.manifest.Streams[index].Name, name)
 	return r.catalog.client.PutDerived(ctx, run.Name, name, quorum.NewBytesContent(content))
 }

@@ -59,7 +59,7 @@ func (r *Recording) newCursor(processIndex int) (*eventCursor, error) {
 	if processIndex < 0 || processIndex >= len(r.processes) {
 		return nil, fmt.Errorf("process index %d is outside [0, %d)", processIndex, len(r.processes))
 	}
-	return &eventCursor{recording: r, processIndex: processIndex, gaps: r.manifest.Processes[processIndex].Gaps}, nil
+	return &eventCursor{recording: r, processIndex: processIndex, gaps: r.getGapEntries(processIndex)}, nil
 }
 
 // eventCursor interleaves the blocks of a process with the gaps that the manifest lists.

@@ -53,6 +53,8 @@ type Recording struct {
 	pack      atomic.Pointer[pack.Pack]
 	downloads *downloader
 	history   readHistory
+	// gapEntries, unless it is nil, replaces manifest.Processes. It has the processes with gaps.
+	gapEntries map[int][]GapEntry
 	// hasLackedBlock says that a read has failed in a recording that cannot build its pack again.
 	hasLackedBlock atomic.Bool
 	// scanCache is set by BeginScan.
@@ -142,6 +144,29 @@ func (c *Catalog) newRecording(found *resolved) *Recording {
 		ID: found.manifest.id, Runs: found.manifest.Runs, resolved: found, catalog: c,
 		processes: found.manifest.getProcesses(), downloads: c.newDownloader(found.manifest.Runs[0]),
 	}
+}
+
+// newReadOnlyRecording returns a recording that can only read events and blobs, and so needs half the memory.
+func (c *Catalog) newReadOnlyRecording(manifest *sealedManifest) *Recording {
+	header := *manifest.Manifest
+	header.Processes = nil
+	opened := c.newRecording(&resolved{
+		manifest: &sealedManifest{Manifest: &header, id: manifest.id}, source: quorumSource{c, &header},
+	})
+	opened.processes, opened.gapEntries = manifest.getProcesses(), map[int][]GapEntry{}
+	for index := range manifest.Processes {
+		if gaps := manifest.Processes[index].Gaps; len(gaps) > 0 {
+			opened.gapEntries[index] = gaps
+		}
+	}
+	return opened
+}
+
+func (r *Recording) getGapEntries(processIndex int) []GapEntry {
+	if r.gapEntries != nil {
+		return r.gapEntries[processIndex]
+	}
+	return r.manifest.Processes[processIndex].Gaps
 }
 
 // openResolved takes ownership of found.

@@ -88,14 +88,18 @@ func (r *Recording) ExportReads(ctx context.Context, reads []task.Read) ([]byte,
 	}
 	exported, source := exportedReads{Run: r.Runs[0]}, r.pack.Load()
 	exported.Index.ClockSamples = map[string][]event.ClockSample{}
-	scriptIndexes := map[int]int{}
+	scriptIndexes := map[*event.Script]int{}
 	for index, process := range task.SelectProcesses(r, reads) {
-		entry := r.manifest.Processes[reads[index].Process]
-		if _, isKnown := scriptIndexes[entry.Script]; !isKnown {
-			scriptIndexes[entry.Script], exported.Scripts = len(exported.Scripts), append(exported.Scripts, *process.Script)
+		if _, isKnown := scriptIndexes[process.Script]; !isKnown {
+			scriptIndexes[process.Script], exported.Scripts = len(exported.Scripts), append(exported.Scripts, *process.Script)
 			exported.Index.ClockSamples[process.Script.BootID] = r.ListClockSamples(process.Script.BootID)
 		}
-		entry.Script, entry.Parent = scriptIndexes[entry.Script], process.Parent
+		entry := ProcessEntry{
+			Name: process.Name, Script: scriptIndexes[process.Script], Number: process.Key.Number, Parent: process.Parent,
+			ForkAccess: process.ForkAccess, PID: process.PID, Argv: process.Argv, Recorded: process.Recorded,
+			EventCount: process.EventCount, AccessCount: process.AccessCount, WaitStatus: process.WaitStatus,
+			Gaps: r.getGapEntries(reads[index].Process),
+		}
 		blocks, err := r.listBlocks(ctx, source, reads[index].Process)
 		if err != nil {
 			return nil, err

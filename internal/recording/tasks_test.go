@@ -89,7 +89,7 @@ func TestTaskGetsTheEventsThatItListsAndFailsOnOthers(t *testing.T) {
 	for _, readsOthers := range []bool{false, true} {
 		imported, finish, err := run.newCatalog().ImportReads(exported)
 		requireNoError(t, err)
-		requireEqual(t, "process", imported.ListProcesses()[0].Key, opened.processes[2].Key)
+		requireEqual(t, "process", imported.ListProcesses()[0], opened.processes[2])
 		requireEqual(t, "indexes of the events", readFrom(imported.(event.SeekableLog), 0), readFrom(opened, 2))
 		requireSameEvents(t, readEvents(t, imported, 1), readEvents(t, opened, 0))
 		if readsOthers {

@@ -27,6 +27,8 @@ type SecretsBuilder struct {
 	log       growing.Log
 	engine    *Engine
 	processes []*secretScan // by number
+	// plainArgvHashes has, by number, that of a command line of the process in which there is no secret.
+	plainArgvHashes []uint64
 	// open has, ascending, the numbers of the processes that have not been read to their end.
 	open []int
 	// localCounts has, by script, the number of extensions that will not give it to a task.
@@ -40,13 +42,14 @@ type secretScan struct {
 	collector secretCollector
 	// packed is a result of encodeState that replaces records. The collector then has only the result of listSecrets.
 	packed []byte
-	// plainArgvHash is that of a command line of the process in which there is no secret.
-	plainArgvHash uint64
 }
 
 func newPackedScan(packed []byte, secrets []Secret) *secretScan {
 	return &secretScan{collector: secretCollector{secrets: secrets}, packed: packed}
 }
+
+// emptyScan stands for each process that has ended without a secret. It is never modified.
+var emptyScan secretScan
 
 func (s *secretScan) hasEnded() bool { return s != nil && s.records == nil && s.packed == nil }
 
@@ -84,7 +87,10 @@ func (b *SecretsBuilder) dropEndedProcesses() {
 		hasEnded := b.processes[number].hasEnded()
 		if hasEnded {
 			b.log.ReleaseReader(number)
-			b.processes[number].hasPlainArgv(b.engine.Processes[number].Argv) // so that Finish need not search it
+			b.hasPlainArgv(number, b.engine.Processes[number].Argv) // so that Finish need not search it
+			if len(b.processes[number].collector.secrets) == 0 {
+				b.processes[number] = &emptyScan
+			}
 		}
 		return hasEnded
 	})
@@ -125,6 +131,7 @@ func (b *SecretsBuilder) addProcesses() {
 	b.engine.sshSource.ForgetProcesses()
 	for len(b.processes) < len(b.engine.Processes) {
 		b.open, b.processes = append(b.open, len(b.processes)), append(b.processes, nil)
+		b.plainArgvHashes = append(b.plainArgvHashes, 0)
 	}
 }
 
@@ -194,14 +201,14 @@ func (b *SecretsBuilder) collectSecrets(
 	chunks := make([][]Secret, (len(processes)+chunkLength-1)/chunkLength)
 	err := parallel.RunWithLimit(ctx, len(chunks), runtime.GOMAXPROCS(0), func(ctx context.Context, chunk int) error {
 		for index := chunk * chunkLength; index < min((chunk+1)*chunkLength, len(processes)); index++ {
-			process, scan := &processes[index], &secretScan{}
+			process, scan, isPlain := &processes[index], &emptyScan, false
 			if process.EventCount > 0 {
-				scan = b.processes[getNumber(index)]
+				scan, isPlain = b.processes[getNumber(index)], b.hasPlainArgv(getNumber(index), process.Argv)
 			}
 			found, err := scan.listSecrets(ctx)
 			if err != nil {
 				return err
-			} else if scan.hasPlainArgv(process.Argv) && len(found) == 0 {
+			} else if isPlain && len(found) == 0 {
 				continue
 			}
 			collector := newSecretCollector(index, process)
@@ -217,16 +224,16 @@ func (b *SecretsBuilder) collectSecrets(
 	return slices.Concat(chunks...), err
 }
 
-// hasPlainArgv reports whether argv has no secret. It does not search the same one again.
-func (s *secretScan) hasPlainArgv(argv []string) bool {
+// hasPlainArgv reports whether argv has no secret. It does not search the same one of a process again.
+func (b *SecretsBuilder) hasPlainArgv(number int, argv []string) bool {
 	hash := uint64(len(argv) + 1)
 	for _, argument := range argv {
 		hash = maphash.Comparable(argvSeed, [2]uint64{hash, maphash.String(argvSeed, argument)})
 	}
-	if s.plainArgvHash != hash && len(display.ListArgvSecrets(argv)) == 0 {
-		s.plainArgvHash = hash
+	if b.plainArgvHashes[number] != hash && len(display.ListArgvSecrets(argv)) == 0 {
+		b.plainArgvHashes[number] = hash
 	}
-	return s.plainArgvHash == hash
+	return b.plainArgvHashes[number] == hash
 }
 
 var argvSeed = maphash.MakeSeed()

@@ -7,7 +7,7 @@
 // hash, so any store returns the same bytes or an error.
 //
 // A stream lives in the group that rendezvous hashing of its run and name
-// selects, as does a derived object with a name of NewSpreadName. A stream of
+// selects, as does a derived object whose name spread.go has chosen. A stream of
 // registrations and every other object live in the group that the run selects. Reads and
 // listings ask all groups, so adding a group moves nothing and hides nothing.
 // The stores' answers name the groups that the client's configuration lacks,

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -28,4 +29,17 @@ func (c *Client) NewSpreadName(run *Run, prefix string) string {
 		}
 	}
 	return prefix + rand.Text()
+}
+
+// NameBesideStream returns name with a suffix that puts a derived object of run in the group of the named stream.
+func (c *Client) NameBesideStream(run *Run, streamName, name string) string {
+	index := slices.IndexFunc(run.Streams, func(stream Object) bool { return stream.Name == streamName })
+	if index < 0 || !slices.Contains(*c.groupSet.writable.Load(), run.Streams[index].group) {
+		return name
+	}
+	key := object.Key{Run: run.Name, Kind: object.KindDerived, Name: name}
+	for number := 0; c.selectGroup(key) != run.Streams[index].group; number++ {
+		key.Name = fmt.Sprint(name, "-", number, spreadSuffix)
+	}
+	return key.Name
 }

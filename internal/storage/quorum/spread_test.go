@@ -3,6 +3,7 @@ package quorum_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 
 	"reprise/internal/fleet/pki"
@@ -39,6 +40,16 @@ func TestSpreadObjectsGoToTheGroupsOfTheStreams(t *testing.T) {
 	requireSuccess(t, err)
 	if actual, expected := listGroups(run.Derived), listGroups(run.Streams); !maps.Equal(actual, expected) {
 		t.Errorf("the derived objects are in the groups %v, expected %v", actual, expected)
+	}
+	for _, stream := range run.Streams {
+		name := client.NameBesideStream(run, stream.Name, "memory1/"+stream.Name)
+		requireSuccess(t, client.PutDerived(t.Context(), "run", name, quorum.NewBytesContent(nil)))
+		later, err := client.GetRun(t.Context(), "run")
+		requireSuccess(t, err)
+		index := slices.IndexFunc(later.Derived, func(derived quorum.Object) bool { return derived.Name == name })
+		if actual := later.Derived[index].GetGroupName(); actual != stream.GetGroupName() {
+			t.Errorf("object %s is in group %s, expected %s", name, actual, stream.GetGroupName())
+		}
 	}
 	contents, err := client.ReadRanges(t.Context(), "run", ranges)
 	requireSuccess(t, err)
