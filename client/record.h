@@ -344,6 +344,7 @@ struct program {
   for (const Elf64_Phdr *segment = (program)->segments;                                            \
        segment < (program)->segments + (program)->header.e_phnum; segment++)                       \
     if (segment->p_type == (type))
+extern bool is_carrier;
 bool read_program(int descriptor, struct program *program);
 int find_obstacle(int descriptor, struct program *program);
 bool reserve_scratch(struct record_thread *thread, size_t size);

@@ -3,8 +3,11 @@
 // The new shim gets shim.Parameters and the path in an additional, last environment variable.
 // This does not depend on the script's environment, so clearing that changes nothing. A program
 // that the shim cannot enter is executed natively, after a CALL_UNRECORDED_EXEC event. So is one
-// for which the shim lacks a descriptor, the ring or its own executable, but that is a gap. A new
-// user must not get the ring, which holds the script's secrets.
+// for which the shim lacks a descriptor, the ring or its own executable, but that is a gap.
+//
+// A new user must not get the ring, which holds the script's secrets. Its program becomes a step:
+// the launcher records it with a ring of its own. Root's sudo, su and runuser run in the shim as
+// carriers, which write no event and make each exec a step. See journal/privileged-children.md.
 #include "record.h"
 
 #define NOT_RECORDABLE (-ENOEXEC)
@@ -17,9 +20,12 @@ struct exec_plan {
   char script_path[32];
   int count, gap_errno;
   int number; // of the script's call, since a seccomp filter may kill the process at the other one
-  bool is_trapped;  // a filter has raised SIGSYS at the probe, which stands for the script's call
-  bool is_linkable; // the program is sudo or runuser, and the kernel can load it
+  bool is_trapped; // a filter has raised SIGSYS at the probe, which stands for the script's call
+  bool is_carrier;
+  const char *launcher_flag; // NULL, or what the launcher is to do with the program
 };
+
+bool is_carrier;
 
 static long report_gap(struct exec_plan *plan, long error) {
   plan->gap_errno = -error;
@@ -119,6 +125,15 @@ static bool is_exec_denied(const char *path, struct exec_plan *plan) {
   return plan->is_trapped || result == -EACCES || result == -EPERM || result == -ENOSYS;
 }
 
+// Another release at the same path might not know the flags of execute_launcher.
+static bool can_launch(void) {
+  struct stat status;
+  return *ring->launcher.path && IS_PERMITTED(HELPERS) && !has_foreign_root &&
+         !INVOKE(SYS_access, ring->launcher.path, X_OK) &&
+         !INVOKE(SYS_stat, ring->launcher.path, &status) && status.st_ino == ring->launcher.inode &&
+         TO_NANOSECONDS(status.st_mtim) == ring->launcher.modification_time;
+}
+
 // Returns a descriptor of the program that path leads to, NOT_RECORDABLE, or the error of execve.
 static long open_program(const char *path, struct exec_plan *plan) {
   for (int depth = 0; depth <= MAX_INTERPRETER_DEPTH; depth++) {
@@ -142,13 +157,17 @@ static long open_program(const char *path, struct exec_plan *plan) {
     int obstacle = descriptor < 0           ? OBSTACLE_PRIVILEGES
                    : has_prefix(line, "#!") ? OBSTACLE_FORMAT
                                             : find_obstacle(descriptor, &program);
-    bool changes_user = has_suffix(path, USER_CHANGER_SUFFIX);
-    if (!obstacle && changes_user)
-      obstacle = OBSTACLE_PRIVILEGES;
-    plan->is_linkable = obstacle == OBSTACLE_PRIVILEGES && !depth &&
-                        (changes_user || has_suffix(path, SUDO_SUFFIX));
+    if (obstacle <= OBSTACLE_PRIVILEGES && IS_USER_CHANGER(get_file_name(path), obstacle)) {
+      plan->is_carrier = descriptor >= 0 && !depth && !status.st_uid &&
+                         !(status.st_mode & S_ISGID) && !INVOKE(SYS_getuid, 0) &&
+                         !INVOKE(SYS_geteuid, 0) && can_launch();
+      obstacle = plan->is_carrier ? 0 : OBSTACLE_PRIVILEGES;
+      if (obstacle && !depth && has_suffix(path, SUDO_SUFFIX) && can_launch())
+        plan->launcher_flag = CHILD_FLAG;
+    }
     if (!obstacle && !(*program.interpreter && is_exec_denied(program.interpreter, plan)))
       return descriptor;
+    plan->is_carrier = false;
     INVOKE(SYS_close, descriptor);
     const char *interpreter, *argument;
     if (!has_prefix(line, "#!") || !parse_interpreter_line(line, &interpreter, &argument))
@@ -215,7 +234,8 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
                                   ring_path_size,
                                   kept != 0,
                                   program,
-                                  get_chunk_index(thread->process->chunk),
+                                  plan->is_carrier ? NO_CHUNK
+                                                   : get_chunk_index(thread->process->chunk),
                                   mapped_chunk_count,
                                   persistent_denials,
                                   clock_offset,
@@ -256,19 +276,17 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   return result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(plan, result);
 }
 
-// Another release at the same path might not know CHILD_FLAG.
-static bool is_launcher_current(void) {
-  struct stat status;
-  return *ring->launcher.path && !INVOKE(SYS_stat, ring->launcher.path, &status) &&
-         status.st_ino == ring->launcher.inode &&
-         TO_NANOSECONDS(status.st_mtim) == ring->launcher.modification_time;
+// The launcher loses the capabilities with which this process may execute the files of a step.
+static bool can_launch_step(const char *path, const struct exec_plan *plan) {
+  return plan->number == SYS_execve && !INVOKE(SYS_access, path, R_OK | X_OK) &&
+         !(plan->count && INVOKE(SYS_access, plan->arguments[plan->count - 1], R_OK | X_OK)) &&
+         can_launch();
 }
 
-// With recording.link_sudo, the launcher links the command of sudo and then becomes sudo.
-static void execute_launcher(struct record_thread *thread, const char *path,
+// The launcher then becomes the program at path.
+static void execute_launcher(struct record_thread *thread, const char *flag, const char *path,
                              const uint64_t *arguments) {
-  const char *prefix[] = {(char *)ring->launcher.path, "record", CHILD_FLAG, (char *)ring->path,
-                          path};
+  const char *prefix[] = {(char *)ring->launcher.path, "record", flag, (char *)ring->path, path};
   size_t size = (count_strings((const char **)arguments[1]) + 1) * sizeof path;
   if (reserve_scratch(thread, sizeof prefix + size) &&
       copy_checked(thread->scratch + sizeof prefix, (void *)arguments[1], size) >= 0)
@@ -295,6 +313,11 @@ static bool name_script_by_descriptor(struct exec_plan *plan, int descriptor) {
   return !flags;
 }
 
+static void announce_unrecorded_exec(struct record_thread *thread, int gap_errno) {
+  wait_for_sent_files();
+  write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(gap_errno), 0);
+}
+
 // Returns only if the exec fails.
 OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *call) {
   bool is_relative = call->number == SYS_execveat;
@@ -302,7 +325,8 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   const char *path = (const char *)arguments[0];
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
-  plan.count = plan.gap_errno = plan.is_linkable = plan.is_trapped = 0;
+  plan.count = plan.gap_errno = plan.is_carrier = plan.is_trapped = 0;
+  plan.launcher_flag = NULL;
   plan.number = call->number;
   if (is_relative && measure_checked(arguments[0], 1) == 0 && (int)arguments[3] == AT_EMPTY_PATH &&
       find_program_path(call->arguments[0], descriptor_path))
@@ -312,26 +336,35 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   if (!IS_PERMITTED(RECORDED_EXEC) || (is_relative && path != descriptor_path &&
                                        (arguments[3] || (int)call->arguments[0] != AT_FDCWD))) {
     report_gap(&plan, -ENOTSUP);
-  } else if (thread->process->chunk != &thread->process->private_chunk &&
+  } else if ((is_carrier ? can_launch()
+                         : thread->process->chunk != &thread->process->private_chunk) &&
              !is_exec_excluded(path, arguments[1])) {
     int program = result = open_program(path, &plan);
-    if (program >= 0 && !auxiliary_start && !plan.count)
+    if (program >= 0 && plan.is_carrier)
+      announce_unrecorded_exec(thread, 0);
+    else if (program >= 0 && !auxiliary_start && !plan.count)
       start_program(program, path); // the script's command, whose arguments this shim has
     if (program >= 0) {
-      if (path == descriptor_path && plan.count &&
-          !name_script_by_descriptor(&plan, call->arguments[0]))
+      if ((is_carrier && !plan.is_carrier) ||
+          (path == descriptor_path && plan.count &&
+           !name_script_by_descriptor(&plan, call->arguments[0])))
         result = NOT_RECORDABLE;
       else
         result = execute_shim(thread, program, &plan, path, (const char **)arguments[1],
                               (const char **)arguments[2]);
       INVOKE(SYS_close, program);
+      if ((is_carrier || plan.gap_errno == EACCES) && !plan.is_carrier &&
+          can_launch_step(path, &plan)) {
+        plan.launcher_flag = STEP_FLAG;
+        plan.gap_errno = 0;
+      }
     }
   }
   if (result != NOT_RECORDABLE || plan.is_trapped)
     return plan.is_trapped ? plan.number : result;
-  wait_for_sent_files();
-  write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
-  if (plan.is_linkable && IS_PERMITTED(HELPERS) && !has_foreign_root && is_launcher_current())
-    execute_launcher(thread, path, arguments);
+  if (!plan.is_carrier)
+    announce_unrecorded_exec(thread, plan.gap_errno);
+  if (plan.launcher_flag)
+    execute_launcher(thread, plan.launcher_flag, path, arguments);
   return invoke_unrecorded_exec(thread, call->number, call->arguments);
 }

@@ -229,7 +229,11 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   thread->base.stack_top = initial_stack_top;
   thread->base.output = &process->output;
   thread->id = INVOKE(SYS_gettid, 0);
-  initialize_process(thread, process, map_pages(get_chunk(parameters.chunk_index)));
+  process->is_excluded = is_carrier = parameters.chunk_index == NO_CHUNK;
+  features &= is_carrier ? CARRIER_FEATURES : features;
+  initialize_process(thread, process,
+                     is_carrier ? NULL : map_pages(get_chunk(parameters.chunk_index)));
+  process->private_chunk.pid = thread->id;
   if (process->chunk->dropped_count)
     mark_low_descriptors(process);
   process->kept_descriptor = parameters.is_ring_kept ? ring_descriptor : 0;

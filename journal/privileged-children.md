@@ -2,7 +2,7 @@
 
 **Problem.** The shim cannot enter a setuid program, and another user must not get the script's ring. A script with one `sudo` step replayed without that step's output.
 
-**Outcome.** The output is not recorded. One release relayed it, and [that was undone](bugs/relay-hides-write-error.md). The next two sections describe that relay.
+**Outcome.** The command is recorded by default, as [a step](#steps). The output of `sudo` itself is not. One release relayed it, and [that was undone](bugs/relay-hides-write-error.md). The next two sections describe that relay.
 
 ## Output
 
@@ -46,10 +46,33 @@ Only a wait for the program makes the script wait for the relay, so another writ
 
 `sudo -l` alone is not enough. With `ALL, NOPASSWD: /usr/bin/id` it permits the linked command, which would then ask for a password. So a no-op is run too, which also shows that the target user reaches the same agent.
 With `ALL, !/usr/bin/id` linking would run a denied command, so the original is listed too. With `ALL, NOEXEC: /usr/bin/env` the linked command lost that restriction,
-so a caller whose listing has any setting for single commands is not linked. The setting is off by default: it changes what sudo logs, and `SUDO_COMMAND`.
+so a caller whose listing has any setting for single commands is not linked. The setting was off by default: it changed what sudo logs, and `SUDO_COMMAND`.
 
 Without edges, `echo a; sudo echo b; echo c` replayed as a, c, b. A script now registers its parent's ID, which identifies the `sudo` process. That misses the monitor process of `use_pty`.
 
-Not built: linking `su -c`.
+## Steps
 
-Tests: `TestSudoInsideScriptReplays`.
+Turning that link on was not enough. It could not parse `su -c` or `sudo -i`, did nothing for `setpriv` or Python's `user=`, and needed a configuration that the target user can read.
+The command was also a script like any other: its output was tagged apart, `sudo grep -q` failed the run, and its gap halted the replay.
+
+| Option | Result |
+|---|---|
+| Let the new user keep the ring | Rejected. It holds the script's secrets, and whoever writes it steers root's shim |
+| Record root's `sudo` and `su` like any program | Rejected. PAM reads `/etc/shadow` |
+| Rewrite the command line of `su` | Rejected on paper. It needs the target's shell and its quoting, and `-s` changes `SHELL` |
+| Make the command a process of the same script | Not built. The agent would merge two rings, and replay would start a child without a fork |
+| **Root's `sudo`, `su` and `runuser` run in the shim without events, and each of their execs starts `reprise record --step`** | Kept. No option is parsed, sudo sees and logs the original command, and it runs once. The same exec serves any change of user |
+| **For other users, the link** | Kept, since the shim cannot enter a program that gains privileges |
+
+A step reads no configuration. It finds the agent through a socket beside the caller's ring, and the agent applies the policy. Ring names are visible in `/proc`, so the agent
+admits only a descendant of the caller. The `sudo` of another user still requires the target's own configuration to name that agent: otherwise a user's private cluster would receive root's events.
+
+Three things would have changed the script.
+
+- `setpriv` executes a file with capabilities that the exec then drops, so it can run a program in a directory that the new user cannot enter. The launcher could not. The shim asks `access` first.
+- `pkill -f 'sudo tcpdump'` missed a linked `sudo`. Its first argument is now the script's whole command line, followed by its path, from which sudo takes its name. The step restores `SUDO_COMMAND`.
+- Under `log_subcmds`, sudo traces each exec, so a carrier with a seccomp filter makes the native one without the shim's probe.
+
+Only the caller's ring knows which pipes carry an excluded script. So while anything is excluded, a step that inherits a pipe is not recorded.
+
+Tests: `TestSudoInsideScriptReplays`, `TestStepChangesNoStatusOutputOrFile`, and those in `test/recipes/steps_test.go`.

@@ -10,9 +10,11 @@ import (
 
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/agent"
+	"reprise/internal/capture/ring"
 	"reprise/internal/cli/record"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/node"
+	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
 )
 
@@ -71,6 +73,9 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 				return "", err
 			}
 			return current.Recording.BuildExclusionExpression(), nil
+		},
+		PrepareStep: func(step *event.Script) ([]ring.AutomatonState, error) {
+			return record.PrepareStep(configuration.Home, step)
 		},
 		DescribeScript: func(refusal *admission.Refusal) error { return record.DescribeRefusedScript(configuration, refusal) },
 	})

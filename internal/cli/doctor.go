@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/base/cmdline"
+	"reprise/internal/cli/record"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/doctor"
 	"reprise/internal/fleet/pki"
@@ -65,6 +66,9 @@ func checkHome(ctx context.Context, arguments []string) []doctor.Finding {
 		doctor.CheckSpoolDirectory(configuration.Agent),
 		doctor.CheckAgent(ctx, configuration),
 	}
+	findings = append(findings, doctor.CheckSteps(configuration, arguments, func(argv []string) error {
+		return record.CheckSudo(argv, configuration.Agent.RingDirectory, configuration.Agent.AdmissionTimeout.Duration)
+	})...)
 	identityFindings, identityName := doctor.CheckIdentities(configuration, time.Now())
 	findings = append(findings, identityFindings...)
 	if identityName == "" {

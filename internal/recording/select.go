@@ -37,6 +37,7 @@ func SelectProcesses(processes []event.Process, patterns []string) ([]int, error
 			return nil, newUnknownProcessError(processes, pattern)
 		}
 	}
+	event.AddSteps(processes, isSelected)
 	var indexes []int
 	for index := range processes {
 		parent := processes[index].Parent
@@ -129,6 +130,6 @@ func GetOutcome(process *event.Process) Outcome {
 // HasFailedScript reports whether a script, not a child, has OutcomeFailed.
 func HasFailedScript(processes []event.Process) bool {
 	return slices.ContainsFunc(processes, func(process event.Process) bool {
-		return process.Parent == event.NoParent && GetOutcome(&process) == OutcomeFailed
+		return process.IsScript() && GetOutcome(&process) == OutcomeFailed
 	})
 }

@@ -234,7 +234,7 @@ func (m *Manifest) countEndedScripts() (failedCount, endedCount int) {
 			continue
 		}
 		process := m.convertProcess(index)
-		if process.Parent == event.NoParent && GetOutcome(&process) == OutcomeFailed {
+		if process.IsScript() && GetOutcome(&process) == OutcomeFailed {
 			failedCount++
 		}
 		if process.Parent == event.NoParent && !m.Processes[index].isRunning() {

@@ -243,7 +243,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		summary.AccessCount += process.AccessCount
 		summary.GapCount += len(process.Gaps)
 		summary.CaveatCount += process.CountCaveats()
-		if process.Parent == event.NoParent && process.WaitStatus != 0 {
+		if process.IsScript() && process.WaitStatus != 0 {
 			summary.HasSucceeded = false
 		}
 		// A script that was refused has a gap instead, and lost events may not have had any child.
@@ -265,7 +265,9 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	}
 	summary.SimilarScriptSpan = m.computeSimilarScriptSpan()
 	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript || summary.SimilarScriptSpan > minRestartInterval {
-		summary.Failures = m.listLifetimes(processes, func(root *event.Process) bool { return root.WaitStatus != 0 })
+		summary.Failures = m.listLifetimes(processes, func(root *event.Process) bool {
+			return root.WaitStatus != 0 && root.IsScript()
+		})
 		m.addKeptStarts(&summary)
 	}
 	return summary

@@ -36,7 +36,7 @@ func (r *Result) HasAnswers() bool {
 // answersGap reports whether the recording may answer for a process at gap.
 // A later recording continues a running process.
 func (o *Options) answersGap(summary *event.Process, gap event.Gap) bool {
-	return o.AnswersGaps && summary.Parent != event.NoParent && gap.Kind != event.GapStillRunning
+	return o.AnswersGaps && !summary.IsScript() && gap.Kind != event.GapStillRunning
 }
 
 // answerAtGap takes a settled process. The caller repeats it until the answer is set.

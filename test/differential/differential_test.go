@@ -88,7 +88,11 @@ func (s *startedScript) finishScript(t *testing.T) string {
 	return s.output.String()
 }
 
-func TestRecordingChangesNoStatusOutputOrFile(t *testing.T) {
+func TestRecordingChangesNoStatusOutputOrFile(t *testing.T) { compareScripts(t, outputs, scripts) }
+
+// compareScripts runs each script with each output, natively and recorded.
+func compareScripts(t *testing.T, outputs, scripts map[string]string) {
+	t.Helper()
 	for outputName, output := range outputs {
 		t.Run(outputName, func(t *testing.T) {
 			t.Parallel()
@@ -107,6 +111,9 @@ func TestRecordingChangesNoStatusOutputOrFile(t *testing.T) {
 					resume = cluster.PauseNode("agent")
 				case "killed":
 					cluster.KillNode("agent")
+				}
+				for _, script := range started {
+					_ = script.input.Close() // so that they wait for a paused agent together
 				}
 				for name, script := range started {
 					if actual := script.finishScript(t); actual != expected[name] {

@@ -1,14 +1,12 @@
 package recipes
 
 import (
-	"fmt"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 )
 
 // privateSudoScript gives the mount namespace its own /etc, in which $RULES is the policy for the user nobody.
@@ -25,38 +23,53 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
 		t.Skipf("a private sudoers file needs root and a mount namespace: %v", err)
 	}
-	const link, anyCommand, step = "link_sudo = true\n", "NOPASSWD: ALL", "sudo -u daemon id -un"
+	const noLink, anyCommand, step = "link_sudo = false\n", "NOPASSWD: ALL", "sudo -u daemon id -un"
 	const rootStep = "runuser -u daemon -- id -un"
 	const exclusion = "exclude = ['id']"
 	for name, test := range map[string]struct {
 		policy, caller, rules, step, output string
 		isLinked                            bool
 	}{
-		"sudo":           {caller: "nobody", rules: anyCommand, step: step, output: "daemon\n"},
-		"runuser":        {caller: "root", rules: anyCommand, step: rootStep, output: "daemon\n"},
-		"su":             {caller: "root", rules: anyCommand, step: "su daemon -s /bin/sh -c 'id -un'", output: "daemon\n"},
-		"linked-sudo":    {policy: link, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n", isLinked: true},
-		"linked-runuser": {policy: link, caller: "root", rules: anyCommand, step: rootStep, output: "daemon\n", isLinked: true},
-		"one-command":    {policy: link, caller: "nobody", rules: "NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
-		"password":       {policy: link, caller: "nobody", rules: "ALL, NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
-		"noexec":         {policy: link, caller: "nobody", rules: anyCommand + ", NOEXEC: /usr/bin/env", step: "! sudo env id -un"},
-		"command-defaults": {policy: link, caller: "nobody", rules: anyCommand + "\nDefaults!/usr/bin/sh umask=077",
+		"sudo":           {policy: noLink, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n"},
+		"runuser":        {policy: noLink, caller: "root", rules: anyCommand, step: rootStep, output: "daemon\n"},
+		"su":             {policy: noLink, caller: "root", rules: anyCommand, step: "su daemon -s /bin/sh -c 'id -un'", output: "daemon\n"},
+		"linked-sudo":    {caller: "nobody", rules: anyCommand, step: step, output: "daemon\n", isLinked: true},
+		"linked-runuser": {caller: "root", rules: anyCommand, step: rootStep, output: "daemon\n", isLinked: true},
+		"one-command":    {caller: "nobody", rules: "NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
+		"password":       {caller: "nobody", rules: "ALL, NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
+		"noexec":         {caller: "nobody", rules: anyCommand + ", NOEXEC: /usr/bin/env", step: "! sudo env id -un"},
+		"command-defaults": {caller: "nobody", rules: anyCommand + "\nDefaults!/usr/bin/sh umask=077",
 			step: "sudo sh -c umask", output: "0077\n"},
-		"denied-command":          {policy: link, caller: "nobody", rules: anyCommand + ", !/usr/bin/id", step: "! " + step},
-		"excluded":                {policy: link + exclusion, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n"},
-		"password-tag":            {policy: link, caller: "nobody", rules: anyCommand + ", PASSWD: /usr/bin/id", step: "! sudo -n id -un"},
-		"password-rule":           {policy: link, caller: "nobody", rules: anyCommand + "\nnobody ALL=(ALL) /usr/bin/id", step: "! sudo -n id -un"},
-		"password-except-reprise": {policy: link, caller: "nobody", rules: "ALL, NOPASSWD: /usr/local/bin/reprise-binary", step: "! sudo -n id -un"},
-		"environment":             {policy: link, caller: "nobody", rules: anyCommand + "\nnobody ALL=(ALL) NOPASSWD: /usr/bin/id", step: "! sudo -E id -un"},
-		"traced":                  {policy: link, caller: "nobody", rules: anyCommand + "\nDefaults log_subcmds", step: step, output: "daemon\n"},
+		"denied-command":          {caller: "nobody", rules: anyCommand + ", !/usr/bin/id", step: "! " + step},
+		"excluded":                {policy: exclusion, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n"},
+		"password-tag":            {caller: "nobody", rules: anyCommand + ", PASSWD: /usr/bin/id", step: "! sudo -n id -un"},
+		"password-rule":           {caller: "nobody", rules: anyCommand + "\nnobody ALL=(ALL) /usr/bin/id", step: "! sudo -n id -un"},
+		"password-except-reprise": {caller: "nobody", rules: "ALL, NOPASSWD: /usr/local/bin/reprise-binary", step: "! sudo -n id -un"},
+		"environment":             {caller: "nobody", rules: anyCommand + "\nnobody ALL=(ALL) NOPASSWD: /usr/bin/id", step: "! sudo -E id -un"},
+		"traced":                  {caller: "nobody", rules: anyCommand + "\nDefaults log_subcmds", step: step, output: "daemon\n"},
 		"traced-record":           {caller: "nobody", rules: anyCommand + "\nDefaults log_subcmds", step: "sudo reprise record id -un", output: "root\n"},
-		"linked-with-options":     {policy: link, caller: "nobody", rules: anyCommand, step: "sudo -H -E -u daemon id -un", output: "daemon\n", isLinked: true},
-		"working-directory":       {policy: link, caller: "root", rules: anyCommand, step: "cd /opt; cp /bin/false id; PATH=:$PATH; " + step, output: "daemon\n"},
-		"absent-interpreter": {policy: link, caller: "root", rules: anyCommand,
+		"linked-su": {caller: "root", rules: anyCommand, step: "su - daemon -s /bin/sh -c 'id -un'", output: "daemon\n",
+			isLinked: true},
+		"linked-setpriv": {caller: "root", rules: anyCommand, step: "setpriv --reuid=1 id -un", output: "daemon\n",
+			isLinked: true},
+		"root-with-any-option": {caller: "root", rules: anyCommand + "\nDefaults!/usr/bin/id umask=077",
+			step: "sudo -Su daemon A=1 id -un", output: "daemon\n", isLinked: true},
+		"root-noexec":   {caller: "root", rules: anyCommand + "\nDefaults noexec", step: "! sudo env id -un", isLinked: true},
+		"root-traced":   {caller: "root", rules: anyCommand + "\nDefaults log_subcmds", step: step, output: "daemon\n"},
+		"root-excluded": {policy: exclusion, caller: "root", rules: anyCommand, step: step, output: "daemon\n"},
+		"root-excluded-pipe": {policy: exclusion, caller: "root", rules: anyCommand, step: "echo echo piped | sudo sh",
+			output: "piped\n"},
+		"hidden-program": {caller: "root", rules: anyCommand, output: "daemon\n",
+			step: "mkdir -m700 /opt/private; cp /bin/id /opt/private; setpriv --reuid=1 /opt/private/id -un"},
+		"command-variable": {caller: "nobody", rules: anyCommand, step: "sudo printenv SUDO_COMMAND",
+			output: "/usr/bin/printenv SUDO_COMMAND\n", isLinked: true},
+		"linked-with-options": {caller: "nobody", rules: anyCommand, step: "sudo -H -E -u daemon id -un", output: "daemon\n", isLinked: true},
+		"working-directory":   {caller: "root", rules: anyCommand, step: "cd /opt; cp /bin/false id; PATH=:$PATH; " + step, output: "daemon\n", isLinked: true},
+		"absent-interpreter": {caller: "root", rules: anyCommand,
 			step: "cd /opt; echo '#!/absent' >id; chmod 755 id; sudo ./id; first=$?; runuser -u daemon ./id; [ $first$? = 11 ]"},
-		"reprise-as-argument": {policy: link, caller: "nobody", rules: anyCommand, step: "sudo -u daemon env -u reprise id -un", output: "daemon\n", isLinked: true},
-		"replaced-binary":     {policy: link, caller: "root", rules: anyCommand, step: "install /bin/false /usr/local/bin/reprise-binary; " + step, output: "daemon\n"},
-		"invalid-format":      {policy: link, caller: "root", rules: anyCommand, step: "echo : >/opt/sudo; chmod 4755 /opt/sudo; /opt/sudo id"},
+		"reprise-as-argument": {caller: "nobody", rules: anyCommand, step: "sudo -u daemon env -u reprise id -un", output: "daemon\n", isLinked: true},
+		"replaced-binary":     {caller: "root", rules: anyCommand, step: "install /bin/false /usr/local/bin/reprise-binary; " + step, output: "daemon\n"},
+		"invalid-format":      {caller: "root", rules: anyCommand, step: "echo : >/opt/sudo; chmod 4755 /opt/sudo; /opt/sudo id"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,16 +80,15 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 			if recorded := testcluster.RequireOutput(t, command); recorded != test.output+"0\n" {
 				t.Fatalf("the output is %q, expected %q and the status 0", recorded, test.output)
 			}
+			expected := "0\n"
 			if test.isLinked {
-				if linked := home.RequireSuccess("replay", "case", "-p", "id"); linked != test.output {
-					t.Errorf("the linked script replays %q, expected %q", linked, test.output)
-				}
+				expected = test.output + expected
 			}
-			if replayed := home.RequireSuccess("replay", "case", "-p", "main"); replayed != "0\n" {
-				t.Errorf("the script replays %q, expected only the status 0", replayed)
+			if replayed := home.RequireSuccess("replay", "case", "-p", "main"); replayed != expected {
+				t.Errorf("the script replays %q, expected %q", replayed, expected)
 			}
-			if whole := home.RequireSuccess("replay", "case"); strings.Contains(whole, "[id]") != test.isLinked {
-				t.Errorf("the run replays %q, expected a linked script: %t", whole, test.isLinked)
+			if listing := home.RequireSuccess("ps", "case"); strings.Contains(listing, "\nmain.") != test.isLinked {
+				t.Errorf("the run has the processes\n%s\nexpected a step: %t", listing, test.isLinked)
 			}
 		})
 	}
@@ -97,7 +109,7 @@ func TestNestedScriptReplaysBetweenExecAndWait(t *testing.T) {
 	}
 }
 
-// recordWithLinkedSudo returns the output of script, which root runs as the run "case".
+// recordWithLinkedSudo returns the output of script, which the user nobody runs as the run "case".
 func recordWithLinkedSudo(t *testing.T, script string) (output, replayed string) {
 	t.Helper()
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
@@ -105,7 +117,7 @@ func recordWithLinkedSudo(t *testing.T, script string) (output, replayed string)
 	}
 	home := startSharedCluster(t, "[recording]\nlink_sudo = true\n")
 	command := home.NewProgramCommand("unshare", "--mount", "--propagation", "private", "sh", "-ec", setUpScript+privateSudoScript)
-	command.Env = append(command.Env, "REPRISE="+home.Binary, "CALLER=root", "RULES=ALL", "SCRIPT="+script)
+	command.Env = append(command.Env, "REPRISE="+home.Binary, "CALLER=nobody", "RULES=NOPASSWD: ALL", "SCRIPT="+script)
 	output = testcluster.RequireOutput(t, command)
 	return output, home.RequireSuccess("replay", "case")
 }
@@ -137,9 +149,27 @@ func TestSudoIsNotLinkedUnderALowAddressSpaceLimit(t *testing.T) {
 
 func TestLinkedSudoKeepsItsCommandLine(t *testing.T) {
 	const script = `sudo sh -c 'xargs -0 echo </proc/$PPID/cmdline'; true`
-	var err error
-	if output, _ := recordWithLinkedSudo(t, script); !strings.HasPrefix(output, "sudo sh -c") {
-		err = fmt.Errorf("the command line is %q, expected that of the script", output)
+	if output, _ := recordWithLinkedSudo(t, script); !strings.HasPrefix(output, "sudo sh -c xargs") {
+		t.Errorf("the command line is %q, expected it to start with that of the script", output)
 	}
-	knownissue.ExpectFailure(t, "linked-sudo-changes-command-line", "record --run case", err)
+}
+
+func TestDoctorNamesWhatPreventsAStep(t *testing.T) {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skipf("a private sudoers file needs root and a mount namespace: %v", err)
+	}
+	home := startSharedCluster(t)
+	for rules, expected := range map[string]string{
+		"NOPASSWD: ALL":                       "the command of sudo is recorded as a step",
+		"NOPASSWD: /usr/bin/id":               "permit this user `NOPASSWD: /usr/local/bin/reprise-binary record *`",
+		"NOPASSWD: ALL, NOEXEC: /usr/bin/env": "no NOEXEC",
+	} {
+		command := home.NewProgramCommand("unshare", "--mount", "--propagation", "private", "sh", "-ec",
+			setUpScript+privateSudoScript)
+		command.Env = append(command.Env, "REPRISE="+home.Binary, "CALLER=nobody", "RULES="+rules,
+			"SCRIPT=reprise doctor -- sh -c 'sudo id'; true")
+		if output := testcluster.RequireOutput(t, command); !strings.Contains(output, expected) {
+			t.Errorf("with the rules %q doctor prints\n%s\nexpected %q", rules, output, expected)
+		}
+	}
 }

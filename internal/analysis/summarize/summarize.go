@@ -90,7 +90,7 @@ func getOutcome(root []event.Process) activity.Outcome {
 		return slices.ContainsFunc(root[0].Gaps, func(gap event.Gap) bool { return slices.Contains(kinds, gap.Kind) })
 	}
 	switch {
-	case root[0].WaitStatus == 0:
+	case root[0].WaitStatus == 0, root[0].Script.IsStep() && root[0].WaitStatus > 0: // the caller decides
 		return activity.OutcomePassed
 	case !recording.HasFailedScript(root) && hasGap(event.GapStillRunning, event.GapUnverified):
 		return activity.OutcomeOpen

@@ -10,8 +10,8 @@ import (
 // maxAncestorCount bounds the wrappers between a privileged program and the script that it starts.
 const maxAncestorCount = 16
 
-// listAncestorPIDs returns the parent of pid, its parent and so on, without process 1.
-func listAncestorPIDs(pid uint32) (ancestors []uint32) {
+// ListAncestorPIDs returns the parent of pid, its parent and so on, without process 1.
+func ListAncestorPIDs(pid uint32) (ancestors []uint32) {
 	for pid > 1 && len(ancestors) < maxAncestorCount {
 		if pid = readParentPID(pid); pid > 1 {
 			ancestors = append(ancestors, pid)

@@ -11,7 +11,7 @@ func TestAncestorsContinueTheParent(t *testing.T) {
 	if err := child.Start(); err != nil {
 		t.Fatal(err)
 	}
-	ancestors := listAncestorPIDs(uint32(child.Process.Pid)) // it stays in /proc until the wait
+	ancestors := ListAncestorPIDs(uint32(child.Process.Pid)) // it stays in /proc until the wait
 	if err := child.Wait(); err != nil || len(ancestors) == 0 || ancestors[0] != uint32(os.Getpid()) {
 		t.Errorf("the ancestors are %v with the error %v, expected %d first", ancestors, err, os.Getpid())
 	}

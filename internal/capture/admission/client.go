@@ -77,12 +77,33 @@ func (c Client) Admit(script *event.Script) (ringPath string, err error) {
 	}
 }
 
+// AdmitStep is Admit for a script with a Caller. It saves no refusal, since the caller's recording shows an unrecorded
+// program. It fails at once if no agent has run for maxDowntime, so that a loop of steps does not wait for each.
+func (c Client) AdmitStep(script *event.Script) (ringPath string, err error) {
+	if !c.hasAgentRunRecently() {
+		return "", ErrNoAgent
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), c.AdmissionTimeout)
+	defer cancel()
+	abridged := abridgeScript(*script)
+	for {
+		ringPath, err = sendRequest(ctx, c.SocketPath, Request{Version: Version, Script: &abridged, MemoryLimit: c.MemoryLimit})
+		if err == nil || !c.isRestarting(err) || retry.SleepFor(ctx, retry.MinDelay) != nil {
+			return ringPath, err
+		}
+	}
+}
+
 // isRestarting reports whether err may come from an agent that has just ended.
 func (c Client) isRestarting(err error) bool {
 	endErrors := []error{unix.ENOENT, unix.ECONNREFUSED, unix.ECONNRESET, unix.EPIPE, io.EOF, ErrStopping}
 	if !slices.ContainsFunc(endErrors, func(target error) bool { return errors.Is(err, target) }) {
 		return false
 	}
+	return c.hasAgentRunRecently()
+}
+
+func (c Client) hasAgentRunRecently() bool {
 	info, err := os.Stat(c.RingDirectory)
 	return err == nil && time.Since(info.ModTime()).Abs() < maxDowntime
 }
@@ -123,7 +144,7 @@ func IdentifyScript(script *event.Script) {
 	if script.PID == 0 {
 		script.PID = uint32(os.Getpid()) // the agent compares it with the PID in its own namespace
 		script.ParentPID = uint32(os.Getppid())
-		script.AncestorPIDs = listAncestorPIDs(script.ParentPID)
+		script.AncestorPIDs = ListAncestorPIDs(script.ParentPID)
 	}
 	var namespace unix.Stat_t
 	if script.NetworkNamespace == 0 {

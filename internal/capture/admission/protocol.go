@@ -20,11 +20,15 @@ const Version = 1
 // MaxMessageSize bounds a Request, a Response and a refusal file.
 const MaxMessageSize = 256 << 10
 
+// StepSocketName is a second socket of the agent, in its ring directory. It admits only steps, whose users need not
+// be able to read the configuration or to reach the first.
+const StepSocketName = "steps.sock"
+
 // Request has exactly one of Script and FlushRun.
 type Request struct {
 	Version int `json:"version"`
 	// Script asks for a ring. The agent sets its UID, PID, Host and BootID, and its
-	// HostAddresses if there are none.
+	// HostAddresses if there are none. For a step it also sets the Run, and prefixes the Name with that of the Caller.
 	Script *event.Script `json:"script,omitempty"`
 	// MemoryLimit is the lowest of the script's control groups in bytes, or 0. Earlier releases ignore it.
 	MemoryLimit uint64 `json:"memory_limit,omitempty"`

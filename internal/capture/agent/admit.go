@@ -54,7 +54,8 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	if description.HostAddresses == nil {
 		description.HostAddresses = listHostAddresses()
 	}
-	if err := validateScript(description); err != nil {
+	exclusion, err := a.describeStep(ctx, description, client)
+	if err := cmp.Or(err, validateScript(description)); err != nil {
 		return err
 	}
 	s, err := createScript(a.options.RingDirectory, description, client, a.sites, a.options.ScanTimeout)
@@ -62,6 +63,9 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		return respond(filepath.Join(a.options.RingDirectory, description.ID.String()+ringSuffix))
 	} else if err != nil {
 		return err
+	}
+	if err := s.setExclusion(exclusion); err != nil {
+		return errors.Join(err, os.Remove(s.pathPrefix+unsavedSuffix), s.remove())
 	}
 	var saved <-chan struct{}
 	var origin string

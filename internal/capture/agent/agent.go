@@ -75,6 +75,8 @@ type Options struct {
 	LoadExclusion func() (string, error)
 	// DescribeScript completes the Script of a refusal from its RecordArguments, or says why that script is not to be recorded.
 	DescribeScript func(*admission.Refusal) error
+	// PrepareStep returns the exclusions for the ring of a step, or why it is not to be recorded. If it is nil, none is.
+	PrepareStep func(*event.Script) ([]ring.AutomatonState, error)
 	// Processor, if not nil, is what scripts see instead of the host's processor.
 	Processor processor.Identity
 	// OnPass, if it is not nil, is called after each pass over the rings, with whether the agent is behind.
@@ -252,7 +254,8 @@ func (a *Agent) Run(ctx context.Context) {
 	var renewals sync.WaitGroup
 	renewals.Go(func() { a.renewLease(ctx) })
 	a.goroutines.Go(func() { a.resendReleasedFiles(ctx) })
-	a.goroutines.Go(func() { a.acceptConnections(ctx) })
+	a.goroutines.Go(func() { a.acceptConnections(ctx, a.listener) })
+	a.goroutines.Go(func() { a.serveSteps(ctx) })
 	go a.watchExclusions(ctx)                 // the shutdown does not wait for a read of the configuration, which may hang
 	for index := range a.refusalDirectories { // a disk that hangs must not delay the scans of the other directory
 		directory := &a.refusalDirectories[index]

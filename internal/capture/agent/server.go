@@ -31,6 +31,7 @@ type peer struct {
 	pid uint32
 	// memoryLimit is not from the kernel, but from the request.
 	memoryLimit uint64
+	mustBeStep  bool // it uses admission.StepSocketName
 }
 
 // listen replaces the socket of an earlier agent. The directory locks show that none is running.
@@ -48,7 +49,7 @@ func listen(path string) (*net.UnixListener, error) {
 	return listener, nil
 }
 
-func (a *Agent) acceptConnections(ctx context.Context) {
+func (a *Agent) acceptConnections(ctx context.Context, listener *net.UnixListener) {
 	var mutex sync.Mutex
 	connectionCounts := map[uint32]int{}
 	addConnections := func(uid uint32, count int) int {
@@ -58,7 +59,7 @@ func (a *Agent) acceptConnections(ctx context.Context) {
 		return connectionCounts[uid]
 	}
 	for ctx.Err() == nil {
-		connection, err := a.listener.AcceptUnix()
+		connection, err := listener.AcceptUnix()
 		if err != nil {
 			if retry.SleepFor(ctx, retry.MaxDelay) == nil {
 				a.logger.Warn("cannot accept a connection", "error", err)
@@ -68,6 +69,7 @@ func (a *Agent) acceptConnections(ctx context.Context) {
 		a.goroutines.Go(func() {
 			defer connection.Close()
 			client, err := identifyPeer(connection)
+			client.mustBeStep = listener != a.listener
 			defer addConnections(client.UID, -1)
 			if addConnections(client.UID, 1) > maxConnectionsPerUser {
 				err = fmt.Errorf("user %d has more than %d connections to the agent", client.UID, maxConnectionsPerUser)
@@ -94,6 +96,9 @@ func (a *Agent) serveRequest(ctx context.Context, connection *net.UnixConn, clie
 		return errStopping
 	} else if err != nil {
 		return err
+	}
+	if client.mustBeStep && !request.Script.IsStep() {
+		return errNoStep
 	}
 	if request.Script != nil {
 		client.memoryLimit = request.MemoryLimit

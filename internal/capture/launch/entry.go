@@ -100,9 +100,9 @@ func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	threadCount := runtimeThreadCount
 	if stack.getArgument(2) == ChildFlag {
 		threadCount = linkTaskCount
-		if inherited.limits[addressSpaceIndex].Max < minLinkAddressSpace {
-			execWithoutRuntime(stack, runtimeLimits[addressSpaceIndex].name, tooLow)
-		}
+	}
+	if stack.isLaunchedByShim() && inherited.limits[addressSpaceIndex].Max < minLinkAddressSpace {
+		execWithoutRuntime(stack, runtimeLimits[addressSpaceIndex].name, tooLow)
 	}
 	if !canStartThreads(threadCount) {
 		execWithoutRuntime(stack, "the process limit (ulimit -u or pids.max)", tooLow)
@@ -173,14 +173,21 @@ var nicePath, niceAdjustment, endOfOptions = []byte("/usr/bin/nice\x00"), []byte
 // env replaces nice if a filter forbids setpriority. It would take a command with "=" in its name for a variable.
 var envPath = []byte("/usr/bin/env\x00")
 
-// ChildFlag starts `reprise record --child RING PATH ARGV...`, which the shim executes in place of sudo or runuser to link its command.
+// ChildFlag starts `reprise record --child RING PATH ARGV...`, which the shim executes in place of sudo to link its command.
 const ChildFlag = "--child"
+
+// StepFlag starts `reprise record --step RING PATH ARGV...`, which records PATH as a step of the script with that ring.
+const StepFlag = "--step"
 
 const childPathIndex = 4
 
+func (s *initialStack) isLaunchedByShim() bool {
+	return s.getArgumentCount() > childPathIndex && (s.getArgument(2) == ChildFlag || s.getArgument(2) == StepFlag)
+}
+
 // execWithoutRuntime runs the command of `reprise record` unrecorded. It returns only if there is none.
 func execWithoutRuntime(stack *initialStack, reason, reasonEnd string) {
-	if stack.getArgumentCount() > childPathIndex && stack.getArgument(2) == ChildFlag {
+	if stack.isLaunchedByShim() {
 		_ = inherited.exec(stack[1+childPathIndex], &stack[2+childPathIndex], unsafe.SliceData(inherited.environment))
 		writeMessage(standardError, messagePrefix, "cannot execute ", stack.getArgument(childPathIndex))
 		unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)

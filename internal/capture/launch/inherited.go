@@ -142,6 +142,17 @@ func (s *inheritedState) exec(path *byte, argv, environment **byte) syscall.Errn
 	return errno
 }
 
+// ReplaceVariable changes the value that Exec passes on for a variable that the process has inherited.
+func ReplaceVariable(name, value string) {
+	_ = os.Setenv(name, value) // the name is valid
+	for index, variable := range inherited.environment {
+		if strings.HasPrefix(admission.GetCString(variable), name+"=") {
+			inherited.environment = slices.Clone(inherited.environment)
+			inherited.environment[index] = &[]byte(name + "=" + value + "\x00")[0]
+		}
+	}
+}
+
 // Exec replaces the calling process by the program at path, with the environment, signal dispositions,
 // closed descriptors and resource limits that the process inherited. It returns only on failure.
 func Exec(path string, argv []string, addedVariables ...string) error {

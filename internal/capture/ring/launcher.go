@@ -9,16 +9,16 @@ import (
 	"reprise/internal/model/event"
 )
 
-// Launcher is the program that the shim executes in place of sudo or runuser. A zero byte ends each string.
+// Launcher is the program that the shim executes in place of sudo, and to start a step.
 type Launcher struct {
-	// Path is empty if the shim executes those programs itself. It also does once the file has another Inode or ModificationTime.
+	// A zero byte ends Path. It is empty if the shim executes those programs itself. It also does once the file has another Inode or ModificationTime.
 	Path             [232]byte
 	Inode            uint64
 	ModificationTime int64
 	// CheckTimeout bounds the checks that precede one command, in nanoseconds. It is 0 in the ring of an earlier release.
 	CheckTimeout int64
-	// LinkedRun is the run in which to record their commands, or empty.
-	LinkedRun [256]byte
+	// FormerRun is used only by the launcher of 0.4.0 or earlier, in a script that it has started.
+	FormerRun [256]byte
 }
 
 // SetLauncher writes launcher to the open ring file.

@@ -16,6 +16,9 @@ import (
 // NoProgram is the descriptor that tells the shim to execute its own arguments, as the script's first access.
 const NoProgram = 0xffffffff
 
+// NoChunk is the ChunkIndex of a carrier, which client/record_exec.c describes.
+const NoChunk = 0xffffffff
+
 // ParameterPrefix starts the last environment variable of the shim, which client/record_exec.c describes.
 const ParameterPrefix = "REPRISE_SHIM="
 
@@ -43,7 +46,7 @@ const ThreadsVariable = "REPRISE_THREADS"
 type Restrictions struct {
 	Exclusion []ring.AutomatonState
 	Denied    Capabilities
-	// Launcher is nil unless the commands of sudo are linked.
+	// Launcher is nil unless the programs of other users are recorded as steps.
 	Launcher *ring.Launcher
 }
 

@@ -87,6 +87,10 @@ func parseShebang(header []byte) ([]string, error) {
 	return words, nil
 }
 
+// UserChangers are the programs that run a command as another user, and whether each is setuid. They read the
+// host's password hashes and policy, so they are never recorded themselves.
+var UserChangers = map[string]bool{"sudo": true, "su": true, "doas": true, "runuser": false}
+
 // Obstacle is why the shim cannot enter a program.
 type Obstacle uint8
 

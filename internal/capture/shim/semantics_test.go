@@ -38,6 +38,7 @@ func TestReplayContinuesPastExecOfAnotherUser(t *testing.T) {
 		t.Skip("setuid needs root")
 	}
 	cluster := testcluster.Start(t)
+	cluster.AppendConfig("[recording]\nlink_sudo = false\n")
 	recorded := cluster.RequireSuccess("record", "--required", "--run", "user", "bash", "-c", `echo "$(setpriv --reuid=54321 date +%N) $?"`)
 	if replayed := cluster.RunCommand("replay", "user"); replayed.ExitStatus != 0 || replayed.Stdout != recorded || !strings.Contains(replayed.Stderr, "permission denied") {
 		t.Errorf("replayed %+v, expected output %q and a note of the gap", replayed, recorded)

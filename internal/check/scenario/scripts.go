@@ -40,6 +40,10 @@ func (b *builder) readScripts(ctx context.Context) error {
 	source := access.NewSource(b.analyzer.Log)
 	for _, root := range b.options.Scripts {
 		process := &b.analyzer.Processes[root]
+		isCaller := func(other int) bool { return b.analyzer.Processes[other].Key.Script == process.Script.Caller }
+		if process.Script.IsStep() && slices.ContainsFunc(b.options.Scripts, isCaller) {
+			continue // its caller runs it
+		}
 		script := &recordedScript{Script: attempt.Script{Name: process.Name, WorkingDirectory: process.Script.WorkingDirectory}}
 		script.start, script.end = b.analyzer.GetTimeSpan(root)
 		for index := root; index < len(b.analyzer.Processes); index++ {

@@ -1,6 +1,7 @@
 package record
 
-// The shim executes `reprise record --child RING PATH ARGV...` in place of sudo or runuser (client/record_exec.c).
+// The shim executes `reprise record --child RING PATH ARGV...` in place of the sudo of a user other than
+// root (client/record_exec.c).
 
 import (
 	"context"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,20 +23,16 @@ import (
 // checkFlag starts the command that shows whether the target user of sudo reaches the same agent, and which file it would execute.
 const checkFlag = "--check-agent"
 
-// describeLauncher returns nil if the shim is to execute sudo and runuser itself.
-func describeLauncher(configuration *config.Config, run string) *ring.Launcher {
-	if !configuration.Recording.LinkSudo {
-		return nil
-	}
+// describeLauncher returns nil if the shim cannot execute this binary.
+func describeLauncher(checkTimeout time.Duration) *ring.Launcher {
 	var status unix.Stat_t
-	launcher := &ring.Launcher{CheckTimeout: int64(configuration.Agent.AdmissionTimeout.Duration)}
+	launcher := &ring.Launcher{CheckTimeout: int64(checkTimeout)}
 	path, err := os.Executable()
 	if err != nil || len(path) >= len(launcher.Path) || unix.Stat("/proc/self/exe", &status) != nil {
 		return nil
 	}
 	launcher.Inode, launcher.ModificationTime = status.Ino, status.Mtim.Nano()
 	copy(launcher.Path[:], path)
-	copy(launcher.LinkedRun[:], run)
 	return launcher
 }
 
@@ -44,6 +42,8 @@ func runInternalCommand(flag string, arguments []string) {
 	switch {
 	case flag == launch.ChildFlag && len(arguments) >= 2:
 		err = execPrivileged(arguments[0], arguments[1], arguments[2:])
+	case flag == launch.StepFlag && len(arguments) >= 2:
+		err = execStep(arguments[0], arguments[1], arguments[2:])
 	case flag == checkFlag && len(arguments) == 2:
 		err = errors.Join(checkAgent(arguments[0]), printProgram(arguments[1]))
 	default:
@@ -59,7 +59,7 @@ func runInternalCommand(flag string, arguments []string) {
 // execPrivileged returns only if the program cannot be executed.
 func execPrivileged(ringPath, path string, argv []string) error {
 	if header, err := readRingHeader(ringPath); err == nil {
-		if linked := linkCommand(path, argv, &header.Launcher, filepath.Dir(ringPath)); linked != nil {
+		if linked := linkCommand(path, argv, ringPath, time.Duration(header.Launcher.CheckTimeout)); linked != nil {
 			_ = launch.Exec(path, linked) // the added arguments may exceed ARG_MAX
 		}
 	}
@@ -75,12 +75,16 @@ func readRingHeader(path string) (*ring.Header, error) {
 	return ring.ReadHeader(int(file.Fd()))
 }
 
-// printProgram prints the file that record would execute for name. It returns an error if that exec would fail.
+// printProgram prints the file that name leads to. It returns an error unless the shim can execute that.
 func printProgram(name string) error {
-	if _, err := shim.ListPrograms([]string{name}); err != nil && !errors.Is(err, shim.ErrUnrecordable) {
+	paths, err := shim.ListPrograms([]string{name})
+	if err != nil {
 		return err
 	}
 	path, err := launch.FindExecutable(name)
+	if err == nil && path != paths[0] {
+		return fmt.Errorf("%s has no #! line", path)
+	}
 	fmt.Println(path)
 	return err
 }

@@ -187,12 +187,14 @@ func (f *Flags) checkPrograms(argv []string) error {
 	return nil
 }
 
-func findRestrictions(configuration *config.Config, run string) (restrictions shim.Restrictions, err error) {
+func findRestrictions(configuration *config.Config) (restrictions shim.Restrictions, err error) {
 	restrictions.Exclusion, err = ring.CompileAutomaton(configuration.Recording.BuildExclusionExpression())
 	if err != nil {
 		return restrictions, fmt.Errorf("recording.exclude is too long: %w", err)
 	}
-	restrictions.Launcher = describeLauncher(configuration, run)
+	if configuration.Recording.LinkSudo {
+		restrictions.Launcher = describeLauncher(configuration.Agent.AdmissionTimeout.Duration)
+	}
 	restrictions.Denied, err = shim.FindDeniedCapabilities()
 	return restrictions, err
 }
@@ -219,7 +221,7 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	var image *os.File
 	var restrictions shim.Restrictions
 	var imageError, programError, restrictionError error
-	preparation.Go(func() { restrictions, restrictionError = findRestrictions(configuration, script.Run) })
+	preparation.Go(func() { restrictions, restrictionError = findRestrictions(configuration) })
 	preparation.Go(func() { image, imageError = shim.RecordImage.Open() })
 	preparation.Go(func() { programError = f.checkPrograms(script.Argv) })
 	client.MemoryLimit = cgroup.ReadMemoryLimit(os.DirFS("/"))

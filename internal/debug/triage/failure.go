@@ -101,7 +101,7 @@ func newUndescribedTest(known []Failure) func(event.Process) bool {
 		isKnown[failure.getSubject()] = true
 	}
 	return func(process event.Process) bool {
-		return process.Parent == event.NoParent && process.WaitStatus > 0 && !isKnown[process.Script.ID.String()]
+		return process.IsScript() && process.WaitStatus > 0 && !isKnown[process.Script.ID.String()]
 	}
 }
 

@@ -161,7 +161,7 @@ func newDefaultConfig(home string) *Config {
 			RingQuota:          maxRingQuota,
 			MaxCheckpointDelay: Duration{time.Millisecond},
 		},
-		Recording: Policy{Enabled: true, Percentage: 100},
+		Recording: Policy{Enabled: true, Percentage: 100, LinkSudo: true},
 		Replay:    Replay{CheckpointInterval: Duration{time.Minute}},
 	}
 }

@@ -24,8 +24,7 @@ type Policy struct {
 	// Percentage samples runs by a hash of their name. All hosts therefore make the same
 	// choice for a run, and raising the percentage never deselects one.
 	Percentage float64 `toml:"percentage"`
-	// LinkSudo records the command of a script's sudo or runuser as another script of its run. It is off because sudo then logs and
-	// checks `reprise record` as the command, and each use takes longer. Turn it on to debug such commands.
+	// LinkSudo records what a script runs through sudo, su or runuser, or as another user, as a step of that script.
 	// See journal/privileged-children.md.
 	LinkSudo bool `toml:"link_sudo"`
 }

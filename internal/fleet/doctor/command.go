@@ -31,6 +31,9 @@ func CheckCommand(argv []string) Finding {
 	problems := listReplayProblems(program)
 	if cmdline.IsShell(program) {
 		for _, name := range listShellCommands(paths[:len(paths)-1], argv[1:]) {
+			if isUserChanger(name) {
+				continue // see CheckSteps
+			}
 			if childPaths, err := shim.ListPrograms([]string{name}); errors.Is(err, shim.ErrUnrecordable) {
 				problems = append(problems, name+": "+err.Error())
 			} else if err == nil {

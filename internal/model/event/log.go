@@ -49,6 +49,9 @@ type Script struct {
 	AncestorPIDs []uint32 `json:"ancestor_pids,omitempty"`
 	// InitPID is 0 unless PID is of a container's PID namespace. It is then the host's ID of the first process of that namespace.
 	InitPID uint32 `json:"init_pid,omitempty"`
+	// Caller is zero unless this is a step: a program that the script Caller has run as another user or through sudo.
+	// It has a ring of its own, and counts as a child of that script.
+	Caller ScriptID `json:"caller,omitzero"`
 	// Agent names the certificates whose streams hold the script, separated by spaces. Sealing
 	// sets it, so it is the only field that the script's host cannot choose.
 	Agent string `json:"agent,omitempty"`

@@ -5,10 +5,31 @@ import (
 	"strings"
 
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
 
-func describeOutputLimits(limits replay.OutputLimits) (descriptions []string) {
+// launcherKey identifies a process of a script by its PID.
+type launcherKey struct {
+	script event.ScriptID
+	pid    uint32
+}
+
+// findLaunchedSteps returns the first process of each selected step, by the processes that may have launched it.
+func findLaunchedSteps(processes []event.Process, selected []int) map[launcherKey]*event.Process {
+	steps := map[launcherKey]*event.Process{}
+	for _, index := range listScripts(processes, selected) {
+		if script := processes[index].Script; script.IsStep() {
+			for _, pid := range append([]uint32{script.PID, script.ParentPID}, script.AncestorPIDs...) {
+				steps[launcherKey{script.Caller, pid}] = &processes[index]
+			}
+		}
+	}
+	return steps
+}
+
+// describeOutputLimits takes the step that process has launched, or nil.
+func describeOutputLimits(limits replay.OutputLimits, process, step *event.Process) (descriptions []string) {
 	var streams []string
 	if limits.HasUnrecordedStdout {
 		streams = append(streams, "stdout")
@@ -16,8 +37,13 @@ func describeOutputLimits(limits replay.OutputLimits) (descriptions []string) {
 	if limits.HasUnrecordedStderr {
 		streams = append(streams, "stderr")
 	}
-	if len(streams) > 0 {
-		descriptions = append(descriptions, "ran an unrecorded program; whatever that wrote to "+strings.Join(streams, " and ")+" is absent")
+	switch names := strings.Join(streams, " and "); {
+	case names == "", step != nil && step.PID == process.PID:
+	case step != nil:
+		descriptions = append(descriptions, "ran the step "+display.Escape(step.Name)+
+			" through a privileged program; whatever that program itself wrote to "+names+" is absent")
+	default:
+		descriptions = append(descriptions, "ran an unrecorded program; whatever that wrote to "+names+" is absent")
 	}
 	if limits.HasLostOutput {
 		descriptions = append(descriptions, "has a gap; whatever it wrote there to stdout or stderr is absent")

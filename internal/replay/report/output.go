@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
 	"reprise/internal/model/descriptor"
@@ -35,11 +36,46 @@ func listScripts(processes []event.Process, selected []int) []int {
 	return scripts
 }
 
-// OutputFiles holds the exact output of each script, in NAME.stdout and NAME.stderr.
-type OutputFiles map[streamKey]*os.File
+// routeSteps returns where the standard streams of each selected step lead, if its caller is selected too: to a stream
+// of that caller, or to descriptor.NoStream for a pipe or a file of the caller's choice.
+func routeSteps(processes []event.Process, selected []int) map[streamKey]streamKey {
+	scripts, routes := map[event.ScriptID]int{}, map[streamKey]streamKey{}
+	for _, index := range listScripts(processes, selected) {
+		scripts[processes[index].Key.Script] = index
+	}
+	streams := map[int]descriptor.Stream{unix.Stdout: descriptor.Stdout, unix.Stderr: descriptor.Stderr}
+	for _, index := range scripts {
+		step := processes[index].Script
+		if !step.IsStep() {
+			continue
+		}
+		// A caller starts first, so no route is circular.
+		if caller, isSelected := scripts[step.Caller]; isSelected && processes[caller].Script.StartTime.Before(step.StartTime) {
+			for _, number := range []int{unix.Stdout, unix.Stderr} {
+				target := streams[step.FindCallerStream(processes[caller].Script, number)]
+				routes[streamKey{index, streams[number]}] = streamKey{caller, target}
+			}
+		}
+	}
+	return routes
+}
+
+func followRoutes(routes map[streamKey]streamKey, key streamKey) streamKey {
+	for next, isRouted := routes[key]; isRouted; next, isRouted = routes[key] {
+		key = next
+	}
+	return key
+}
+
+// OutputFiles holds the exact output of each script, in NAME.stdout and NAME.stderr. That includes what its
+// steps wrote to the same streams.
+type OutputFiles struct {
+	files  map[streamKey]*os.File
+	routes map[streamKey]streamKey
+}
 
 // CreateOutputFiles creates the files, which only their owner may read, and the directory.
-func CreateOutputFiles(directory string, processes []event.Process, selected []int) (OutputFiles, error) {
+func CreateOutputFiles(directory string, processes []event.Process, selected []int) (*OutputFiles, error) {
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return nil, fmt.Errorf("create the output directory: %w", err)
 	}
@@ -48,28 +84,35 @@ func CreateOutputFiles(directory string, processes []event.Process, selected []i
 		return nil, fmt.Errorf("open the output directory: %w", err)
 	}
 	defer root.Close()
-	files := OutputFiles{}
+	files := &OutputFiles{map[streamKey]*os.File{}, routeSteps(processes, selected)}
 	for _, index := range listScripts(processes, selected) {
 		for stream, suffix := range map[descriptor.Stream]string{descriptor.Stdout: ".stdout", descriptor.Stderr: ".stderr"} {
+			if _, isRouted := files.routes[streamKey{index, stream}]; isRouted {
+				continue
+			}
 			file, err := root.OpenFile(filepath.Base(processes[index].Name)+suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 			if err != nil {
 				return nil, errors.Join(fmt.Errorf("create an output file: %w", err), files.Close())
 			}
-			files[streamKey{index, stream}] = file
+			files.files[streamKey{index, stream}] = file
 		}
 	}
 	return files, nil
 }
 
 // WriteOutput is a replay.Options.WriteOutput.
-func (f OutputFiles) WriteOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
-	_, err := f[streamKey{scriptIndex, stream}].Write(content)
+func (f *OutputFiles) WriteOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
+	key := followRoutes(f.routes, streamKey{scriptIndex, stream})
+	if key.stream == descriptor.NoStream {
+		return nil
+	}
+	_, err := f.files[key].Write(content)
 	return err
 }
 
 // Close closes the files.
-func (f OutputFiles) Close() (err error) {
-	for _, file := range f {
+func (f *OutputFiles) Close() (err error) {
+	for _, file := range f.files {
 		err = errors.Join(err, file.Close())
 	}
 	return err
@@ -84,6 +127,7 @@ type Console struct {
 	formatter *display.Formatter
 	isTagged  bool
 	isExact   map[descriptor.Stream]bool
+	routes    map[streamKey]streamKey
 
 	mutex        sync.Mutex
 	partialLines map[streamKey][]byte
@@ -91,9 +135,12 @@ type Console struct {
 
 // NewConsole returns a console. The caller ends with Flush.
 func NewConsole(stdout, stderr io.Writer, processes []event.Process, selected []int, formatter *display.Formatter) *Console {
+	routes := routeSteps(processes, selected)
+	const streamsPerStep = 2
 	console := &Console{
 		outputs:   map[descriptor.Stream]io.Writer{descriptor.Stdout: stdout, descriptor.Stderr: stderr},
-		processes: processes, formatter: formatter, isTagged: len(listScripts(processes, selected)) > 1, partialLines: map[streamKey][]byte{},
+		processes: processes, formatter: formatter, partialLines: map[streamKey][]byte{}, routes: routes,
+		isTagged: len(listScripts(processes, selected))-len(routes)/streamsPerStep > 1,
 	}
 	console.isExact = map[descriptor.Stream]bool{descriptor.Stdout: console.acceptsExactBytes(stdout), descriptor.Stderr: console.acceptsExactBytes(stderr)}
 	return console
@@ -121,11 +168,14 @@ func (c *Console) acceptsExactBytes(output io.Writer) bool {
 func (c *Console) WriteOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isExact[stream] {
-		_, err := c.outputs[stream].Write(content)
+	key, end := followRoutes(c.routes, streamKey{scriptIndex, stream}), bytes.LastIndexByte(content, '\n')+1
+	if key.stream == descriptor.NoStream {
+		return nil
+	}
+	if c.isExact[key.stream] {
+		_, err := c.outputs[key.stream].Write(content)
 		return err
 	}
-	key, end := streamKey{scriptIndex, stream}, bytes.LastIndexByte(content, '\n')+1
 	if end > 0 {
 		if err := c.writeLines(key, append(c.partialLines[key], content[:end]...)); err != nil {
 			return err

@@ -130,7 +130,7 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		}
 	}
 	summary.Cut = describeCut(processes, options.Origin)
-	haltingGaps := map[int]event.Gap{}
+	haltingGaps, steps := map[int]event.Gap{}, findLaunchedSteps(processes, options.Selected)
 	for _, status := range result.Processes {
 		process := &processes[status.Process]
 		added := ProcessSummary{Process: process.Name, AccessCount: status.EnteredCount - status.SkippedCount, SkippedCount: status.SkippedCount,
@@ -160,7 +160,8 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		if process.WasPreemptedBefore(status.EnteredCount + 1) {
 			summary.PreemptedProcesses = append(summary.PreemptedProcesses, process.Name)
 		}
-		added.OutputLimits = describeOutputLimits(status.Output)
+		added.OutputLimits = describeOutputLimits(status.Output, process,
+			steps[launcherKey{process.Key.Script, process.PID}])
 		summary.IsOutputExact = summary.IsOutputExact && len(added.OutputLimits) == 0 && status.SkippedCount == 0
 		summary.Processes = append(summary.Processes, added)
 	}

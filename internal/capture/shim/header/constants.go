@@ -218,6 +218,8 @@ var constants = []constant{
 	{"RING_FILE_SIZE", ring.FileSize},
 	{"DESCRIPTOR_STREAM", uint64(encodeBits(descriptorFlags{Stdout: true, Stderr: true}))},
 	{"NO_PROGRAM", shim.NoProgram},
+	{"NO_CHUNK", shim.NoChunk},
+	{"CARRIER_FEATURES", uint64(event.AllFeatures &^ (event.FeatureInstructions | event.FeatureMappedChanges))},
 	{"RING_HEADER_SIZE", uint64(ring.HeaderSize)},
 	{"CHUNK_SIZE", uint64(ring.ChunkSize)},
 	{"REFERENCE_LOG_LENGTH", uint64(ring.ReferenceLogLength)},

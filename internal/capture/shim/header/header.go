@@ -74,6 +74,7 @@ func Generate() []byte {
 	writeBitNames[descriptorEffects](output, "EFFECT")
 	writeCallTable(output)
 	writeSignalDecisions(output)
+	writeUserChangers(output)
 	writeTurnDecisions(output)
 	writeHandlers(output)
 	writeAnnotations(output)

@@ -21,11 +21,11 @@ const stubSize, maxStubCount = 32, 2048
 var texts = []struct{ name, value string }{
 	{"PARAMETER_PREFIX", shim.ParameterPrefix},
 	{"CHILD_FLAG", launch.ChildFlag},
+	{"STEP_FLAG", launch.StepFlag},
 	// A tool of Valgrind translates the code of its guest, and fails at hooks and patched instructions.
 	{"TRANSLATOR_SUFFIX", "-amd64-linux"},
 	{"TRANSLATOR_LAUNCHER_PREFIX", "valgrind"},
 	{"SUDO_SUFFIX", "/sudo"},
-	{"USER_CHANGER_SUFFIX", "/runuser"}, // of a program that is not setuid, and whose child could not open the ring
 	{"SHIM_FILE_NAME", shim.FileName},
 	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
 	{"INSTALLED_FILE_PREFIX", "/usr/"},

@@ -115,7 +115,7 @@ func (r *Reader) ListFailures() []causal.AccessID {
 		process := &r.Processes[index]
 		end := causal.AccessID{Process: index, Number: recording.GetLastAccess(process)}
 		switch {
-		case process.Parent != event.NoParent:
+		case process.Parent != event.NoParent, process.Script.IsStep() && !r.hasCallerFailed(process.Script):
 		case recording.GetOutcome(process) == recording.OutcomeFailed:
 			failed = append(failed, end)
 		case slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapLostTail }):
@@ -300,4 +300,12 @@ func (r *Reader) findFailedChild(parent *Trace) (end causal.AccessID, isFound bo
 // IsSignaled reports whether a signal ended a process.
 func IsSignaled(process *event.Process) bool {
 	return process.WaitStatus > 0 && unix.WaitStatus(process.WaitStatus).Signaled()
+}
+
+// hasCallerFailed reports whether the script that ran step has failed, or is absent.
+func (r *Reader) hasCallerFailed(step *event.Script) bool {
+	return !slices.ContainsFunc(r.Processes, func(process event.Process) bool {
+		return process.Key.Script == step.Caller && process.Parent == event.NoParent &&
+			recording.GetOutcome(&process) != recording.OutcomeFailed
+	})
 }
