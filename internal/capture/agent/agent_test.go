@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/testcluster"
 	"reprise/internal/model/event"
 )
@@ -48,8 +49,8 @@ func TestScriptsAreRegisteredSavedAndRemoved(t *testing.T) {
 	}
 	testcluster.WaitUntil(t, "the rings are removed", func() bool {
 		entries, err := os.ReadDir(h.settings.RingDirectory)
-		return err == nil && len(entries) == 2 && entries[0].Name() == ".lease" &&
-			strings.HasPrefix(entries[1].Name(), "sites-")
+		return err == nil && len(entries) == 3 && entries[0].Name() == ".lease" &&
+			strings.HasPrefix(entries[1].Name(), "sites-") && entries[2].Name() == admission.StepSocketName
 	})
 }
 
