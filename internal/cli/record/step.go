@@ -4,7 +4,6 @@ package record
 // configuration and not the ring, which its user may be denied. The agent applies the policy.
 
 import (
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -59,12 +58,15 @@ func execRecordedStep(callerRingPath, path string, argv []string) error {
 		return err
 	}
 	admission.IdentifyScript(step)
-	image, imageError := shim.RecordImage.Open()
-	defer image.Close()
-	denied, sandboxError := shim.FindDeniedCapabilities()
-	if err := cmp.Or(imageError, sandboxError); err != nil {
+	denied, err := shim.FindDeniedCapabilities()
+	if err != nil {
 		return err
 	}
+	image, err := shim.RecordImage.Open()
+	if err != nil {
+		return err
+	}
+	defer image.Close()
 	directory := filepath.Dir(callerRingPath)
 	client := admission.Client{
 		SocketPath: filepath.Join(directory, admission.StepSocketName), RingDirectory: directory,
