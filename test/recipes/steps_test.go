@@ -55,7 +55,8 @@ func TestGapOfAStepDoesNotHaltItsScript(t *testing.T) {
 
 func TestStepAndCallerShareNoRing(t *testing.T) {
 	home, recorded := recordAsRoot(t, `ring=$(grep -om1 '/\S*\.ring' /proc/$$/maps)
-		su daemon -s /bin/sh -c "test -r $ring || echo denied; grep -c $ring /proc/self/maps; grep -c [.]ring /proc/self/maps"`)
+		su daemon -s /bin/sh -c "test -r $ring || echo denied
+		grep -c $ring /proc/self/maps; grep -c [.]ring /proc/self/maps"`)
 	if recorded.Stdout != "denied\n0\n1\n" {
 		t.Errorf("the step prints %q, expected one ring of its own and no access to that of its caller", recorded.Stdout)
 	}
@@ -67,7 +68,8 @@ func TestStepAndCallerShareNoRing(t *testing.T) {
 // A process that the script has not started knows the path of its ring.
 func TestStepMustDescendFromItsCaller(t *testing.T) {
 	home := testcluster.Start(t)
-	const script = `mkfifo path done; "$0" record --run case -- sh -c 'grep -om1 "/\S*\.ring" /proc/$$/maps >path; cat done' &
+	const script = `mkfifo path done
+		"$0" record --run case -- sh -c 'grep -om1 "/\S*\.ring" /proc/$$/maps >path; cat done' &
 		"$0" record --step "$(cat path)" /bin/echo echo unrelated; : >done; wait`
 	command := home.NewProgramCommand("sh", "-c", script, home.Binary)
 	command.Dir = t.TempDir()

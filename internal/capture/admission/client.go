@@ -87,7 +87,8 @@ func (c Client) AdmitStep(script *event.Script) (ringPath string, err error) {
 	defer cancel()
 	abridged := abridgeScript(*script)
 	for {
-		ringPath, err = sendRequest(ctx, c.SocketPath, Request{Version: Version, Script: &abridged, MemoryLimit: c.MemoryLimit})
+		ringPath, err = sendRequest(ctx, c.SocketPath, Request{Version: Version, Script: &abridged,
+			MemoryLimit: c.MemoryLimit})
 		if err == nil || !c.isRestarting(err) || retry.SleepFor(ctx, retry.MinDelay) != nil {
 			return ringPath, err
 		}

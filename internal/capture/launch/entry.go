@@ -173,7 +173,8 @@ var nicePath, niceAdjustment, endOfOptions = []byte("/usr/bin/nice\x00"), []byte
 // env replaces nice if a filter forbids setpriority. It would take a command with "=" in its name for a variable.
 var envPath = []byte("/usr/bin/env\x00")
 
-// ChildFlag starts `reprise record --child RING PATH ARGV...`, which the shim executes in place of sudo to link its command.
+// ChildFlag starts `reprise record --child RING PATH ARGV...`, which the shim executes in place of sudo to link its
+// command.
 const ChildFlag = "--child"
 
 // StepFlag starts `reprise record --step RING PATH ARGV...`, which records PATH as a step of the script with that ring.

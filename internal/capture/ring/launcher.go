@@ -11,7 +11,8 @@ import (
 
 // Launcher is the program that the shim executes in place of sudo, and to start a step.
 type Launcher struct {
-	// A zero byte ends Path. It is empty if the shim executes those programs itself. It also does once the file has another Inode or ModificationTime.
+	// A zero byte ends Path. It is empty if the shim executes those programs itself. It also does once the file has
+	// another Inode or ModificationTime.
 	Path             [232]byte
 	Inode            uint64
 	ModificationTime int64

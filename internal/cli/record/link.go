@@ -64,7 +64,8 @@ func linkCommand(path string, argv []string, ringPath string, timeout time.Durat
 	timeout = cmp.Or(timeout, defaultCheckTimeout)
 	program, err := checkLink(path, options, command, os.Args[0], ringPath, timeout)
 	if errors.Is(err, context.DeadlineExceeded) {
-		launch.ReportRefusal(fmt.Sprintf("the command of %s runs unrecorded: the checks of link_sudo exceeded admission_timeout (%v)", path, timeout))
+		launch.ReportRefusal(fmt.Sprintf(
+			"the command of %s runs unrecorded: the checks of link_sudo exceeded admission_timeout (%v)", path, timeout))
 	}
 	if err != nil {
 		return nil
@@ -85,7 +86,10 @@ func CheckSudo(argv []string, ringDirectory string, timeout time.Duration) error
 	if err := cmp.Or(pathError, launcherError); err != nil {
 		return err
 	}
-	options := append(slices.DeleteFunc(slices.Clone(argv[1:index]), func(option string) bool { return option == "--" }), "--")
+	options := slices.Clone(argv[1:index])
+	if argv[index-1] != "--" {
+		options = append(options, "--")
+	}
 	_, err := checkLink(path, options, argv[index:], launcher, filepath.Join(ringDirectory, "0.ring"), timeout)
 	return err
 }
@@ -93,7 +97,8 @@ func CheckSudo(argv []string, ringDirectory string, timeout time.Duration) error
 // checkLink returns the file that sudo would execute for command. sudo itself decides: it must list both commands as
 // permitted, and must run launcher without a password. Each is listed before the attempt, whose denial sudo would
 // report as an incident.
-func checkLink(path string, options, command []string, launcher, ringPath string, timeout time.Duration) (string, error) {
+func checkLink(path string, options, command []string, launcher, ringPath string,
+	timeout time.Duration) (string, error) {
 	keepsEnvironment := slices.ContainsFunc(options, func(option string) bool { return option == "-E" || strings.HasPrefix(option, "--preserve-env") })
 	list := slices.DeleteFunc(append([]string{"-n", "-l"}, options...), func(option string) bool { // a listing rejects these
 		return slices.Contains([]string{"-E", "--preserve-env", "-H", "--set-home"}, option)
@@ -173,7 +178,8 @@ func (c linkCheck) run(ctx context.Context, path string) error {
 	return c.checkOutput(string(output))
 }
 
-// runChecks returns nil if path passes all checks within timeout. It does not wait for one that the caller may not kill.
+// runChecks returns nil if path passes all checks within timeout. It does not wait for one that the caller may not
+// kill.
 func runChecks(path string, checks []linkCheck, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()

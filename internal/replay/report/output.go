@@ -50,7 +50,8 @@ func routeSteps(processes []event.Process, selected []int) map[streamKey]streamK
 			continue
 		}
 		// A caller starts first, so no route is circular.
-		if caller, isSelected := scripts[step.Caller]; isSelected && processes[caller].Script.StartTime.Before(step.StartTime) {
+		if caller, isSelected := scripts[step.Caller]; isSelected &&
+			processes[caller].Script.StartTime.Before(step.StartTime) {
 			for _, number := range []int{unix.Stdout, unix.Stderr} {
 				target := streams[step.FindCallerStream(processes[caller].Script, number)]
 				routes[streamKey{index, streams[number]}] = streamKey{caller, target}
