@@ -286,7 +286,7 @@ func (s *Store) handleMessage(caller pki.Principal, message []byte, reply func(p
 // HandleOwnRequest is storerpc.Connection.Send for a client in this process that has the store's identity.
 // Requests may take effect in any order.
 func (s *Store) HandleOwnRequest(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
-	go s.handleMessage(s.options.Identity.Principal, joinParts(request.Encode()), func(parts ...[]byte) {
+	go s.handleMessage(*s.options.Identity.GetCurrentPrincipal(), joinParts(request.Encode()), func(parts ...[]byte) {
 		onResponse(storerpc.DecodeResponse(bytes.Join(parts, nil)))
 	})
 }
