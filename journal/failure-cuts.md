@@ -57,6 +57,17 @@ Each then took every new checkpoint for its own, and none ever stopped. A node n
 The first budget was half of the run's segments, or 256 MiB. A quarter of an hour into the typical run it covered 111 scripts and left out 213. By the end it would have covered them all,
 so it saved no space and only delayed them. The least budget is now 2 GiB.
 
+## Several workers on one run
+
+In the burst on separate machines, one of three workers trailed all 400 scripts, and its first pass ended 173 s behind. The rule above sends every other worker away, so more workers never helped.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which worker has a script | A lease for each, which is 3,000 objects to renew | Rendezvous hashing over the stores' registry of workers. A lost worker moves only its own scripts, and an overlap costs only time |
+| How many workers open a run | All, which multiplies the cost of a fleet of small long runs | As many as it has streams, or one for each 64 MiB |
+| Their recordings | A seal for each worker and minute, each of which the follower must pack | The latest one, if it is under 30 s old |
+| A job that is far behind | One checkpoint at its end | One for each 3 s of replay, so that a successor loses little and a [replay can be divided](pieces.md) |
+
 ## Not done
 
 - The estimate counts accesses and processes. A script that computes much between few calls gets no checkpoint.

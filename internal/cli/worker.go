@@ -67,7 +67,7 @@ from which 'reprise replay --from' starts.`,
 				return err
 			}
 			// The address is part of the name, and so of the lock, because workers may share a home.
-			name := config.WorkerName + "-" + strings.ReplaceAll(listener.Addr().String(), ":", "-")
+			name := config.WorkerName + "-" + strings.NewReplacer(":", "-", "/", "-").Replace(advertisedAddress)
 			options := node.Options{Role: "worker", Name: name, MetricsAddress: metricsAddress}
 			return runNode(command, configuration, options, func(ctx context.Context, running *node.Node) error {
 				return serveWorker(ctx, configuration, running, name, advertisedAddress, listener)
@@ -133,8 +133,14 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 	var background sync.WaitGroup
 	defer background.Wait()
 	announced := storerpc.Worker{Address: address, CoreCount: server.CoreCount, Build: version.GetVersion()}
-	background.Go(func() { announceWorker(ctx, stores, running.Logger, announced) })
-	background.Go(func() { serveTrailing(ctx, configuration, running, name, stores) })
+	trailing := newTrailingService(configuration, running, name, stores, server.CoreCount)
+	if trailing != nil {
+		trailing.Address = address
+		background.Go(func() { trailing.Serve(ctx) })
+	}
+	background.Go(func() {
+		announceWorker(ctx, stores, running.Logger, announced, func() bool { return trailing != nil && trailing.IsWorking() })
+	})
 	server.Serve(ctx, listener)
 	return nil
 }

@@ -32,7 +32,8 @@ func findAdvertisedAddress(configuration *config.Config, listened string) (strin
 }
 
 // announceWorker keeps worker in the stores' registry until ctx ends, and then removes it.
-func announceWorker(ctx context.Context, stores *quorum.Client, logger *slog.Logger, worker storerpc.Worker) {
+func announceWorker(ctx context.Context, stores *quorum.Client, logger *slog.Logger, worker storerpc.Worker,
+	isTrailing func() bool) {
 	const withdrawalTimeout = 500 * time.Millisecond
 	announce := func(ctx context.Context, timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -41,6 +42,7 @@ func announceWorker(ctx context.Context, stores *quorum.Client, logger *slog.Log
 	}
 	for hasFailed := false; ctx.Err() == nil; {
 		startTime := time.Now()
+		worker.IsTrailing = isTrailing()
 		err := announce(ctx, storerpc.WorkerAnnouncementInterval)
 		if err != nil && !hasFailed && ctx.Err() == nil {
 			logger.Warn("no store lists this worker", "error", err)

@@ -27,8 +27,9 @@ const trailFlag = "trail"
 
 // trailingRequest is the input of that process, and trailingResult its output. They are gobs, since a run name need not be UTF-8.
 type trailingRequest struct {
-	Run, CacheDirectory string
-	Lag                 time.Duration
+	trailer.Request
+	CacheDirectory string
+	CoreCount      int
 }
 
 type trailingResult struct {
@@ -36,24 +37,35 @@ type trailingResult struct {
 	Error string
 }
 
-// serveTrailing trails the long scripts of all runs until ctx ends. nodeName is unique among the nodes of the home.
-func serveTrailing(ctx context.Context, configuration *config.Config, running *node.Node, nodeName string, client *quorum.Client) {
+// newTrailingService returns nil if trailing is turned off. nodeName is unique among the nodes of the home.
+// A job replays coreCount scripts at once.
+func newTrailingService(configuration *config.Config, running *node.Node, nodeName string, client *quorum.Client,
+	coreCount int) *trailer.Service {
 	interval := configuration.Replay.CheckpointInterval.Duration
 	if interval == 0 {
-		return
+		return nil
 	}
 	// The cache of a job is deleted after it, since no removal of a run reaches it.
 	cacheDirectory := filepath.Join(configuration.CacheDirectory, "trailing-"+nodeName)
 	_ = os.RemoveAll(cacheDirectory) // what a crash has left
-	service := trailer.Service{
+	return &trailer.Service{
 		Catalog: recording.NewCatalog(recording.Options{Client: client, CachesNoBlobs: true}),
-		Logger:  running.Logger, Registerer: running.Registerer, Interval: interval,
-		RunJob: func(ctx context.Context, run string, lag time.Duration) (trailer.Outcome, error) {
+		Logger:  running.Logger, Registerer: running.Registerer, Interval: interval, ListWorkers: client.ListWorkers,
+		RunJob: func(ctx context.Context, request trailer.Request) (trailer.Outcome, error) {
 			defer os.RemoveAll(cacheDirectory)
-			return startTrailingJob(ctx, trailingRequest{run, cacheDirectory, lag})
+			return startTrailingJob(ctx, trailingRequest{request, cacheDirectory, coreCount})
 		},
 	}
-	service.Serve(ctx)
+}
+
+// serveTrailing trails the long scripts of a local cluster that has no worker, on half of the cores, until ctx ends.
+func serveTrailing(ctx context.Context, configuration *config.Config, running *node.Node, nodeName string,
+	client *quorum.Client) {
+	const maxCoreCount = 16
+	coreCount := min(max(1, runtime.NumCPU()/2), maxCoreCount)
+	if service := newTrailingService(configuration, running, nodeName, client, coreCount); service != nil {
+		service.Serve(ctx)
+	}
 }
 
 // startTrailingJob runs a job in a child process, which logs to the node's log.
@@ -91,7 +103,7 @@ func serveTrailingJob(ctx context.Context, configuration *config.Config, input i
 }
 
 func runTrailingJob(ctx context.Context, configuration *config.Config, request trailingRequest) (trailer.Outcome, error) {
-	const maxCoreCount = 16
+	startTime := time.Now()
 	client, err := dialQuorumAs(configuration, config.WorkerName)
 	if err != nil {
 		return trailer.Outcome{}, err
@@ -104,17 +116,22 @@ func runTrailingJob(ctx context.Context, configuration *config.Config, request t
 	}
 	catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: request.CacheDirectory,
 		CacheSize: int64(configuration.CacheSize), RequestsOnlyPack: true})
-	opened, err := catalog.OpenListedRun(ctx, &recording.RunStatus{Name: request.Run})
+	opened, err := catalog.OpenRecentRecording(ctx, request.Run, request.MaxSealAge)
 	if err != nil {
 		return trailer.Outcome{}, err
 	}
 	defer opened.Close()
+	age := max(0, startTime.Sub(opened.GetSummary().EndTime))
 	job := trailer.Job{
 		Log: opened, Store: opened, SegmentSize: int64(opened.GetSummary().StoredBytes),
-		Lag: request.Lag, CoreCount: min(max(1, runtime.GOMAXPROCS(0)/2), maxCoreCount), Verifier: describeVerifier("a trailing replay"),
-		Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("role", "trailer", "run", request.Run),
+		Share: request.Share, Lag: max(request.Lag-age, request.Lag/4), CoreCount: request.CoreCount,
+		Verifier: describeVerifier("a trailing replay"),
+		Logger:   slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("role", "trailer", "run", request.Run),
 	}
-	return job.RunJob(ctx)
+	openTime := time.Since(startTime)
+	outcome, err := job.RunJob(ctx)
+	outcome.OpenTime = openTime
+	return outcome, err
 }
 
 // checkTrailingHalts returns a finding if a script that is still running could not be replayed.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
 
@@ -16,8 +17,6 @@ type LongRun struct {
 	Name string
 	// StreamSizes has the bytes of each stream by its name.
 	StreamSizes map[string]uint64
-	// CheckpointCount counts the objects of all versions.
-	CheckpointCount int
 }
 
 // scanLongRuns visits the runs that have not ended, may be older than minAge, and that isListed selects. It reads no segment.
@@ -43,14 +42,30 @@ func (c *Catalog) ListLongRuns(ctx context.Context, minAge time.Duration, isList
 		for _, stream := range run.Streams {
 			added.StreamSizes[stream.Name] = stream.Size
 		}
-		for _, derived := range run.Derived {
-			if strings.HasPrefix(derived.Name, memoryPrefix) {
-				added.CheckpointCount++
-			}
-		}
 		runs = append(runs, added)
 	})
 	return runs, err
+}
+
+// OpenRecentRecording opens the latest recording of a run that goes on, if that is at most maxAge old, and otherwise a
+// new one. Each further recording would be work for the run's follower.
+func (c *Catalog) OpenRecentRecording(ctx context.Context, name string, maxAge time.Duration) (*Recording, error) {
+	run, err := c.client.GetRun(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if history, _ := listHistory(run); len(history) > 0 {
+		latest := history[len(history)-1]
+		if latest.IsRunning && time.Since(latest.EndTime).Abs() < maxAge {
+			if opened, err := c.OpenRecording(ctx, latest.Recording.String()); err == nil &&
+				opened.ID == event.Hash(latest.Recording) {
+				return opened, nil
+			} else if err == nil {
+				_ = opened.Close() // a run has that name
+			}
+		}
+	}
+	return c.OpenListedRun(ctx, &RunStatus{Name: name})
 }
 
 // RunContent is the content of an object of a run.

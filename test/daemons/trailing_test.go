@@ -3,7 +3,9 @@ package daemons_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
@@ -49,13 +51,11 @@ while sys.stdin.readline() != "quit\n":
     print("done", flush=True)
 `
 
-func TestWorkerReportsATrailingReplayThatHalts(t *testing.T) {
-	t.Parallel()
-	d := startScript(t, haltingScript, "", "[replay]\ncheckpoint_interval = \"0s\"")
+// startTrailingWorker returns the process and a function that reads its log.
+func (d *daemon) startTrailingWorker(t *testing.T) (*os.Process, func() string) {
 	// Only the worker reads the new interval, so the local cluster does not trail.
 	testcluster.RequireOutput(t, d.cluster.NewProgramCommand("sed", "-i", `/checkpoint_interval/s/0s/1s/`, d.cluster.LoadConfig().GetFilePath()))
-	logPath := filepath.Join(t.TempDir(), "worker.log")
-	log, err := os.Create(logPath)
+	log, err := os.Create(filepath.Join(t.TempDir(), "worker.log"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,12 +65,47 @@ func TestWorkerReportsATrailingReplayThatHalts(t *testing.T) {
 	if err := worker.Start(); err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _, _ = worker.Process.Kill(), worker.Wait() }()
+	t.Cleanup(func() { _, _ = worker.Process.Kill(), worker.Wait() })
+	return worker.Process, func() string {
+		content, _ := os.ReadFile(log.Name())
+		return string(content)
+	}
+}
+
+func TestOtherWorkerTakesOverTheTrailingOfAScript(t *testing.T) {
+	t.Parallel()
+	d := startScript(t, strings.Replace(haltingScript, "os.sendfile", "# ", 1), "",
+		"[replay]\ncheckpoint_interval = \"0s\"")
+	first, readFirstLog := d.startTrailingWorker(t)
+	second, readSecondLog := d.startTrailingWorker(t)
+	hasSaved := regexp.MustCompile(`"checkpoint_count":[1-9]`).MatchString
+	testcluster.WaitUntil(t, "a worker has saved a checkpoint", func() bool {
+		d.sendRequests("work", 1)
+		return hasSaved(readFirstLog() + readSecondLog())
+	})
+	if hasSaved(readSecondLog()) {
+		first, readSecondLog = second, readFirstLog
+	}
+	if err := first.Signal(syscall.SIGTERM); err != nil {
+		t.Fatal(err)
+	}
+	earlierSize := len(readSecondLog())
+	testcluster.WaitUntil(t, "the other worker has saved one", func() bool {
+		d.sendRequests("work", 1)
+		return hasSaved(readSecondLog()[earlierSize:])
+	})
+	d.stop()
+}
+
+func TestWorkerReportsATrailingReplayThatHalts(t *testing.T) {
+	t.Parallel()
+	d := startScript(t, haltingScript, "", "[replay]\ncheckpoint_interval = \"0s\"")
+	_, readLog := d.startTrailingWorker(t)
 	testcluster.WaitUntil(t, "doctor reports the halt", func() bool {
 		d.sendRequests("work", 1)
 		return strings.Contains(d.cluster.RunCommand("doctor").Stdout, "in run poller the replay halted at a gap (unsupported_call) at poller:")
 	})
-	if content, _ := os.ReadFile(logPath); !strings.Contains(string(content), "a trailing replay halted") {
+	if content := readLog(); !strings.Contains(content, "a trailing replay halted") {
 		t.Errorf("the worker's log lacks the halt:\n%s", content)
 	}
 	d.stop()

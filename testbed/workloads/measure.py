@@ -19,9 +19,11 @@ from .report import Report
 # Seconds from a failure to the first command.
 REACTION_DELAY = 10
 BYSTANDERS = ["relay_2_0", "console_2_0", "inventory_2_0", "poller_2_0", "shell_2_0", "perl_2_0"]
-WARM_LABELS = ("ls", "ps", "why", "races", "replay2", "replay10", "failure10", "history", "history_hot", "grep",
-               "export")
+WARM_LABELS = ("ls", "ps", "why", "races", "replay2", "replay10", "replay_all", "failure10", "history", "history_hot",
+               "grep", "export")
 LABELS = [label + suffix for label in WARM_LABELS for suffix in ("_cold", "")]
+# Seconds of a run that the recording of a command may lack.
+MAX_SHARED_AGE = 60
 MAX_LOG_SIZE = 4000
 GAP_STATUS = 3
 OTHER_CAUSE = " (not the planted cause)"
@@ -36,6 +38,7 @@ def get_arguments(run: str, label: str, failure_index: int) -> list[str]:
         return ["why", run, get_planted_name("race_loser", failure_index)]
     return {"ls": ["ls"], "ps": ["ps", run], "why": ["why", run], "races": ["races", run],
             "replay2": ["replay", run, *ten_scripts[:2]], "replay10": ["replay", run, *ten_scripts],
+            "replay_all": ["replay", run, "--workers"],
             "failure10": ["replay", run, *ten_scripts, "--from", "failure"],
             "history": ["history", run, "--key", "*trunks*"], "history_hot": ["history", run, "--key", "counter:1"],
             "grep": ["grep", "100,130", run], "export": ["export", run, "-o", f"{run}.reprise"]}[label]
@@ -103,7 +106,11 @@ def format_measurement(row: Measurement) -> str:
             f" exit status {row['exit_status']}" + (f", {row['confidence']}" if row["confidence"] else ""))
 
 
-def list_replayed_scripts(row: Measurement) -> list[str]:
+def list_replayed_scripts(row: Measurement, outcomes: Outcomes) -> list[str]:
+    """A shared recording may lack the scripts that have started last."""
+    if "--workers" in row["arguments"]:
+        return [name for name, outcome in outcomes.items()
+                if outcome["start_time"] < row["start_time"] - MAX_SHARED_AGE or f"{name}.stdout" in row["digests"]]
     return [argument.removeprefix("-p") for argument in row["arguments"] if argument.startswith("-p")]
 
 
@@ -114,7 +121,7 @@ def list_wrong_streams(row: Measurement, outcomes: Outcomes, originals: dict[str
     """
     wrong, is_cut = [], "--from" in row["arguments"]
     failure_stream = get_planted_name("race_loser", row["failure_index"]) + ".stderr"
-    for script in list_replayed_scripts(row):
+    for script in list_replayed_scripts(row, outcomes):
         outcome = outcomes.get(script, {"sizes": []})
         for stream in STREAMS:
             name = f"{script}.{stream}"
@@ -132,7 +139,7 @@ def list_wrong_streams(row: Measurement, outcomes: Outcomes, originals: dict[str
 def has_succeeded(row: Measurement, outcomes: Outcomes) -> bool:
     """The replay of a script that is still running ends at a gap."""
     is_running = any(outcomes.get(script, {}).get("end_time", float("inf")) > row["start_time"] - 1
-                     for script in list_replayed_scripts(row))
+                     for script in list_replayed_scripts(row, outcomes))
     return row["exit_status"] == 0 or row["exit_status"] == GAP_STATUS and is_running
 
 

@@ -71,7 +71,7 @@ func recordDividedRun(t *testing.T) *dividedRun {
 	for _, e := range run.log.Events[0] {
 		if e.Kind == event.KindEntry && string(e.Buffers.Find(event.RolePayload)) == "x" {
 			if writeCount++; writeCount%300 == 150 {
-				halt, err := checkpointer.TrailScript(t.Context(), run.selected, e.Time)
+				halt, err := checkpointer.TrailScript(t.Context(), run.selected, e.Time, 0)
 				requireNoError(t, errors.Join(halt, err))
 			}
 		}

@@ -27,8 +27,14 @@ const (
 	minWork = 750 * time.Millisecond
 	// minRunBudget is what the checkpoints of any run may take: a first one of 400 Python scripts. A larger run gets half the size of its segments.
 	minRunBudget = 2 << 30
-	// maxListingAge is how old the list of checkpoints may be when a script is taken.
-	maxListingAge = 2 * time.Second
+	// scriptBudget is what each script adds instead, if that is more: a first checkpoint and the part that is kept for
+	// deltas.
+	scriptBudget = 7 << 20
+	// maxListingAge is how old the list of checkpoints may be when a script is taken. Each listing has all of the run's.
+	maxListingAge = 15 * time.Second
+	// maxStepWork is the estimated replay between two checkpoints of a job that has much to catch up. A successor or a
+	// piece of a replay can start at each.
+	maxStepWork = 3 * time.Second
 	// retryDivisor divides the work of a script at an attempt that saved nothing into the further work after which it is repeated.
 	retryDivisor = 4
 )
@@ -42,8 +48,8 @@ func getAttemptVersion() string { return replay.GetCheckpointVersion() + "-attem
 // Outcome is the result of a Job.
 type Outcome struct {
 	CheckpointCount, HaltCount int
-	// NoteCount is the number of other objects that were saved.
-	NoteCount int
+	// OpenTime is how long the job has waited for the recording and its pack. The caller of RunJob sets it.
+	OpenTime time.Duration
 	// OmittedCount is the number of scripts that the run's budget left without a new checkpoint.
 	OmittedCount int
 }
@@ -59,6 +65,7 @@ type Store interface {
 type Job struct {
 	Log   event.Log
 	Store Store
+	Share Share
 	// SegmentSize is the bytes that one store has of the run's events.
 	SegmentSize int64
 	// Lag is the age of the events at a new checkpoint, so that it precedes the cut of the next failure.
@@ -66,6 +73,8 @@ type Job struct {
 	CoreCount int
 	Verifier  string
 	Logger    *slog.Logger
+
+	scriptCount int // of the whole run
 
 	mutex   sync.Mutex // guards the rest
 	outcome Outcome
@@ -97,7 +106,7 @@ func (j *Job) RunJob(ctx context.Context) (Outcome, error) {
 }
 
 // listTasks returns those with the most remaining work first, since the budget may not cover all.
-// Nodes that trail a run at once take those of similar length in different orders, and so share the work.
+// Nodes whose shares overlap while the workers change take those of similar length in different orders.
 func (j *Job) listTasks() (tasks []task) {
 	processes := j.Log.ListProcesses()
 	all := make([]int, len(processes))
@@ -105,6 +114,9 @@ func (j *Job) listTasks() (tasks []task) {
 		all[index] = index
 	}
 	for _, members := range replay.GroupByScript(processes, all) {
+		if j.scriptCount++; !j.Share.HasScript(processes[members[0]].Key.Script) {
+			continue
+		}
 		if planned, isDue := j.planTask(members); isDue {
 			tasks = append(tasks, planned)
 		}
@@ -155,7 +167,7 @@ func (j *Job) findLastEntry(script *event.Script, version string) (last checkpoi
 func (j *Job) isWithinBudget(current *task) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	budget := max(minRunBudget, j.SegmentSize/2)
+	budget := max(minRunBudget, int64(j.scriptCount)*scriptBudget, j.SegmentSize/2)
 	if !current.hasCheckpoint {
 		budget -= budget / 4
 	}
@@ -185,7 +197,7 @@ func (j *Job) runTask(ctx context.Context, current *task) error {
 		isSaved, j.unlistedSize, j.outcome.CheckpointCount = true, j.unlistedSize+saved.Size, j.outcome.CheckpointCount+1
 		return nil
 	}}
-	halt, err := checkpointer.TrailScript(ctx, current.members, current.stopTime)
+	halt, err := checkpointer.TrailScript(ctx, current.members, current.stopTime, int(current.remainingWork/maxStepWork))
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
@@ -209,8 +221,5 @@ func (j *Job) reportHalt(ctx context.Context, current *task, halt error) error {
 func (j *Job) saveNote(ctx context.Context, current *task, version, text string) error {
 	entry := checkpoint.NewEntry(current.stopTime, []byte(text))
 	entry.Work = current.work
-	j.mutex.Lock()
-	j.outcome.NoteCount++
-	j.mutex.Unlock()
 	return j.Store.SaveCheckpoint(ctx, j.Log.ListProcesses()[current.members[0]].Script, version, entry, []byte(text))
 }

@@ -1,10 +1,13 @@
 package trailer
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +15,7 @@ import (
 
 	"reprise/internal/base/retry"
 	"reprise/internal/recording"
+	"reprise/internal/storage/storerpc"
 )
 
 const (
@@ -25,6 +29,10 @@ const (
 	errorsPerWarning = 8
 	// errorPauseFactor bounds the share of time that a job takes which keeps failing.
 	errorPauseFactor = 4
+	// sealAgeDivisor divides Service.Interval into Request.MaxSealAge.
+	sealAgeDivisor = 2
+	// After maxFailureCount jobs have failed, the node has no share for absenceFactor intervals.
+	maxFailureCount, absenceFactor = 2, 10
 )
 
 // Service runs one job at a time.
@@ -34,8 +42,29 @@ type Service struct {
 	Registerer prometheus.Registerer
 	// Interval is the least time between the starts of two jobs of a run, and the age of a run at its first.
 	Interval time.Duration
+	// Address is that under which ListWorkers has this node, or "" if it is not a worker.
+	Address     string
+	ListWorkers func(ctx context.Context) ([]storerpc.Worker, error)
 	// RunJob runs a Job in a process of low priority, since it executes recorded code and may need gigabytes.
-	RunJob func(ctx context.Context, run string, lag time.Duration) (Outcome, error)
+	RunJob func(ctx context.Context, request Request) (Outcome, error)
+
+	// failureCount is the number of jobs that have failed since the last success, and retryTime that of the next attempt.
+	failureCount atomic.Int32
+	retryTime    atomic.Pointer[time.Time]
+}
+
+// Request describes a Job.
+type Request struct {
+	Run   string
+	Share Share
+	Lag   time.Duration
+	// MaxSealAge is the age up to which the job takes the recording that another has sealed.
+	MaxSealAge time.Duration
+}
+
+// IsWorking is false for a while after several jobs have failed in a row. The node then leaves its share to others.
+func (s *Service) IsWorking() bool {
+	return s.failureCount.Load() < maxFailureCount || time.Now().After(*s.retryTime.Load())
 }
 
 // Serve returns when ctx has ended.
@@ -46,9 +75,10 @@ func (s *Service) Serve(ctx context.Context) {
 	checkpoints := newCounter("checkpoints_total", "Checkpoints that trailing replays have saved.")
 	halts := newCounter("halts_total", "Running scripts whose trailing replay diverged or halted at a gap.")
 	failures := newCounter("errors_total", "Listings and jobs that failed.")
-	runs, wasCandidate, pollInterval := newSchedule(s.Interval, rand.New(rand.NewPCG(rand.Uint64(), 0))), map[string]bool{}, s.Interval/pollsPerInterval
+	runs, wasCandidate, pollInterval := newSchedule(s.Interval), map[string]bool{}, s.Interval/pollsPerInterval
 	errorCount := 0
-	// Workers do not know each other. With different phases, one starts a job, and the others then see its checkpoints.
+	var workers []storerpc.Worker
+	// With different phases, one worker seals a run, and the others then find that recording.
 	for retry.SleepFor(ctx, pollInterval/2+rand.N(pollInterval)) == nil {
 		isCandidate := map[string]bool{}
 		listed, err := s.Catalog.ListLongRuns(ctx, s.Interval, func(name string) bool {
@@ -63,23 +93,32 @@ func (s *Service) Serve(ctx context.Context) {
 			continue
 		}
 		errorCount = 0
-		runs.observeRuns(listed, time.Now())
-		// The others may take over a run meanwhile, so the listing is repeated after an interval of jobs.
+		if len(listed) > 0 {
+			if current, err := s.ListWorkers(ctx); err == nil { // stores of release 0.4.0 list none
+				workers = current
+			}
+		}
+		runs.observeRuns(listed, s.Address, workers, time.Now())
+		// The workers may change meanwhile, so the listing is repeated after an interval of jobs.
 		for endTime := time.Now().Add(s.Interval); ctx.Err() == nil && time.Now().Before(endTime); {
 			startTime, lag := time.Now(), s.Interval/lagDivisor
-			name, isFound := runs.takeRun(startTime)
-			if !isFound {
+			run := runs.takeRun(startTime)
+			if run == nil {
 				break
 			}
-			outcome, err := s.RunJob(ctx, name, lag)
-			runs.countSavedObjects(name, outcome.CheckpointCount+outcome.NoteCount)
+			name := run.Name
+			outcome, err := s.RunJob(ctx, Request{name, run.share, lag, s.Interval / sealAgeDivisor})
 			checkpoints.Add(float64(outcome.CheckpointCount))
 			halts.Add(float64(outcome.HaltCount))
 			if err == nil {
+				s.failureCount.Store(0)
 				s.Logger.Info("run trailed", "run", name, "checkpoint_count", outcome.CheckpointCount,
+					"worker_count", max(1, len(run.share.Members)), "open_time", outcome.OpenTime,
 					"over_budget_count", outcome.OmittedCount, "lag", lag+time.Since(startTime))
 			} else if ctx.Err() == nil {
 				failures.Inc()
+				s.retryTime.Store(new(time.Now().Add(absenceFactor * s.Interval)))
+				s.failureCount.Add(1)
 				s.Logger.Warn("trailing a run failed", "run", name, "error", err)
 				runs.repeatLater(name, time.Now().Add(s.Interval+errorPauseFactor*time.Since(startTime)))
 			}
@@ -90,7 +129,6 @@ func (s *Service) Serve(ctx context.Context) {
 // schedule is the policy of a Service. It has no I/O and no clock.
 type schedule struct {
 	interval time.Duration
-	random   *rand.Rand
 	runs     map[string]*scheduledRun
 }
 
@@ -99,36 +137,27 @@ type scheduledRun struct {
 	// trailedSizes are the StreamSizes at the last job.
 	trailedSizes map[string]uint64
 	nextTime     time.Time
-	// savedCount is the number of objects that this node has added since the listing.
-	savedCount int
+	share        Share
+	isMember     bool
 }
 
-func newSchedule(interval time.Duration, random *rand.Rand) *schedule {
-	return &schedule{interval: interval, random: random, runs: map[string]*scheduledRun{}}
+func newSchedule(interval time.Duration) *schedule {
+	return &schedule{interval: interval, runs: map[string]*scheduledRun{}}
 }
 
-// observeRuns forgets the runs that listed lacks.
-func (s *schedule) observeRuns(listed []recording.LongRun, now time.Time) {
+// observeRuns forgets the runs that listed lacks. address and workers are as for findShare.
+func (s *schedule) observeRuns(listed []recording.LongRun, address string, workers []storerpc.Worker, now time.Time) {
 	previous := s.runs
 	s.runs = map[string]*scheduledRun{}
 	for _, run := range listed {
-		state := previous[run.Name]
-		jitter := time.Duration(s.random.Int64N(int64(s.interval)))
-		switch {
-		case state == nil:
-			state = &scheduledRun{nextTime: now.Add(s.interval + jitter/2)}
-		case run.CheckpointCount <= state.CheckpointCount+state.savedCount:
-		case state.savedCount > 0: // several nodes have trailed it, and the one that is due first goes on
-			state.nextTime = now.Add(s.interval + jitter)
-		default: // another node trails it, and is due sooner
-			state.nextTime = now.Add(2*s.interval + jitter)
+		state := cmp.Or(previous[run.Name], &scheduledRun{nextTime: now.Add(s.interval)})
+		share, isMember := findShare(address, workers, &run)
+		if !slices.Equal(share.Members, state.share.Members) {
+			state.trailedSizes = nil // it may have further scripts
 		}
-		state.LongRun, state.savedCount, s.runs[run.Name] = run, 0, state
+		state.LongRun, state.share, state.isMember, s.runs[run.Name] = run, share, isMember, state
 	}
 }
-
-// countSavedObjects follows each job.
-func (s *schedule) countSavedObjects(name string, count int) { s.runs[name].savedCount += count }
 
 func (r *scheduledRun) hasGrown() bool {
 	for name, size := range r.StreamSizes {
@@ -139,19 +168,18 @@ func (r *scheduledRun) hasGrown() bool {
 	return false
 }
 
-// takeRun returns the run that has been due for longest.
-func (s *schedule) takeRun(now time.Time) (name string, isFound bool) {
-	var first *scheduledRun
+// takeRun returns the run that has been due for longest, or nil.
+func (s *schedule) takeRun(now time.Time) (first *scheduledRun) {
 	for _, run := range s.runs {
-		if !now.Before(run.nextTime) && (first == nil || run.nextTime.Before(first.nextTime)) && run.hasGrown() {
+		if run.isMember && !now.Before(run.nextTime) && (first == nil || run.nextTime.Before(first.nextTime)) &&
+			run.hasGrown() {
 			first = run
 		}
 	}
-	if first == nil {
-		return "", false
+	if first != nil {
+		first.trailedSizes, first.nextTime = maps.Clone(first.StreamSizes), now.Add(s.interval)
 	}
-	first.trailedSizes, first.nextTime = maps.Clone(first.StreamSizes), now.Add(s.interval)
-	return first.Name, true
+	return first
 }
 
 // repeatLater follows a job that failed.

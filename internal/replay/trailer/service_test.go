@@ -1,63 +1,107 @@
 package trailer
 
 import (
-	"math/rand/v2"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
+	"reprise/internal/storage/storerpc"
 )
 
-// simulateNodes returns the number of jobs of each of three nodes, which list a run at the same instants, every 15 s for an hour.
-// A job saves one checkpoint. With stopsFirstNode, the node that has run the most jobs after half an hour goes down.
-func simulateNodes(seed, growthPerSecond uint64, stopsFirstNode bool) (jobCounts []int) {
-	var schedules []*schedule
-	for node := range uint64(3) {
-		schedules, jobCounts = append(schedules, newSchedule(time.Minute, rand.New(rand.NewPCG(seed, node)))), append(jobCounts, 0)
+func newWorkers(coreCounts ...int) (workers []storerpc.Worker) {
+	for index, coreCount := range coreCounts {
+		workers = append(workers, storerpc.Worker{Address: fmt.Sprint("w:", index), CoreCount: coreCount, IsTrailing: true})
 	}
-	checkpointCount := 0
+	return workers
+}
+
+// findOwners requires that exactly one worker has each of 3,000 scripts on 500 hosts.
+func findOwners(t *testing.T, workers []storerpc.Worker) (owners []string) {
+	run := recording.LongRun{Name: "run", StreamSizes: map[string]uint64{}}
+	for host := range 500 {
+		run.StreamSizes[fmt.Sprint(host)] = 1
+	}
+	owners = make([]string, 3000)
+	for _, worker := range workers {
+		share, isMember := findShare(worker.Address, workers, &run)
+		for script := range owners {
+			hash := sha256.Sum256(fmt.Append(nil, script))
+			if isMember && share.HasScript(event.ScriptID(hash[:])) {
+				owners[script] += worker.Address
+			}
+		}
+	}
+	if index := slices.IndexFunc(owners, func(owner string) bool { return len(owner) != len("w:0") }); index >= 0 {
+		t.Fatalf("script %d has the owners %q", index, owners[index])
+	}
+	return owners
+}
+
+func TestWorkersShareScriptsByTheirCoresAndTakeOver(t *testing.T) {
+	workers := newWorkers(8, 8, 16, 8)
+	before, counts := findOwners(t, workers), map[string]int{}
+	workers[1].IsTrailing = false
+	for script, owner := range findOwners(t, workers) {
+		if counts[before[script]]++; owner == "w:1" || owner != before[script] && before[script] != "w:1" {
+			t.Fatalf("script %d has moved from %s to %s", script, before[script], owner)
+		}
+	}
+	for _, worker := range workers {
+		if count, expected := counts[worker.Address], 75*worker.CoreCount; count < expected*9/10 || count > expected*11/10 {
+			t.Errorf("%+v has %d scripts, expected about %d", worker, count, expected)
+		}
+	}
+}
+
+// simulateNodes returns the number of jobs of each of three nodes, which list a run of one host every 15 s for an hour.
+// With stopsFirstNode, the node that has run the most jobs after half an hour goes down.
+func simulateNodes(name string, growthPerSecond uint64, stopsFirstNode bool) []int {
+	workers, jobCounts := newWorkers(8, 8, 8), make([]int, 3)
+	schedules := []*schedule{newSchedule(time.Minute), newSchedule(time.Minute), newSchedule(time.Minute)}
 	for elapsed := time.Duration(0); elapsed < time.Hour; elapsed += 15 * time.Second {
 		if stopsFirstNode && elapsed == 30*time.Minute {
-			schedules[slices.Index(jobCounts, slices.Max(jobCounts))] = nil
+			workers[slices.Index(jobCounts, slices.Max(jobCounts))].IsTrailing = false
 		}
-		listed := []recording.LongRun{{Name: "run", CheckpointCount: checkpointCount,
-			StreamSizes: map[string]uint64{"stream": growthPerSecond * uint64(elapsed.Seconds())}}}
+		sizes := map[string]uint64{"stream": growthPerSecond * uint64(elapsed.Seconds())}
 		for node, runs := range schedules {
-			if runs == nil {
-				continue
-			}
-			runs.observeRuns(listed, time.Time{}.Add(elapsed))
-			if name, isFound := runs.takeRun(time.Time{}.Add(elapsed)); isFound {
-				runs.countSavedObjects(name, 1)
+			runs.observeRuns([]recording.LongRun{{Name: name, StreamSizes: sizes}}, workers[node].Address, workers,
+				time.Time{}.Add(elapsed))
+			if runs.takeRun(time.Time{}.Add(elapsed)) != nil {
 				jobCounts[node]++
-				checkpointCount++
 			}
 		}
 	}
 	return slices.Sorted(slices.Values(jobCounts))
 }
 
-func TestOneNodeTrailsARunUntilItStops(t *testing.T) {
-	for seed := range uint64(50) {
-		if counts := simulateNodes(seed, minStreamGrowth, false); counts[2] < 50 || counts[1] > 5 {
-			t.Errorf("seed %d: the nodes ran %v jobs, expected nearly all on one", seed, counts)
+func TestOneNodeTrailsASmallRunUntilItStops(t *testing.T) {
+	for seed := range 50 {
+		if counts := simulateNodes(fmt.Sprint(seed), minStreamGrowth/8, false); counts[2] < 59 || counts[1] > 0 {
+			t.Errorf("seed %d: the nodes ran %v jobs, expected all on one", seed, counts)
 		}
-		if counts := simulateNodes(seed, minStreamGrowth, true); counts[1] < 20 || counts[0] > 8 {
+		if counts := simulateNodes(fmt.Sprint(seed), minStreamGrowth/8, true); counts[1] < 29 || counts[0] > 0 {
 			t.Errorf("seed %d: the nodes ran %v jobs, expected another to take over", seed, counts)
 		}
 	}
-	if counts := simulateNodes(0, 1, false); counts[2] > 0 {
+	if counts := simulateNodes("run", 1, false); counts[2] > 0 {
 		t.Errorf("the nodes ran %v jobs for a run that hardly grows, expected none", counts)
+	}
+	if counts := simulateNodes("run", bytesPerMember, false); counts[0] < 59 {
+		t.Errorf("the nodes ran %v jobs for a busy host, expected all to take part", counts)
 	}
 }
 
 func TestFailedJobIsRepeatedWithoutGrowth(t *testing.T) {
-	runs, start := newSchedule(time.Minute, rand.New(rand.NewPCG(0, 0))), time.Time{}
-	runs.observeRuns([]recording.LongRun{{Name: "run", StreamSizes: map[string]uint64{"stream": minStreamGrowth}}}, start)
+	runs, start := newSchedule(time.Minute), time.Time{}
+	runs.observeRuns([]recording.LongRun{{Name: "run", StreamSizes: map[string]uint64{"stream": minStreamGrowth}}},
+		"", nil, start)
 	requireRun := func(elapsed time.Duration, expected bool) {
 		t.Helper()
-		if _, isFound := runs.takeRun(start.Add(elapsed)); isFound != expected {
+		if isFound := runs.takeRun(start.Add(elapsed)) != nil; isFound != expected {
 			t.Fatalf("after %v takeRun returned %t, expected %t", elapsed, isFound, expected)
 		}
 	}

@@ -170,7 +170,7 @@ class Run:
                     [*kind_rows, ["all", *(sum(sizes.values()) / 1e6 for sizes in columns.values())]])
 
     def compute_limit(self, row: measure.Measurement) -> float:
-        if "--from" in row["arguments"] or not (names := measure.list_replayed_scripts(row)):
+        if "--from" in row["arguments"] or not (names := measure.list_replayed_scripts(row, self.outcomes)):
             return math.nan
         seconds = []
         for outcome in (self.outcomes.get(name, {}) for name in names):
@@ -178,6 +178,8 @@ class Run:
                 return math.nan
             share = (row["start_time"] - outcome["start_time"]) / (outcome["end_time"] - outcome["start_time"])
             seconds.append(outcome["user_seconds"] * min(1, share))
+        if "--workers" in row["arguments"]:  # it divides the long scripts
+            return sum(seconds) / (sum(machine["core_count"] for machine in self.list_machines("worker")) or math.nan)
         return max(*seconds, sum(seconds) / row["core_count"])
 
     def print_commands(self) -> None:
