@@ -88,6 +88,7 @@ func checkHome(ctx context.Context, arguments []string) []doctor.Finding {
 	}
 	if identityName != config.AgentName && !slices.ContainsFunc(storeFindings, lacksQuorum) { // an agent may not read
 		storeFindings = append(storeFindings, checkTrailingHalts(ctx, client)...)
+		storeFindings = append(storeFindings, checkWorkers(ctx, client)...)
 	}
 	return append(findings, storeFindings...)
 }

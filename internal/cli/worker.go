@@ -18,6 +18,7 @@ import (
 	"reprise/internal/fleet/node"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
+	"reprise/internal/replay"
 	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/worker"
 	"reprise/internal/storage/storerpc"
@@ -132,7 +133,8 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 	running.Logger.Info("listening", "address", listener.Addr().String())
 	var background sync.WaitGroup
 	defer background.Wait()
-	announced := storerpc.Worker{Address: address, CoreCount: server.CoreCount, Build: version.GetVersion()}
+	announced := storerpc.Worker{Address: address, CoreCount: server.CoreCount, Build: version.GetVersion(),
+		CheckpointVersion: replay.GetCheckpointVersion()}
 	trailing := newTrailingService(configuration, running, name, stores, server.CoreCount)
 	if trailing != nil {
 		trailing.Address = address

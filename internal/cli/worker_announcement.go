@@ -8,7 +8,11 @@ import (
 	"time"
 
 	"reprise/internal/base/retry"
+	"reprise/internal/base/version"
 	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/doctor"
+	"reprise/internal/model/display"
+	"reprise/internal/replay"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
 )
@@ -52,4 +56,23 @@ func announceWorker(ctx context.Context, stores *quorum.Client, logger *slog.Log
 	}
 	worker.IsStopping = true
 	_ = announce(context.WithoutCancel(ctx), withdrawalTimeout) // the entry expires otherwise
+}
+
+// checkWorkers returns no finding without workers, or if the stores do not list them to this certificate.
+func checkWorkers(ctx context.Context, stores *quorum.Client) []doctor.Finding {
+	const check = "workers"
+	workers, err := stores.ListWorkers(ctx)
+	if err != nil || len(workers) == 0 {
+		return nil
+	}
+	coreCount := 0
+	for _, listed := range workers {
+		if coreCount += listed.CoreCount; listed.CheckpointVersion != replay.GetCheckpointVersion() {
+			return []doctor.Finding{doctor.NewFinding(check, doctor.StatusWarning,
+				"%s runs the build %s, whose checkpoints this build (%s) cannot restore; install the same on both",
+				display.Escape(listed.Address), display.Escape(listed.Build), version.GetVersion())}
+		}
+	}
+	return []doctor.Finding{doctor.NewFinding(check, doctor.StatusOK, "%s with %s",
+		display.FormatCount(len(workers), "worker", "workers"), display.FormatCount(coreCount, "core", "cores"))}
 }

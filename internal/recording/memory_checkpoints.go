@@ -20,6 +20,7 @@ import (
 
 // A checkpoint of a script's processes is the derived object memory1/SCRIPT/VERSION/STREAM-TIME-SIZE-SHA256-BASE-WORK.
 // A suffix may follow, which puts it in the group of the stream.
+// VERSION is that of a build. With a suffix "-KIND" the object is a note of that build, and no checkpoint.
 // It belongs to the run, so it serves each later recording of a script that is still running.
 const memoryPrefix, memoryNameFormat = "memory1/", "%d-%d-%x-%x-%d"
 
@@ -75,8 +76,10 @@ func parseCheckpointName(derived quorum.Object) (parsed storedCheckpoint, isVali
 // checkpointListing is the latest checkpointTable of a Recording. The table is replaced, and never modified.
 type checkpointListing struct {
 	sync.Mutex
-	table       checkpointTable
-	refreshTime time.Time
+	table checkpointTable
+	// savedScripts has the IDs of the scripts that had a checkpoint of any build at the first listing.
+	savedScripts map[string]bool
+	refreshTime  time.Time
 }
 
 func (r *Recording) getCheckpointTable() checkpointTable {
@@ -107,7 +110,28 @@ func (r *Recording) ListCheckpoints(script *event.Script, version string) (entri
 	for _, stored := range r.getCheckpointTable()[getMemoryPrefix(script, version)] {
 		entries = append(entries, stored.Entry)
 	}
+	if len(entries) == 0 && !isNoteVersion(version) && r.hasAnyCheckpoint(script) {
+		r.catalog.notify("another build of reprise has saved checkpoints that this one cannot restore, so replays take " +
+			"longer; use the build of the workers, which 'reprise doctor' names")
+	}
 	return entries
+}
+
+func isNoteVersion(version string) bool { return strings.Contains(version, "-") }
+
+func (r *Recording) hasAnyCheckpoint(script *event.Script) bool {
+	table := r.getCheckpointTable()
+	r.checkpoints.Lock()
+	defer r.checkpoints.Unlock()
+	if r.checkpoints.savedScripts == nil {
+		r.checkpoints.savedScripts = map[string]bool{}
+		for prefix := range table {
+			if id, version, _ := strings.Cut(strings.TrimPrefix(prefix, memoryPrefix), "/"); !isNoteVersion(version) {
+				r.checkpoints.savedScripts[id] = true
+			}
+		}
+	}
+	return r.checkpoints.savedScripts[script.ID.String()]
 }
 
 // SumCheckpointSizes returns the size of one copy of the listed checkpoints of all scripts.

@@ -1,7 +1,9 @@
 package recording
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"reprise/internal/capture/checkpoint"
 )
@@ -27,4 +29,37 @@ func TestCheckpointThatIsSavedAfterRemovalIsGarbageUnderAReusedName(t *testing.T
 		checkpoint.NewEntry(7, []byte(kept.ID.String())))
 	requireNoError(t, err)
 	requireEqual(t, "remaining checkpoint", string(content), kept.ID.String())
+}
+
+func TestCheckpointsOfAnotherBuildAreMentioned(t *testing.T) {
+	t.Parallel()
+	run := newGrowingRun(t)
+	run.saveEvents(func() int { return 60 })
+	countNotices := func(savedVersion string) (count int) {
+		opened := run.openRecording(run.newCatalog(), growingRunName)
+		script := &opened.manifest.Scripts[0]
+		requireNoError(t, opened.SaveCheckpoint(run.ctx, script, savedVersion, checkpoint.Entry{Time: 7}, []byte("state")))
+		opened = run.openRecording(run.newCatalog(), growingRunName)
+		opened.catalog.options.Notify = func(string) { count++ }
+		opened.ListCheckpoints(script, "own")
+		opened.ListCheckpoints(script, "own-halt")
+		return count
+	}
+	requireEqual(t, "notices for a note", countNotices("other-halt"), 0)
+	requireEqual(t, "notices for another build", countNotices("other"), 1)
+	requireEqual(t, "notices for both builds", countNotices("own"), 0)
+}
+
+func TestRecentRecordingIsOpenedInsteadOfANewOne(t *testing.T) {
+	t.Parallel()
+	run := newGrowingRun(t)
+	run.saveEvents(func() int { return 60 })
+	first := run.openRecording(run.newCatalog(), growingRunName)
+	run.saveEvents(func() int { return 60 })
+	for _, maxAge := range []time.Duration{math.MaxInt64, 0} {
+		opened, err := run.newCatalog().OpenRecentRecording(run.ctx, growingRunName, maxAge)
+		requireNoError(t, err)
+		requireEqual(t, "the recording is the first", opened.ID == first.ID, maxAge > 0)
+		requireNoError(t, opened.Close())
+	}
 }

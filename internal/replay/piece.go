@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/base/retry"
 	"reprise/internal/capture/checkpoint"
@@ -63,13 +64,14 @@ type PieceRunner struct {
 	checkpoints *checkpointCache
 	noGates     *plan.Plan
 	code        *sandbox.CodeFile
+	clocks      map[string]*infer.HostClock
 }
 
 // NewPieceRunner takes a nil store if no piece names a checkpoint.
 func NewPieceRunner(log event.Log, store checkpoint.Store) (*PieceRunner, error) {
 	code, err := sandbox.NewCodeFile()
 	return &PieceRunner{log, &checkpointCache{Store: store},
-		&plan.Plan{Gates: make([][]plan.Gate, len(log.ListProcesses()))}, code}, err
+		&plan.Plan{Gates: make([][]plan.Gate, len(log.ListProcesses()))}, code, infer.NewHostClocks(log)}, err
 }
 
 // Close must follow the last RunPiece.
@@ -142,7 +144,7 @@ func (p *Piece) usesCheckpoints() bool { return p.Start.ID != 0 || len(p.Ends) >
 
 func (r *pieceRun) startSession(ctx context.Context, sink PieceSink) (err error) {
 	// A checkpoint was saved with emulation, which is thus part of the state that a piece must reach.
-	options := Options{Log: r.log, Selected: r.piece.Selected, Plan: r.noGates, RunsAhead: true, Code: r.code,
+	options := Options{Log: r.log, Selected: r.piece.Selected, Plan: r.noGates, RunsAhead: true, Code: r.code, Clocks: r.clocks,
 		AnswersGaps: r.piece.AnswersGaps, CoreCount: max(1, r.piece.CoreCount), AlwaysEmulates: r.piece.usesCheckpoints()}
 	options.ForwardDivergence = func(divergence *Divergence) error { // the committer has its mutex
 		r.result.Divergences = append(r.result.Divergences, divergence)

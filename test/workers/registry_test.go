@@ -22,6 +22,9 @@ func TestWorkersAreFoundWithoutAList(t *testing.T) {
 	waitForNotice("using 1 of 3 workers", "replay", "single", "--workers")
 	waitForNotice("using 1 of 3 workers", "replay", "--workers", "single")
 	waitForNotice("using 1 of 2 workers", "replay", "--workers", f.addresses[0], "single", "--workers", f.addresses[1])
+	if findings := f.RunCommand("doctor").Stdout; !strings.Contains(findings, "3 workers with") {
+		t.Errorf("doctor does not list the workers:\n%s", findings)
+	}
 	for _, worker := range f.workers {
 		requireNoError(t, worker.Signal(syscall.SIGTERM))
 	}

@@ -19,8 +19,11 @@ import (
 const (
 	// piecesPerCore bounds the idle time at the end of the queue to about half of one part in this many.
 	piecesPerCore = 6
+	// piecesPerWorkerCore is lower, since each piece on another machine fetches megabytes of checkpoints. The shortest
+	// pieces go last there.
+	piecesPerWorkerCore = 3
 	// minPieceWork is about ten times the cost of a restore and a comparison of the states.
-	minPieceWork = 1200 * time.Millisecond
+	minPieceWork = 2 * time.Second
 	// maxBundleWork bounds the short scripts that share a piece, and so a sandbox.
 	maxBundleWork = time.Second
 	// maxEndCount is the number of checkpoints that a piece compares with its own state before it runs to the end.
@@ -75,10 +78,13 @@ func divideScripts(options *Options, version string, coreCount int) (divided div
 	processes := options.Replay.Log.ListProcesses()
 	divided.scripts, divided.totalWork = listScripts(processes, options.Replay.Selected)
 	share := divided.totalWork / time.Duration(coreCount*piecesPerCore)
+	if len(options.Machines) > 1 {
+		share = divided.totalWork / time.Duration(coreCount*piecesPerWorkerCore)
+	}
 	pieceWork := max(share, cmp.Or(options.MinPieceWork, minPieceWork))
 	var bundle *task
 	for _, next := range divided.scripts {
-		if options.Checkpoints != nil && coreCount > 1 && isDivisible(processes, next.members) {
+		if options.Checkpoints != nil && coreCount > 1 && next.work > pieceWork && isDivisible(processes, next.members) {
 			entries := options.Checkpoints.ListCheckpoints(processes[next.getRoot()].Script, version)
 			next.boundaries = selectBoundaries(entries, next.work, pieceWork)
 		}
@@ -97,8 +103,13 @@ func divideScripts(options *Options, version string, coreCount int) (divided div
 	for _, next := range divided.tasks {
 		slices.Sort(next.piece.Selected)
 	}
-	// Long pieces must not be last. The others go in their recorded order, so that output appears early.
-	getExcess := func(t *task) time.Duration { return max(t.work-pieceWork*3/2, 0) }
+	// The longest go first. On one machine those of a usual length keep their recorded order, so that output appears
+	// early.
+	usualWork := pieceWork * 3 / 2
+	if len(options.Machines) > 1 {
+		usualWork = 0
+	}
+	getExcess := func(t *task) time.Duration { return max(t.work-usualWork, 0) }
 	slices.SortStableFunc(divided.tasks, func(first, second *task) int {
 		return cmp.Or(cmp.Compare(getExcess(second), getExcess(first)), cmp.Compare(first.position, second.position),
 			cmp.Compare(second.work, first.work))

@@ -27,6 +27,8 @@ type Worker struct {
 	CoreCount int    `json:"core_count"`
 	// Build is its version.GetVersion.
 	Build string `json:"build"`
+	// CheckpointVersion is its replay.GetCheckpointVersion.
+	CheckpointVersion string `json:"checkpoint_version,omitempty"`
 	// IsTrailing says that it takes a share of the long scripts.
 	IsTrailing bool `json:"trailing,omitempty"`
 	// IsStopping removes it from the list at once.
