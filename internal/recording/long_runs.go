@@ -56,7 +56,7 @@ func (c *Catalog) OpenRecentRecording(ctx context.Context, name string, maxAge t
 	}
 	if history, _ := listHistory(run); len(history) > 0 {
 		latest := history[len(history)-1]
-		if latest.IsRunning && time.Since(latest.EndTime).Abs() < maxAge {
+		if time.Since(latest.EndTime).Abs() < maxAge {
 			if opened, err := c.OpenRecording(ctx, latest.Recording.String()); err == nil &&
 				opened.ID == event.Hash(latest.Recording) {
 				return opened, nil

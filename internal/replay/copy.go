@@ -31,7 +31,8 @@ var copyOrigin = &event.Event{Call: unix.SYS_FORK}
 // newDetachedProcess returns a process that no poller steps.
 func (p *process) newDetachedProcess() *process {
 	return &process{session: p.session, index: p.index, summary: p.summary, emulation: p.emulation, core: cpu.NoCore, holdTime: math.MaxInt64,
-		poller: &poller{doorbell: p.session.sandbox.Arena.GetDoorbell(probeDoorbell)}}
+		holdIndex: math.MaxUint64,
+		poller:    &poller{doorbell: p.session.sandbox.Arena.GetDoorbell(probeDoorbell)}}
 }
 
 // copyState gives p the state of the feeder and the verifier of a settled process, without its channel, events and gates.

@@ -13,7 +13,8 @@ func TestEveryFieldOfAProcessIsCopiedOrExempt(t *testing.T) {
 		hasCompetingThreads memory passedGaps streamWrites files openAccesses hasLeftImage
 		outputTime table thread threads vforkChildren isVforkChild isAwaitingVfork hasParallelThreads
 		answer hasAbandonedVfork`)
-	exempt := strings.Fields(`session poller index summary children output emulation doorbell counter channel hostID firstIndex skippedCount isDiscarded holdTime suspended commits gates position core stopCount
+	exempt := strings.Fields(`session poller index summary children output emulation doorbell counter channel
+		hostID firstIndex skippedCount isDiscarded holdTime holdIndex suspended commits gates position core stopCount
 		events batch isForking isExitSent isQueueFull editor alignment checks polledRound record hasProgress stall barrierEvent isPausedAtExec hasFinishedOutput`)
 	for field := range reflect.TypeFor[process]().Fields() {
 		if !slices.Contains(copied, field.Name) && !slices.Contains(exempt, field.Name) {

@@ -144,7 +144,8 @@ func (p *Piece) usesCheckpoints() bool { return p.Start.ID != 0 || len(p.Ends) >
 
 func (r *pieceRun) startSession(ctx context.Context, sink PieceSink) (err error) {
 	// A checkpoint was saved with emulation, which is thus part of the state that a piece must reach.
-	options := Options{Log: r.log, Selected: r.piece.Selected, Plan: r.noGates, RunsAhead: true, Code: r.code, Clocks: r.clocks,
+	options := Options{Log: r.log, Selected: r.piece.Selected, Plan: r.noGates, RunsAhead: true, Code: r.code,
+		Clocks:      r.clocks,
 		AnswersGaps: r.piece.AnswersGaps, CoreCount: max(1, r.piece.CoreCount), AlwaysEmulates: r.piece.usesCheckpoints()}
 	options.ForwardDivergence = func(divergence *Divergence) error { // the committer has its mutex
 		r.result.Divergences = append(r.result.Divergences, divergence)
