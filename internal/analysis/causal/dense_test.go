@@ -1,15 +1,19 @@
 package causal_test
 
 import (
+	"context"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
+	"reprise/internal/model/task"
 )
 
 // smallBurst has 200,000 requests, and pipelines that overlap on each server.
@@ -75,6 +79,36 @@ func TestDensePeriodsSurviveFailovers(t *testing.T) {
 	wrongCount := score.reversedCounts[infer.Likely] + score.reversedCounts[infer.Proven] + score.crossServerCount
 	if wrongCount > 0 {
 		t.Errorf("%d edges are reversed although they are no guesses, or link two servers", wrongCount)
+	}
+}
+
+// countingRunner stands for other machines.
+type countingRunner struct{ taskCount atomic.Int64 }
+
+func (*countingRunner) CountRemoteCores() int { return 1 }
+
+func (r *countingRunner) RunTask(ctx context.Context, sent *task.Task) ([]byte, error) {
+	r.taskCount.Add(1)
+	return task.RunLocally(ctx, sent)
+}
+
+func TestGraphsFromTasksEqualLocalOnes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		run, follower := generateLongRun(random, 1500, nil), periodFollower{t: t, options: drawPeriodOptions(random)}
+		follower.options.TaskEdgeCount = 1
+		follower.restart()
+		var runner countingRunner
+		_, err := follower.runBuilder(func() error {
+			return follower.builder.Extend(task.WithRunner(t.Context(), &runner), run.Log)
+		})
+		if err != nil || runner.taskCount.Load() < 2 {
+			t.Fatalf("seed %d: %d tasks and the error %v, expected several and none", seed, runner.taskCount.Load(), err)
+		}
+		if !follower.requireBatchResult(run.Log) || follower.restartCount > 0 {
+			t.Errorf("seed %d: the run is not divided, or was started again %d times", seed, follower.restartCount)
+		}
 	}
 }
 

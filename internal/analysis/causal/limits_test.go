@@ -45,6 +45,14 @@ var hardTraffic = []struct {
 			changed.skew, changed.clockError = 50*time.Millisecond/20, 50*time.Millisecond
 		})
 	}},
+	{"four minutes", func() event.Log {
+		return simulateHardTraffic(func(changed *workload) { changed.thinkTime *= 5 })
+	}},
+	{"four minutes with an open request", func() event.Log {
+		return simulateHardTraffic(func(changed *workload) {
+			changed.thinkTime, changed.openDuration = 5*changed.thinkTime, 4*time.Minute
+		})
+	}},
 	{"many keys", func() event.Log { return generateLog(400, 16<<20, 1_000_000, 50) }},
 	{"many processes", func() event.Log {
 		log, _ := generateChildren(400, *benchmarkChildCount/400)

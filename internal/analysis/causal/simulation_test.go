@@ -26,6 +26,8 @@ type workload struct {
 	// skew is the difference between the clocks of consecutive hosts.
 	skew, clockError time.Duration
 	isOpaque         bool
+	// openDuration delays the reply to the first request of the first process.
+	openDuration time.Duration
 	// commands are drawn uniformly. KEY and VALUE are replaced.
 	commands []string
 }
@@ -104,6 +106,9 @@ func (w workload) simulate() (event.Log, []*simulatedRequest) {
 			request := &simulatedRequest{send: now + drawDelay(w.thinkTime)}
 			request.effect = request.send + drawDelay(w.latency)
 			request.receive = request.effect + drawDelay(w.latency)
+			if process == 0 && ordinal == 0 {
+				request.receive += w.openDuration
+			}
 			replacer := strings.NewReplacer("KEY", fmt.Sprint("key", keys.Uint64()), "VALUE", fmt.Sprint("value", random.IntN(w.valueCount)))
 			request.words, now = strings.Fields(replacer.Replace(w.commands[random.IntN(len(w.commands))])), request.receive
 			request.trueRequest = trueRequest{client: fmt.Sprintf("10.0.0.%d:%d", 1+process%w.hostCount, 40000+process), ordinal: ordinal + 1, key: request.words[1]}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+
+	"reprise/internal/base/spill"
 )
 
 // The keys of a store that gets pipelines cannot be ordered separately: the guesses of two keys and the order of the
@@ -79,7 +81,7 @@ func NewPipelineOrder(context *Context, ranges []EffectRange, keyCount int) *Pip
 	for index, effects := range ranges {
 		p.firstNodes = append(p.firstNodes, p.firstNodes[index]+nodeIndex(effects.Count))
 	}
-	p.nodes = make([]pipelineNode, int(p.firstNodes[len(ranges)])+keyCount)
+	p.nodes = spill.MakeHugeSlice[pipelineNode](int(p.firstNodes[len(ranges)]) + keyCount)
 	p.lastKeyIndex.Store(int32(p.firstNodes[len(ranges)]) - 1)
 	return p
 }
@@ -90,6 +92,11 @@ func (p *PipelineOrder) findNode(operation *Operation) nodeIndex {
 		return p.firstNodes[operation.Process] + nodeIndex(operation.Effect-base-1)
 	}
 	return 0
+}
+
+// PrefetchNode starts to load the node of an operation, which lies far from those of the other operations of its key.
+func (p *PipelineOrder) PrefetchNode(operation *Operation) {
+	spill.Prefetch(&p.nodes[p.findNode(operation)])
 }
 
 // isPlainRegister reports whether the operation reads or replaces the whole value of its key, at once and for certain.

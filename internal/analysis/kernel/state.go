@@ -109,7 +109,16 @@ func (s *State) MarkNeeded(isNeeded []bool) {
 	}
 }
 
-// deleteRecords is slices.DeleteFunc that also frees the memory.
+// deleteRecords is slices.DeleteFunc that also frees the memory, unless many records remain for which the next step
+// needs it.
 func deleteRecords[T any](records []T, isDeleted func(T) bool) []T {
-	return append([]T(nil), slices.DeleteFunc(records, isDeleted)...)
+	return freeSpareRecords(slices.DeleteFunc(records, isDeleted))
+}
+
+func freeSpareRecords[T any](records []T) []T {
+	const maxSpareFactor = 16
+	if maxSpareFactor*len(records) > cap(records) {
+		return records
+	}
+	return append([]T(nil), records...)
 }

@@ -3,6 +3,7 @@ package kernel
 import (
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -289,50 +290,71 @@ func (c *streamCarrier) collapseStream(senders, receivers side) {
 	}
 }
 
-// collapseTransfers replaces the first sends or receives of a side, as far as they are settled, precede every gap and have at most
-// maxSize bytes, by their sum. It returns that.
-func (c *streamCarrier) collapseTransfers(users side, kind transferKind, maxSize uint64) (size uint64) {
+// allTransfers iterates over the retained transfers of a kind and the gaps, by time.
+func (s side) allTransfers(kind transferKind) iter.Seq2[*endpoint, transfer] {
+	allByUser := func(yield func(*endpoint, transfer) bool) {
+		for _, user := range s {
+			for _, retained := range user.original.transfers {
+				if (retained.kind == kind || retained.kind == transferGap) && !yield(user, retained) {
+					return
+				}
+			}
+		}
+	}
+	if len(s) == 1 {
+		return allByUser
+	}
 	type ownedTransfer struct {
 		transfer
 		user *endpoint
 	}
 	var listed []ownedTransfer
-	for _, user := range users {
-		for _, retained := range user.original.transfers {
-			if retained.kind == kind || retained.kind == transferGap {
-				listed = append(listed, ownedTransfer{retained, user})
-			}
+	for user, retained := range allByUser {
+		listed = append(listed, ownedTransfer{retained, user})
+	}
+	// The users share a host, and therefore a clock.
+	slices.SortStableFunc(listed, func(first, second ownedTransfer) int { return cmp.Compare(first.time, second.time) })
+	return func(yield func(*endpoint, transfer) bool) {
+		for index := 0; index < len(listed) && yield(listed[index].user, listed[index].transfer); {
+			index++
 		}
 	}
-	if len(users) > 1 { // they share a host, and therefore a clock
-		slices.SortStableFunc(listed, func(first, second ownedTransfer) int { return cmp.Compare(first.time, second.time) })
-	}
-	counts, count := map[*endpoint]int{}, 0
-	for _, next := range listed {
-		if next.kind == transferGap || next.time >= c.settledTimes[next.user.process] || size+uint64(next.size) > maxSize {
+}
+
+// collapseTransfers replaces the first sends or receives of a side, as far as they are settled, precede every gap and
+// have at most maxSize bytes, by their sum. It returns that.
+func (c *streamCarrier) collapseTransfers(users side, kind transferKind, maxSize uint64) (size uint64) {
+	// The sum of sends precedes the receives of its bytes, and follows the open of a FIFO. So it is like the first, and
+	// that of receives like the last.
+	var model *endpoint
+	var modelTime int64
+	counts, position := make([]int, len(users)), 0
+	for user, next := range users.allTransfers(kind) {
+		if next.kind == transferGap || next.time >= c.settledTimes[user.process] || size+uint64(next.size) > maxSize {
 			break
 		}
-		size, count = size+uint64(next.size), count+1
-		counts[next.user.original]++
+		if users[position] != user {
+			position = slices.Index(users, user)
+		}
+		if size, counts[position] = size+uint64(next.size), counts[position]+1; model == nil || kind == transferReceive {
+			model, modelTime = user.original, next.time
+		}
 	}
-	for original, removedCount := range counts {
-		original.removeTransfers(kind, removedCount)
+	for index, removedCount := range counts {
+		if removedCount > 0 {
+			users[index].original.removeTransfers(kind, removedCount)
+		}
 	}
 	for rest := size; rest > 0; rest -= min(rest, math.MaxUint32) {
-		// The sum of sends precedes the receives of its bytes, and follows the open of a FIFO.
-		model := listed[0]
-		if kind == transferReceive {
-			model = listed[count-1]
-		}
-		original, sum := model.user.original, transfer{time: model.time, size: uint32(min(rest, math.MaxUint32)), kind: kind}
-		original.transfers = slices.Insert(original.transfers, 0, sum)
+		sum := transfer{time: modelTime, size: uint32(min(rest, math.MaxUint32)), kind: kind}
+		model.transfers = slices.Insert(model.transfers, 0, sum)
 	}
 	return size
 }
 
 // removeTransfers removes the first count transfers of a kind, with the polls that announced them.
 func (e *endpoint) removeTransfers(kind transferKind, count int) {
-	var remaining []transfer
+	remaining := e.transfers[:0]
 	for _, current := range e.transfers {
 		if count == 0 || current.kind != kind {
 			remaining = append(remaining, current)
@@ -343,5 +365,5 @@ func (e *endpoint) removeTransfers(kind transferKind, count int) {
 			remaining = remaining[:last]
 		}
 	}
-	e.transfers = remaining
+	e.transfers = freeSpareRecords(remaining)
 }

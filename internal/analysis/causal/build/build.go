@@ -61,6 +61,12 @@ type builder struct {
 	sampleInterval uint32
 	// period is nil in the builder of the scan.
 	period *period
+	// onStage is Options.OnStage, or nil.
+	onStage func(name string)
+	// stored and footprints are those of a period. The latter is the input of indexfile.EncodeKeyIndex.
+	stored        indexfile.PeriodMetadata
+	footprints    [][]byte
+	hasKeySummary bool
 
 	source   *access.Source
 	resolver *traffic.Resolver
@@ -130,8 +136,8 @@ type stage struct {
 
 func (b *builder) runStages(ctx context.Context, stages ...stage) error {
 	for _, current := range stages {
-		if b.options.OnStage != nil {
-			b.options.OnStage(current.name)
+		if b.onStage != nil {
+			b.onStage(current.name)
 		}
 		if err := cmp.Or(current.run(ctx), b.scanStore.GetError(), b.edgeStore.GetError(), b.stepStore.GetError()); err != nil {
 			return fmt.Errorf("build the causal index: %w", err)
@@ -154,9 +160,8 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	eventCount := countEvents(log)
 	partitionCount := int(min(eventCount/eventsPerPartition+1, maxPartitionCount))
 	workerCount := min(runtime.GOMAXPROCS(0), maxWorkerCount, max(partitionCount, len(processes)))
-	options.MemoryBudget = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
 	b := &builder{
-		log: log, processes: processes, options: options, file: file, resolver: resolver,
+		log: log, processes: processes, options: options, file: file, resolver: resolver, onStage: options.OnStage,
 		metadata: indexfile.Metadata{Processes: make([]indexfile.ProcessMetadata, len(processes))},
 		clocks:   clocks, workers: newWorkers(workerCount),
 		scans: make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),

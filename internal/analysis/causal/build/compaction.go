@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"reprise/internal/analysis/infer"
@@ -22,7 +23,7 @@ const (
 	keptFileCount, keptOpaqueCount, keptTokenCount, keptTransferCount = 32, 64, 16, 1024
 )
 
-// compactState follows the writing of a period other than the last.
+// compactState follows detachGraph of a period other than the last.
 func (p *period) compactState() {
 	margin := p.owner.schedule.margin / 4
 	p.owner.schedule.settleDuration = margin
@@ -36,12 +37,15 @@ func (p *period) compactState() {
 		process.dropExtent(&p.extents[index])
 		process.keepOpenRequests(p.probes[p.numbers[index]])
 	})
-	p.kernelPass.Carry(settledTimes)
+	var carrying sync.WaitGroup
+	carrying.Go(func() { p.kernelPass.Carry(settledTimes) })
 	compactor := p.newHistoryCompactor(p.endTime - margin)
 	parallel.RunForEach(historyShardCount, func(shard int) { compactor.compactShard(&p.owner.history.shards[shard], &p.openShards[shard]) })
 	p.keepSpanning()
 	compactor.saveConclusions()
 	p.owner.history.paths.dropUnused(&p.owner.history)
+	carrying.Wait()
+	p.kernelPass, p.probes = nil, nil
 	for _, number := range p.numbers {
 		process := p.owner.processes[number]
 		process.dropPlacements(compactor.firstPlacements[number].Load())

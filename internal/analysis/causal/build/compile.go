@@ -35,7 +35,6 @@ const compileBudgetFactor, bytesPerEdge, bytesPerEffect, bytesPerAccess = 16, 12
 
 // compilePrograms stores the edges of each process and turns them into its program.
 func (b *builder) compilePrograms(ctx context.Context) error {
-	parallel.RunForEach(len(b.scans), b.period.rebaseProcess)
 	tasks := listLargestFirst(b.edges.GetPartitionCount(), b.edges.GetCount)
 	maxProcessSize := 0
 	for index := range b.scans {
@@ -47,11 +46,12 @@ func (b *builder) compilePrograms(ctx context.Context) error {
 		compilers[index] = compiler{builder: b, edgeCounts: make([][2]uint32, len(b.processes))}
 	}
 	b.placeCuts()
-	err := runTasks(ctx, b.workers[:len(compilers)], 1+len(tasks), func(w *worker, task int) error {
+	err := runTasks(ctx, b.workers[:len(compilers)], 1+len(tasks), func(w *worker, task int) (err error) {
 		if task > 0 {
 			return compilers[w.index].compilePartition(tasks[task-1])
 		}
-		return b.period.writeLabels(b.edgeLabels.sorted)
+		b.stored.Labels, err = b.file.WriteValue(b.edgeLabels.sorted)
+		return err
 	})
 	parallel.RunForEach(len(compilers), func(index int) { compilers[index].freeBuffers() })
 	b.scans = nil

@@ -87,15 +87,16 @@ func (p *period) newCrossing(edge *infer.Edge) crossing {
 
 // cutPeriod sets the final boundaries and extents, and adds the edges that were set aside.
 func (p *period) cutPeriod() {
-	var crossings []crossing
-	for index := range p.workers {
+	byWorker := make([][]crossing, len(p.workers))
+	parallel.RunForEach(len(p.workers), func(index int) {
 		for position := range p.workers[index].nearbyEdges {
 			c := p.newCrossing(&p.workers[index].nearbyEdges[position])
 			if c.sourceTime != math.MinInt64 && c.targetTime != math.MaxInt64 && c.edge.Rule != infer.RuleStaleRead {
-				crossings = append(crossings, c)
+				byWorker[index] = append(byWorker[index], c)
 			}
 		}
-	}
+	})
+	crossings := slices.Concat(byWorker...)
 	shift := p.findShift(crossings)
 	p.endTime += shift
 	for bootID := range p.boundaries {
@@ -171,19 +172,26 @@ func (p *period) closeBoundary(crossings []crossing) {
 // extendHosts moves the boundary of each host past the sources of the edges that nothing could wait for otherwise.
 // It reports whether all that remain are guesses.
 func (p *period) extendHosts(crossings []crossing) (isClosed bool) {
-	limits, isClosed := maps.Clone(p.boundaries), true
-	getHost := func(node infer.Node) string { return p.processes[node.Process].Script.BootID }
+	boundaries := make([]int64, len(p.clocks)) // by infer.HostClock.Host
+	for bootID, clock := range p.clocks {
+		boundaries[clock.Host] = p.boundaries[bootID]
+	}
+	limits, isClosed := slices.Clone(boundaries), true
+	getHost := func(node infer.Node) uint16 { return p.hosts[p.numbers[node.Process]] }
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
 		for _, c := range crossings {
 			switch host := getHost(c.edge.From); {
-			case c.gateTime == math.MaxInt64 || c.sourceTime < p.boundaries[host] || c.gateTime >= p.boundaries[getHost(c.edge.To)]:
+			case c.sourceTime < boundaries[host] || c.gateTime >= boundaries[getHost(c.edge.To)]:
 			case c.sourceTime < limits[host]+2*p.getMaxShift():
-				p.boundaries[host], hasMoved = c.sourceTime+1, true
+				boundaries[host], hasMoved = c.sourceTime+1, true
 			case c.edge.Confidence > infer.Guess && p.locateGate(c.edge) != beforePeriod:
 				isClosed = false
 			}
 		}
+	}
+	for bootID, clock := range p.clocks {
+		p.boundaries[bootID] = boundaries[clock.Host]
 	}
 	return isClosed
 }

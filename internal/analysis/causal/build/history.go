@@ -105,7 +105,7 @@ func (h *history) addOperations(scan *builder) {
 // getKeyPast implements infer.Context.GetKeyPast.
 func (h *history) getKeyPast(operation *infer.Operation) *infer.KeyPast {
 	table := &h.shards[getPartitionKey(operation.Key)%historyShardCount].keys
-	return &cmp.Or(table.findKey(h.salts.hashKey(operation)), &keyHistory{}).past
+	return &cmp.Or(table.findKey(h.salts.hashKey(operation)), &missingKey).past
 }
 
 // markProcesses sets the elements of isNeeded of the processes of the operations that a period loads. open has the open requests.
@@ -195,9 +195,12 @@ func (l *historyLoader) loadOperations(operations, openOperations []infer.Operat
 	}
 }
 
-// getLastStart returns the common time after which a period other than the last loads no operation of a key. The clock errors
-// are below an eighth of the margin, so an operation that ends by the frontier cannot have observed one.
-func (p *period) getLastStart() int64 { return p.stepEndTime + p.owner.schedule.margin/2 }
+// getLastStart returns the common time after which a period other than the last loads no operation of a key. An
+// operation that ends by the frontier cannot have observed one, even if a clock is being slewed.
+func (p *period) getLastStart() int64 {
+	s := &p.owner.schedule
+	return p.stepEndTime + s.margin/4 + min(s.margin/4, 4*s.clockError+s.margin/16)
+}
 
 // loadKey leaves out the values whose writes may lie beyond what has been scanned.
 func (l *historyLoader) loadKey(target *keyPartition, key *keyHistory, scanned, openOperations []infer.Operation) {
@@ -227,7 +230,9 @@ func (l *historyLoader) loadKey(target *keyPartition, key *keyHistory, scanned, 
 			l.hasDistant[operation.Address].Store(true)
 		}
 		if l.isLast || operation.Start <= lastStart {
-			operations[keptCount] = *operation
+			if keptCount < index {
+				operations[keptCount] = *operation
+			}
 			keptCount++
 		}
 	}
@@ -235,25 +240,50 @@ func (l *historyLoader) loadKey(target *keyPartition, key *keyHistory, scanned, 
 	target.addRuns(l.worker, operations[0].Key, first)
 }
 
+// loadKeys loads the keys by ascending infer.Operation.Key, so that the passes read target sequentially.
 func (l *historyLoader) loadKeys(target *keyPartition, scanned, open *keyTable) {
+	type listedKey struct {
+		key uint64
+		// index is in scanned.keys, or -1. openIndex is likewise.
+		index, openIndex int32
+	}
+	var listed []listedKey
 	maxCount := len(open.operations)
-	for index := range scanned.keys {
-		if key := &scanned.keys[index]; key.isActive || open.findKey(key.hash) != nil {
+	for index := range int32(len(scanned.keys)) {
+		key := &scanned.keys[index]
+		openIndex, isOpen := open.indexes[key.hash]
+		if !isOpen {
+			openIndex = -1
+		}
+		if key.isActive || isOpen {
+			listed = append(listed, listedKey{scanned.operations[key.first].Key, index, openIndex})
 			maxCount += int(key.count)
 		}
 	}
-	target.reset(maxCount)
-	for key := range scanned.allActive {
-		if open.findKey(key.hash) == nil {
-			l.loadKey(target, key, scanned.getOperations(key), nil)
+	for index, key := range open.keys {
+		if scanned.findKey(key.hash) == nil {
+			listed = append(listed, listedKey{open.operations[key.first].Key, -1, int32(index)})
 		}
 	}
-	for key := range open.allActive {
-		l.loadKey(target, cmp.Or(scanned.findKey(key.hash), &keyHistory{}), scanned.findOperations(key.hash),
-			open.getOperations(key))
+	slices.SortFunc(listed, func(first, second listedKey) int { return cmp.Compare(first.key, second.key) })
+	target.reset(maxCount)
+	for position, current := range listed {
+		if ahead := listed[min(position+prefetchDistance/4, len(listed)-1)]; ahead.index >= 0 {
+			spill.Prefetch(&scanned.operations[scanned.keys[ahead.index].first])
+		}
+		key, openOperations := &missingKey, []infer.Operation(nil)
+		if current.index >= 0 {
+			key = &scanned.keys[current.index]
+		}
+		if current.openIndex >= 0 {
+			openOperations = open.getOperations(&open.keys[current.openIndex])
+		}
+		l.loadKey(target, key, scanned.getOperations(key), openOperations)
 	}
-	slices.SortFunc(target.runs, func(first, second keyRun) int { return cmp.Compare(first.key, second.key) })
 }
+
+// missingKey is never changed.
+var missingKey keyHistory
 
 func (l *historyLoader) loadShard(index int) {
 	shard, open := &l.owner.history.shards[index], &l.openShards[index]

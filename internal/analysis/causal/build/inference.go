@@ -221,6 +221,7 @@ func (i *inference) orderOperations(ctx context.Context) error {
 		i.newDistantPass(coupled, divisions),
 		{
 			input: i.loadedKeys.asInput(), emitsTokens: true, order: pipelined.orderKey,
+			prefetch: pipelined.getPrefetch(),
 			routes: i.listRoutes(func(address *infer.Address) route {
 				return route{address.ComponentID, !isCoupled(address.ComponentID)}
 			}),

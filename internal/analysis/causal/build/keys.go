@@ -197,6 +197,8 @@ type pass struct {
 	includesDistant bool
 	// isReadOnly means that order does not modify its group.
 	isReadOnly bool
+	// prefetch, if set, takes an operation shortly before order does.
+	prefetch func(*infer.Operation)
 	// parts is indexed by partition, or is nil if the groups are no components.
 	parts []infer.Part
 }
@@ -250,7 +252,13 @@ type groupVisitor struct {
 func (v *groupVisitor) visitKeys() {
 	var selected []keyRun
 	getSalt := func(run *keyRun) uint64 { return v.routes[run.address].salt }
-	for runs := v.partition.runs; len(runs) > 0; {
+	for runs, prefetchedCount := v.partition.runs, 0; len(runs) > 0; {
+		if v.prefetch != nil {
+			end := min(int(runs[0].first)+2*prefetchDistance, len(v.partition.operations))
+			for prefetchedCount = max(prefetchedCount, int(runs[0].first)); prefetchedCount < end; prefetchedCount++ {
+				v.prefetch(&v.partition.operations[prefetchedCount])
+			}
+		}
 		selected = selected[:0]
 		for key := runs[0].key; len(runs) > 0 && runs[0].key == key; runs = runs[1:] {
 			if v.routes[runs[0].address].isSelected {

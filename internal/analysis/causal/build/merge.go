@@ -9,6 +9,7 @@ import (
 	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/growing"
 )
 
@@ -34,8 +35,9 @@ func (m *mergedIndex) checkOrder(log *growing.Log) error {
 	return nil
 }
 
-// addPeriod only appends to slices, and so leaves a shallow copy of them intact.
-func (m *mergedIndex) addPeriod(added *period) {
+// beginPeriod adds what depends on the state of the builder. It precedes compactState. Like finishPeriod, it only
+// appends to slices, and so leaves a shallow copy of them intact.
+func (m *mergedIndex) beginPeriod(added *period) {
 	log := &added.owner.log
 	m.numbers = nil
 	for index := range log.Log.ListProcesses() {
@@ -51,6 +53,10 @@ func (m *mergedIndex) addPeriod(added *period) {
 	for _, key := range added.edgeLabels.localKeys {
 		m.isLocalKey[key] = true
 	}
+}
+
+// finishPeriod follows beginPeriod and writeGraph.
+func (m *mergedIndex) finishPeriod(added *period) {
 	for _, rejected := range added.metadata.Rejections {
 		for index, id := range rejected.Cycle {
 			number := added.numbers[id.Process]
@@ -63,18 +69,7 @@ func (m *mergedIndex) addPeriod(added *period) {
 	stored := added.stored
 	stored.BlockCount = len(m.order)
 	for position, number := range added.numbers {
-		own := &added.extents[position]
-		row := indexfile.PeriodProcess{Position: uint32(position), Index: number, StartCount: own.start.enteredCount, EndCount: own.end.enteredCount}
-		if len(own.marks) > 0 {
-			if row.FirstAccess = own.marks[0].access; own.marks[0].isExit {
-				row.FirstPhase = uint32(indexfile.PhaseExit)
-			}
-		}
-		if process := &added.metadata.Processes[position]; len(own.marks)+len(process.Sections)+len(process.ResumePoints) > 0 ||
-			own.isNamed.Load() {
-			stored.Processes = append(stored.Processes, row)
-		}
-		m.addProcess(number, &added.metadata.Processes[position], row.StartCount, added.numbers)
+		m.addProcess(number, &added.metadata.Processes[position], added.extents[position].start.enteredCount, added.numbers)
 	}
 	m.periods = append(m.periods, stored)
 }
@@ -151,7 +146,8 @@ func sumEdgeCounts(counts []indexfile.EdgeCount) (sums []indexfile.EdgeCount) {
 func (m *mergedIndex) buildMetadata(last *period) (root *indexfile.Metadata, err error) {
 	all, log := *m, &last.owner.log
 	all.processes, all.isLocalKey = slices.Clone(m.processes), maps.Clone(m.isLocalKey)
-	all.addPeriod(last)
+	all.beginPeriod(last)
+	all.finishPeriod(last)
 	getIndex := func(number uint32) uint32 { return uint32(log.GetIndex(int(number))) }
 	convertNumbers := func(numbers []int) {
 		for index, number := range numbers {
@@ -163,14 +159,19 @@ func (m *mergedIndex) buildMetadata(last *period) (root *indexfile.Metadata, err
 		Processes: make([]indexfile.ProcessMetadata, len(log.Log.ListProcesses())), Components: last.metadata.Components, Order: all.order,
 		Amendments: all.amendments, Traffic: last.resolver.GetFindings(),
 	}
-	for number, process := range all.processes {
-		process.OpenRequests = last.owner.processes[number].open.numbers
-		if probed := last.probes[number]; probed != nil {
-			process.OpenRequests = probed.finalNumbers
+	const chunkSize = 4096
+	root.ProcessIndexes = make([]uint32, len(all.processes))
+	parallel.RunForEach((len(all.processes)+chunkSize-1)/chunkSize, func(chunk int) {
+		for number := chunk * chunkSize; number < min((chunk+1)*chunkSize, len(all.processes)); number++ {
+			process := all.processes[number]
+			process.OpenRequests = last.owner.processes[number].open.numbers
+			if probed := last.probes[number]; probed != nil {
+				process.OpenRequests = probed.finalNumbers
+			}
+			root.ProcessIndexes[number] = getIndex(uint32(number))
+			root.Processes[root.ProcessIndexes[number]] = renumberSources(process, getIndex)
 		}
-		root.Processes[getIndex(uint32(number))] = renumberSources(process, getIndex)
-		root.ProcessIndexes = append(root.ProcessIndexes, getIndex(uint32(number)))
-	}
+	})
 	for _, component := range root.Components {
 		convertNumbers(component.Processes)
 	}

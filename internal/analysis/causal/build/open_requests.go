@@ -9,6 +9,7 @@ import (
 	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/parallel"
 )
 
 // A decoder emits a request when its reply is complete. On an undecoded connection only the next send shows that, which may never come.
@@ -85,9 +86,9 @@ func (p *period) probeProcesses(addresses *addressTable) {
 		return nil
 	})
 	_ = b.flushScan(context.Background())
-	for shard := range p.openShards {
+	parallel.RunForEach(historyShardCount, func(shard int) {
 		p.openShards[shard].addPartition(b, shard, p.owner.history.salts)
-	}
+	})
 }
 
 // getFragmentTime returns the time from which the rest of an incomplete message can still be expected.

@@ -3,16 +3,13 @@ package build
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/event"
 )
@@ -47,7 +44,8 @@ type period struct {
 	// isClonedID is history.isClonedID with what the period has found.
 	isClonedID map[string]bool
 
-	stored indexfile.PeriodMetadata
+	// resumePoints is indexed by position.
+	resumePoints map[uint32]traffic.ResumePoint
 }
 
 // addressResult is what inference has found of an address.
@@ -81,7 +79,7 @@ func (l *periodLog) ListClockSamples(bootID string) []event.ClockSample { return
 // newPeriod returns the period that ends with the current step.
 func (p *PeriodBuilder) newPeriod(isLast bool) *period {
 	current := &period{owner: p, isLast: isLast, isCut: isLast, indexes: make([]uint32, len(p.processes)), endTime: infer.NoEnd}
-	current.number = len(p.merged.periods)
+	current.number = p.countPeriods()
 	addresses := &addressTable{}
 	for _, scanned := range p.scan.addresses.addresses {
 		addresses.internAddress(scanned.id, scanned.channel)
@@ -95,7 +93,7 @@ func (p *PeriodBuilder) newPeriod(isLast bool) *period {
 		}
 	}
 	newClocks := infer.NewRecentHostClocks
-	if isLast && len(p.merged.periods) == 0 {
+	if isLast && p.countPeriods() == 0 {
 		newClocks = infer.NewHostClocks
 	}
 	current.builder = newBuilder(log, p.options, p.scan.resolver, p.file, newClocks(log))
@@ -291,32 +289,6 @@ func (p *period) findFrontier() int64 {
 		frontier = min(frontier, converted)
 	}
 	return frontier
-}
-
-// writePeriod compiles and sweeps the period, in which each process numbers its accesses and effects from the start.
-func (p *period) writePeriod(ctx context.Context) error {
-	for index := range p.extents {
-		if own := &p.extents[index]; own.end.enteredCount-own.start.enteredCount > maxAccessNumber {
-			return fmt.Errorf("process %s: a count of %d accesses in one period exceeds the limit of %d",
-				p.processes[index].Name, own.end.enteredCount-own.start.enteredCount, maxAccessNumber)
-		}
-	}
-	var tasks errgroup.Group
-	tasks.Go(func() error {
-		if err := p.writeKeyIndex(); err != nil || p.isLast {
-			return err
-		}
-		return p.writeResumePoints()
-	})
-	if err := errors.Join(p.runStages(ctx, stage{"compile", p.compilePrograms}), tasks.Wait()); err != nil {
-		return err
-	}
-	return p.runStages(ctx, stage{"sweep", p.sweepGraph})
-}
-
-func (p *period) writeLabels(labels []indexfile.Label) (err error) {
-	p.stored.Labels, err = p.file.WriteValue(labels)
-	return err
 }
 
 // rebaseProcess replaces the scan of a process with what compilation needs.

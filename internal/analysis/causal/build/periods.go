@@ -21,6 +21,7 @@ import (
 //	history.go    Its operations join what is left of earlier ones. So does the evidence of package kernel.
 //	period.go     If enough has accumulated, the other stages run on that and on the open requests (open_requests.go).
 //	cut.go        The boundary moves to where no edge leads backward, and the period keeps the edges that it owns (extent.go).
+//	graph.go      Its edges are compiled, swept and written beside the next step.
 //	merge.go      The period's blocks join the file, and what cannot matter to later periods is dropped (compaction.go).
 //
 // A boundary is one instant on every host. Replay enters no event of a period before it has entered all accesses of
@@ -66,6 +67,8 @@ type PeriodBuilder struct {
 	listedFirstTimes []int64
 	// onStable may be nil.
 	onStable func(context.Context) error
+	// write is nil between two calls.
+	write *graphWrite
 	*periodState
 }
 
@@ -97,6 +100,7 @@ func NewPeriodBuilder(options Options, file *os.File) (*PeriodBuilder, error) {
 }
 
 func newPeriodBuilder(options *Options, services []traffic.Service, file *indexfile.BlockFile) *PeriodBuilder {
+	options.MemoryBudget = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
 	return &PeriodBuilder{options: options, limits: cmp.Or(options.Periods, defaultPeriods), services: services, file: file, periodState: &periodState{}}
 }
 
@@ -114,7 +118,7 @@ func WriteIndex(
 
 // Extend builds the periods that later events cannot change.
 func (p *PeriodBuilder) Extend(ctx context.Context, log event.Log) error {
-	_, err := p.runSteps(ctx, log, false, time.Time{})
+	_, err := p.ExtendUntil(ctx, log, time.Time{})
 	return err
 }
 
@@ -123,7 +127,8 @@ func (p *PeriodBuilder) Extend(ctx context.Context, log event.Log) error {
 func (p *PeriodBuilder) ExtendUntil(
 	ctx context.Context, log event.Log, deadline time.Time,
 ) (backlog time.Duration, err error) {
-	if isDone, err := p.runSteps(ctx, log, false, deadline); isDone || err != nil || !p.isStepSaved() {
+	isDone, err := p.runSteps(ctx, log, false, deadline)
+	if err = cmp.Or(err, p.awaitWrite(ctx)); isDone || err != nil || !p.isStepSaved() {
 		return 0, err
 	}
 	backlog = time.Nanosecond
@@ -165,20 +170,24 @@ func (p *PeriodBuilder) finishIndex(ctx context.Context, log event.Log) (*indexf
 		defer p.resetState(false)
 	}
 	if _, err := p.runSteps(ctx, log, true, time.Time{}); err != nil {
-		return nil, err
+		return nil, cmp.Or(err, p.awaitWrite(ctx))
 	}
 	last := p.newPeriod(true)
 	defer last.freeStores() //nolint:errcheck // the stages report the errors of the stores
-	if err := last.inferPeriod(ctx); err != nil {
+	if err := cmp.Or(last.inferPeriod(ctx), p.awaitWrite(ctx)); err != nil {
 		return nil, err
 	}
-	if err := last.writePeriod(ctx); err != nil {
+	if err := last.detachGraph(); err != nil {
+		return nil, err
+	}
+	if err := last.writeGraph(ctx); err != nil {
 		return nil, err
 	}
 	return p.merged.buildMetadata(last)
 }
 
 // runSteps continues with a later recording. If isFinal it scans all of that. A zero deadline is none.
+// The caller calls awaitWrite.
 func (p *PeriodBuilder) runSteps(
 	ctx context.Context, log event.Log, isFinal bool, deadline time.Time,
 ) (isDone bool, err error) {
@@ -241,11 +250,14 @@ func (p *PeriodBuilder) runStep(ctx context.Context, isFinal bool) (isDone bool,
 	if p.isInterrupted {
 		return true, nil
 	}
-	eventCount := 0
+	eventCount, continuingCount := 0, 0
 	for _, process := range p.processes {
-		eventCount += countMarks(process.marks, process.host.boundary+p.schedule.stepDuration)
+		count := countMarks(process.marks, process.host.boundary+p.schedule.stepDuration)
+		if eventCount += count; count > 0 && count < len(process.marks) {
+			continuingCount++
+		}
 	}
-	if !p.isPeriodDue(eventCount) {
+	if !p.isPeriodDue(eventCount, continuingCount) {
 		err := p.finishStep(nil)
 		if eventCount < max(p.limits.MinEventCount, 1) {
 			p.schedule.skipEmptySteps(distance)
@@ -263,7 +275,11 @@ func (p *PeriodBuilder) runStep(ctx context.Context, isFinal bool) (isDone bool,
 // It returns the boundary on each host, or nil.
 func (p *PeriodBuilder) tryPeriod(ctx context.Context, eventCount int) (map[string]int64, error) {
 	current := p.newPeriod(false)
-	defer current.freeStores() //nolint:errcheck // the stages report the errors of the stores
+	defer func() {
+		if p.write == nil || p.write.period != current {
+			_ = current.freeStores() // the stages report the errors of the stores
+		}
+	}()
 	if !current.areClocksKnown() && eventCount < maxUnalignedEventCount {
 		return nil, nil
 	}
@@ -274,13 +290,12 @@ func (p *PeriodBuilder) tryPeriod(ctx context.Context, eventCount int) (map[stri
 		p.retryCount++
 		return nil, nil
 	}
-	if err := current.writePeriod(ctx); err != nil {
+	if err := cmp.Or(current.detachGraph(), p.awaitWrite(ctx)); err != nil {
 		return nil, err
 	}
-	p.merged.addPeriod(current)
-	p.retryCount, p.stableSize = 0, p.file.Size.Load()
-	if current.compactState(); p.onStable != nil {
-		return current.boundaries, p.onStable(ctx)
-	}
+	p.merged.beginPeriod(current)
+	p.retryCount = 0
+	p.startWrite(ctx, current)
+	current.compactState()
 	return current.boundaries, nil
 }

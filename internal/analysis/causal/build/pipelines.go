@@ -74,7 +74,8 @@ func (i *inference) selectPipelines(
 	}
 	result.order = infer.NewPipelineOrder(i.context, ranges, runCount)
 	err := i.runPass(ctx, &pass{input: i.loadedKeys.asInput(), routes: routes, isReadOnly: true,
-		order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.AddPipelinedKey(group, result.order) }})
+		prefetch: result.order.PrefetchNode,
+		order:    func(orderer *infer.Orderer, group []infer.Operation) { orderer.AddPipelinedKey(group, result.order) }})
 	for index, address := range i.context.Addresses {
 		if isSelected[index] = isSelected[index] && result.order.IsRegular(index); isSelected[index] {
 			delete(coupled, address.ComponentID)
@@ -109,6 +110,14 @@ func (i *inference) orderPipelines(ctx context.Context, selected pipelines) erro
 		selected.order.OrderWrites(i.context, address, own)
 		return nil
 	}))
+}
+
+// getPrefetch returns pass.prefetch for orderKey.
+func (p pipelines) getPrefetch() func(*infer.Operation) {
+	if p.order == nil {
+		return nil
+	}
+	return p.order.PrefetchNode
 }
 
 // orderKey is infer.Orderer.OrderKey for a key of any component that has no search.

@@ -91,11 +91,15 @@ func (p *PeriodBuilder) adaptStep() (duration, margin int64) {
 	return max(int64(share*maxMargin), margin), margin
 }
 
-// isPeriodDue reports whether a period of eventCount events should end with the current step.
-func (p *PeriodBuilder) isPeriodDue(eventCount int) bool {
-	s := &p.schedule
+// isPeriodDue reports whether a period of eventCount events should end with the current step. Each of the
+// continuingCount processes that have events on both sides of its end costs a resume point and rows in the metadata, so
+// many make it longer.
+func (p *PeriodBuilder) isPeriodDue(eventCount, continuingCount int) bool {
+	const baseProcessCount, maxFactor = 1024, 3
+	s, scaledCount := &p.schedule, min(max(continuingCount, baseProcessCount), maxFactor*baseProcessCount)
+	isLarge := eventCount >= p.limits.StepEventCount*scaledCount/baseProcessCount
 	return eventCount >= max(p.limits.MinEventCount, 1) &&
-		(eventCount >= p.limits.StepEventCount || s.periodDuration+s.stepDuration >= int64(p.limits.Step))
+		(isLarge || s.periodDuration+s.stepDuration >= int64(p.limits.Step))
 }
 
 // getHorizon returns the time before which the current step reads the events of a host.
@@ -125,9 +129,11 @@ func (s *schedule) checkSamples(log event.Log) error {
 // isStepSaved reports whether each host with a running process has saved a clock sample well after its horizon.
 func (p *PeriodBuilder) isStepSaved() bool {
 	for number, process := range p.processes {
+		if process.events == nil || !growing.IsRunning(&p.log.ListProcesses()[number]) {
+			continue
+		}
 		samples := p.log.ListClockSamples(process.host.bootID)
-		if growing.IsRunning(&p.log.ListProcesses()[number]) &&
-			countSamples(samples, p.schedule.getHorizon(process.host)+int64(p.limits.Margin/4)) == len(samples) {
+		if countSamples(samples, p.schedule.getHorizon(process.host)+int64(p.limits.Margin/4)) == len(samples) {
 			return false
 		}
 	}

@@ -77,9 +77,9 @@ func (s *section) addRequest(w *worker, request *traffic.Request) {
 	}
 }
 
-// writeKeyIndex also gives each process its indexfile.Section.
-func (p *period) writeKeyIndex() (err error) {
-	byPosition := make([][]byte, len(p.numbers))
+// listSections sets builder.footprints, and gives each process its indexfile.Section.
+func (p *period) listSections() {
+	p.footprints = make([][]byte, len(p.numbers))
 	for index, number := range p.numbers {
 		process, probed := p.getFollowed(index), p.probes[number]
 		own, lastRequest := process.section, process.requestCount
@@ -92,18 +92,21 @@ func (p *period) writeKeyIndex() (err error) {
 		if own.footprints == nil {
 			continue
 		}
-		byPosition[index] = own.footprints
+		p.footprints[index] = own.footprints
 		p.metadata.Processes[index].Sections = []indexfile.Section{{LastRequest: lastRequest, FirstAccess: own.firstAccess,
 			LastAccess: own.lastAccess}}
 	}
-	footprints, users := indexfile.EncodeKeyIndex(byPosition)
-	if !p.isLast {
-		p.stored.KeySummary = indexfile.SummarizeKeys(footprints)
+}
+
+func (b *builder) writeKeyIndex() (err error) {
+	footprints, users := indexfile.EncodeKeyIndex(b.footprints)
+	if b.footprints = nil; b.hasKeySummary {
+		b.stored.KeySummary = indexfile.SummarizeKeys(footprints)
 	}
-	if p.stored.Footprints, err = p.file.WriteCompressed(footprints); err != nil {
+	if b.stored.Footprints, err = b.file.WriteCompressed(footprints); err != nil {
 		return err
 	}
-	p.stored.Users, err = p.file.WriteCompressed(users)
+	b.stored.Users, err = b.file.WriteCompressed(users)
 	return err
 }
 
@@ -113,11 +116,11 @@ type savedPosition struct {
 	enteredCount uint32
 }
 
-// writeResumePoints saves the state of each running process that has had an event since its last one.
-func (p *period) writeResumePoints() (err error) {
+// saveResumePoints saves the state of each running process that has had an event since its last one.
+func (p *period) saveResumePoints() {
 	const keptPositionCount = 4
 	var mutex sync.Mutex
-	points := map[uint32]traffic.ResumePoint{}
+	p.resumePoints = map[uint32]traffic.ResumePoint{}
 	parallel.RunForEach(len(p.numbers), func(index int) {
 		process := p.getFollowed(index)
 		process.section = section{}
@@ -138,10 +141,8 @@ func (p *period) writeResumePoints() (err error) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		points[uint32(index)] = point
+		p.resumePoints[uint32(index)] = point
 	})
-	p.stored.ResumePoints, err = p.file.WriteValue(points)
-	return err
 }
 
 // findPosition implements access.PositionFinder.

@@ -232,9 +232,9 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 		b.metadata.Order = append(b.metadata.Order, *location)
 	}
 	parallel.RunForEach(len(b.metadata.Processes), func(process int) { b.metadata.Processes[process].SortMovedGates() })
-	b.period.stored.SlotCount = int(log.allocator.slotCount)
+	b.stored.SlotCount = int(log.allocator.slotCount)
 	if err == nil {
-		b.period.stored.Progress, err = b.file.WriteValue(log.progress)
+		b.stored.Progress, err = b.file.WriteValue(log.progress)
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
@@ -244,7 +244,7 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 
 // writeLevels reads the order log back.
 func (b *builder) writeLevels() (err error) {
-	levels := indexfile.NewLevelBuilder(len(b.programs), b.period.stored.SlotCount)
+	levels := indexfile.NewLevelBuilder(len(b.programs), b.stored.SlotCount)
 	var packed []byte
 	var instructions []indexfile.Instruction
 	for _, location := range b.metadata.Order {
@@ -254,7 +254,7 @@ func (b *builder) writeLevels() (err error) {
 		instructions = spill.UnpackRecords(instructions, packed)
 		levels.AddInstructions(instructions)
 	}
-	b.period.stored.Levels, err = levels.WriteBlocks(b.file)
+	b.stored.Levels, err = levels.WriteBlocks(b.file)
 	return err
 }
 

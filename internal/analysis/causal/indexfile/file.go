@@ -20,7 +20,7 @@ import (
 //
 //	blocks of each period | local keys | metadata block | offset: 8, size: 8, checksum: 4, magic: 8
 //
-// The footer locates the metadata, which locates every other block. It is a compressed gob.
+// The footer locates the metadata, which locates every other block. It is a compressed gob of storedMetadata.
 const (
 	// fileMagic marks a complete file. The file name depends on causal.Version.
 	fileMagic  = "rprsidx7"
@@ -131,7 +131,7 @@ func (f *BlockFile) ReadBlock(location BlockLocation, buffer []byte) ([]byte, er
 
 // WriteFooter completes the file.
 func (f *BlockFile) WriteFooter(root *Metadata) error {
-	location, err := f.WriteValue(root)
+	location, err := f.WriteValue(newStoredMetadata(root))
 	if err != nil {
 		return err
 	}
@@ -160,6 +160,5 @@ func (f *BlockFile) ReadMetadata(fileSize int64) (*Metadata, error) {
 	if err != nil {
 		return nil, err
 	}
-	var root Metadata
-	return &root, DecodeValue(content, &root)
+	return decodeMetadata(content)
 }
