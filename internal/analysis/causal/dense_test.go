@@ -56,7 +56,7 @@ func TestDensePeriodsSurviveFailovers(t *testing.T) {
 	log := load.generate()
 	periods := causal.PeriodOptions{Step: 4 * time.Second, Margin: 160 * time.Millisecond, MinRunEventCount: 1,
 		StepEventCount: 5000}
-	follower := periodFollower{t: t, options: causal.Options{Periods: periods, PartSize: 1000}}
+	follower := periodFollower{t: t, options: causal.Options{Periods: periods, PartSize: 1000, LargeEdgeCount: 1}}
 	follower.restart()
 	for backlog := time.Second; backlog > 0; follower.failOver(log) {
 
@@ -97,7 +97,6 @@ func TestGraphsFromTasksEqualLocalOnes(t *testing.T) {
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 5))
 		run, follower := generateLongRun(random, 1500, nil), periodFollower{t: t, options: drawPeriodOptions(random)}
-		follower.options.TaskEdgeCount = 1
 		follower.restart()
 		var runner countingRunner
 		_, err := follower.runBuilder(func() error {

@@ -155,7 +155,7 @@ func (r *longRun) listRequestSteps(thread *simulatedThread, command string) []fu
 
 func drawPeriodOptions(random *rand.Rand) causal.Options {
 	periods := causal.PeriodOptions{Step: time.Duration(100+random.IntN(300)) * time.Millisecond, Margin: 160 * time.Millisecond, MinEventCount: random.IntN(300), MinRunEventCount: 1}
-	return causal.Options{Periods: periods, WindowEventCount: []int{0, 8, 32}[random.IntN(3)]}
+	return causal.Options{Periods: periods, WindowEventCount: []int{0, 8, 32}[random.IntN(3)], LargeEdgeCount: 1}
 }
 
 func describeIndex(t *testing.T, index *causal.Index, processCount int) []any {

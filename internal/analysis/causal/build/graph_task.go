@@ -20,9 +20,9 @@ import (
 // This file runs builder.writeGraph as a task. Its blocks are those that the follower would have written.
 
 const (
-	// A graph is sent if it has from defaultTaskEdgeCount to maxTaskEdgeCount edges. A smaller one takes a fraction of
+	// A graph is sent if it has from defaultLargeEdgeCount to maxTaskEdgeCount edges. A smaller one takes a fraction of
 	// a second, and a larger one would exceed the memory of a task.
-	defaultTaskEdgeCount, maxTaskEdgeCount = 256 << 10, 4 << 20
+	defaultLargeEdgeCount, maxTaskEdgeCount = 256 << 10, 4 << 20
 	// taskMemoryBudget keeps a task from spilling, since it may write no file.
 	taskMemoryBudget = 4 << 30
 )
@@ -72,13 +72,21 @@ func (b *builder) setGraphMetadata(m graphMetadata) {
 	b.metadata.Processes, b.metadata.Rejections, b.metadata.Order, b.stored = m.processes, m.rejections, m.order, m.stored
 }
 
-func (b *builder) isWorthSending(ctx context.Context) bool {
-	edgeCount := 0
+func (b *builder) countEdges() (edgeCount int) {
 	for partition := range b.edges.GetPartitionCount() {
 		edgeCount += b.edges.GetCount(partition)
 	}
-	return edgeCount >= cmp.Or(b.options.TaskEdgeCount, defaultTaskEdgeCount) && edgeCount <= maxTaskEdgeCount &&
-		task.CountRemoteCores(ctx) > 0
+	return edgeCount
+}
+
+// isLargeGraph reports whether writeGraph takes long enough to run beside the next step, or on another machine.
+func (b *builder) isLargeGraph() bool {
+	return b.countEdges() >= cmp.Or(b.options.LargeEdgeCount,
+		defaultLargeEdgeCount)
+}
+
+func (b *builder) isWorthSending(ctx context.Context) bool {
+	return b.isLargeGraph() && b.countEdges() <= maxTaskEdgeCount && task.CountRemoteCores(ctx) > 0
 }
 
 // packPartitions empties partitions.

@@ -195,12 +195,9 @@ func (l *historyLoader) loadOperations(operations, openOperations []infer.Operat
 	}
 }
 
-// getLastStart returns the common time after which a period other than the last loads no operation of a key. An
-// operation that ends by the frontier cannot have observed one, even if a clock is being slewed.
-func (p *period) getLastStart() int64 {
-	s := &p.owner.schedule
-	return p.stepEndTime + s.margin/4 + min(s.margin/4, 4*s.clockError+s.margin/16)
-}
+// getLastStart returns the common time after which a period other than the last loads no operation of a key. The clock
+// errors are below an eighth of the margin, so an operation that ends by the frontier cannot have observed one.
+func (p *period) getLastStart() int64 { return p.stepEndTime + p.owner.schedule.margin/2 }
 
 // loadKey leaves out the values whose writes may lie beyond what has been scanned.
 func (l *historyLoader) loadKey(target *keyPartition, key *keyHistory, scanned, openOperations []infer.Operation) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/parallel"

@@ -295,7 +295,10 @@ func (p *PeriodBuilder) tryPeriod(ctx context.Context, eventCount int) (map[stri
 	}
 	p.merged.beginPeriod(current)
 	p.retryCount = 0
+	isLarge := current.isLargeGraph()
 	p.startWrite(ctx, current)
-	current.compactState()
+	if current.compactState(); !isLarge {
+		return current.boundaries, p.awaitWrite(ctx)
+	}
 	return current.boundaries, nil
 }
