@@ -339,7 +339,7 @@ func (c *Catalog) CheckCode(ctx context.Context, run *quorum.Run) (isCurrent boo
 	if !status.IsSealed {
 		return true, nil
 	}
-	manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording))
+	manifest, err := c.fetchRunManifest(ctx, run.Name, event.Hash(status.Recording))
 	if errors.Is(err, quorum.ErrNotFound) { // the next command seals it again
 		return true, nil
 	} else if err != nil {

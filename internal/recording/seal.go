@@ -101,7 +101,12 @@ func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedMani
 }
 
 func (c *Catalog) fetchManifest(ctx context.Context, id event.Hash) (*sealedManifest, error) {
-	encoded, err := c.fetchBlob(ctx, id)
+	return c.fetchRunManifest(ctx, "", id)
+}
+
+// fetchRunManifest is fetchManifest that first asks the group of the named run.
+func (c *Catalog) fetchRunManifest(ctx context.Context, runName string, id event.Hash) (*sealedManifest, error) {
+	encoded, err := c.fetchRunBlob(ctx, runName, id)
 	if err != nil {
 		return nil, err
 	}

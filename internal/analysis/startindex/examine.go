@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	examineConcurrency = 4
+	examineConcurrency = 8
 	// A run with more new bytes or streams than these is left to the slow queue.
 	maxQuickSize, maxQuickStreamCount = 2 << 20, 64
 	// maxCoarseFailureCount bounds the failed starts of one group that get a copy of its coarse uses.

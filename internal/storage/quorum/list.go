@@ -235,15 +235,16 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 	}
 	members := c.getReadMembers(group, request.Key)
 	outcomes := make(chan outcome, len(members))
-	if request.names != nil && c.groupSet.localName != "" {
+	// The third answer is rarely used, and each store lists each run of the fleet.
+	delaysThird := request.Run == "" && (request.names != nil || request.isPartial) && c.groupSet.localName != ""
+	if delaysThird {
 		members = sortByRecentAnswer(members)
 	}
 	needsThird := make(chan struct{})
 	askThird := sync.OnceFunc(func() { close(needsThird) })
 	for index, member := range members {
 		go func() {
-			// The third answer is rarely used, and each store lists each changed run of the fleet.
-			if index == GroupSize-1 && request.names != nil && c.groupSet.localName != "" {
+			if index == GroupSize-1 && delaysThird {
 				select {
 				case <-needsThird:
 				case <-time.After(c.disputeTimeout / 2):
