@@ -134,22 +134,25 @@ func (f *fleet) startDaemons(ctx context.Context) error {
 	return startDaemon("host", f.agent)
 }
 
-// recordSample returns the last of several real starts, by which the agent has a template.
+// recordSample returns a real start that has followed some others, so that the agent has a template.
 func (f *fleet) recordSample(ctx context.Context) (*sample, error) {
-	const warmUpCount = 4
+	// An agent chains later segments, and their headers cannot be rewritten in place.
+	const warmUpCount, maxAttemptCount, maxSegmentCount = 4, 20, 8
 	time.Sleep(time.Second)
-	for index := range warmUpCount + 1 {
-		name := getRunName(index - warmUpCount - 1)
+	for index := range maxAttemptCount {
+		name := getRunName(-1 - index)
 		if err := runCommand("host", "record", "--required", "--run", name, "--", "/usr/bin/python3", "-c", job); err != nil {
 			return nil, err
 		}
-		time.Sleep(1500 * time.Millisecond)
+		if time.Sleep(1500 * time.Millisecond); index < warmUpCount {
+			continue
+		}
+		if recorded, err := readSample(ctx, f.client, name); err != nil || len(recorded.events) <= maxSegmentCount {
+			stopProcess(f.agent)
+			return recorded, errors.Join(err, runCommand("admin", "pin", name)) // it keeps the code
+		}
 	}
-	stopProcess(f.agent)
-	if err := runCommand("admin", "pin", getRunName(-1)); err != nil { // it keeps the code
-		return nil, err
-	}
-	return readSample(ctx, f.client, getRunName(-1))
+	return nil, fmt.Errorf("each of %d starts has more than %d segments", maxAttemptCount, maxSegmentCount)
 }
 
 func (f *fleet) measureLoad(ctx context.Context) (err error) {

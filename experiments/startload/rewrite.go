@@ -14,7 +14,8 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-// newRewriter returns a function that gives a header the run's name, a new script ID and the present time, in the same number of bytes.
+// newRewriter returns a function that gives a header the run's name, a new script ID and the present time,
+// in the same number of bytes.
 func (s *sample) newRewriter(name string) func(header []byte) []byte {
 	id := s.script.ID
 	_, _ = rand.Read(id[:])

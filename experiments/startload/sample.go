@@ -8,7 +8,9 @@ import (
 	encoding "encoding/binary"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -91,6 +93,12 @@ func readSample(ctx context.Context, client *quorum.Client, name string) (*sampl
 func (s *sample) saveCopy(ctx context.Context, client *quorum.Client, name string) error {
 	const flushInterval = 40 * time.Millisecond
 	rewrite := s.newRewriter(name)
+	// The flushes of a real start fall between other imports each time, so no two have the same links.
+	blobs, links := slices.Concat(s.links...), [][]quorum.Blob{}
+	mathrand.Shuffle(len(blobs), func(a, b int) { blobs[a], blobs[b] = blobs[b], blobs[a] })
+	for _, link := range s.links {
+		links, blobs = append(links, blobs[:len(link)]), blobs[len(link):]
+	}
 	for index, segments := range [][]quorum.Segment{s.admission, s.events} {
 		streamName := storerpc.EarlyExpiryPrefix + rand.Text()
 		open := []func(string, string) (*quorum.StreamWriter, error){client.OpenRegistrationStream, client.OpenUniqueStream}
@@ -100,7 +108,7 @@ func (s *sample) saveCopy(ctx context.Context, client *quorum.Client, name strin
 		}
 		for position, next := range segments {
 			if index == 1 && position < len(s.links) {
-				err = errors.Join(err, client.SaveBlobs(ctx, name, streamName+"/", s.links[position]))
+				err = errors.Join(err, client.SaveBlobs(ctx, name, streamName+"/", links[position]))
 			}
 			_, _ = writer.Append(quorum.Segment{Metadata: rewrite(next.Metadata), Data: next.Data}) // see WaitUntilSaved
 			time.Sleep(time.Duration(index) * flushInterval)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/semaphore"
 
 	"reprise/internal/analysis/summarize"
 	"reprise/internal/analysis/traffic"
@@ -22,7 +23,8 @@ import (
 )
 
 const (
-	examineConcurrency = 8
+	// Reading a run is mostly waiting for the stores. One of more than maxTinySize takes largeSlotCount of the slots.
+	examineSlotCount, largeSlotCount, maxTinySize = 32, 8, 256 << 10
 	// A run with more new bytes or streams than these is left to the slow queue.
 	maxQuickSize, maxQuickStreamCount = 2 << 20, 64
 	// maxCoarseFailureCount bounds the failed starts of one group that get a copy of its coarse uses.
@@ -104,7 +106,16 @@ func (e *LocalExaminer) Examine(ctx context.Context, request *Request) (*Respons
 		return nil, err
 	}
 	response := &Response{Reports: make([]Report, len(runs))}
-	return response, parallel.RunWithLimit(ctx, len(runs), examineConcurrency, func(ctx context.Context, index int) error {
+	slots := semaphore.NewWeighted(examineSlotCount)
+	return response, parallel.RunWithLimit(ctx, len(runs), examineSlotCount, func(ctx context.Context, index int) error {
+		weight := int64(1)
+		if sumStreamSizes(runs[index]) > maxTinySize {
+			weight = largeSlotCount
+		}
+		if err := slots.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		defer slots.Release(weight)
 		report, startTime := &response.Reports[index], time.Now()
 		if err := e.examineRun(ctx, runs[index], &request.Runs[index], request.AllowsLargeRuns, report); err != nil {
 			*report = Report{Error: err.Error()}
@@ -151,12 +162,15 @@ func splitGroups(run *quorum.Run, known []Group, rereadsOpenGroups bool) (unchan
 	return unchanged, rest
 }
 
-func isLarge(run *quorum.Run) bool {
-	var size uint64
+func sumStreamSizes(run *quorum.Run) (size uint64) {
 	for _, stream := range run.Streams {
 		size += stream.Size
 	}
-	return size > maxQuickSize || len(run.Streams) > maxQuickStreamCount
+	return size
+}
+
+func isLarge(run *quorum.Run) bool {
+	return sumStreamSizes(run) > maxQuickSize || len(run.Streams) > maxQuickStreamCount
 }
 
 func (e *LocalExaminer) examineRun(

@@ -293,14 +293,16 @@ func (x *Indexer) takeDueRuns(maxCount int, isSlow bool) []*queuedRun {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return x.queue.takeRuns(maxCount, func(run *queuedRun) bool {
+		if run.isSlow != isSlow {
+			return false
+		}
 		quietTime := passInterval / 2
 		if x.getRank(run.name) != 0 {
 			quietTime += peerDelay
 		}
 		isUrgent := run.since.Before(x.runDemandTime) || time.Since(run.since) > maxDelay
-		return run.isSlow == isSlow &&
-			(isUrgent && x.mayReadAgain(run, urgentFactor) ||
-				time.Since(run.changeTime) > quietTime && x.mayReadAgain(run, idleFactor))
+		return isUrgent && x.mayReadAgain(run, urgentFactor) ||
+			time.Since(run.changeTime) > quietTime && x.mayReadAgain(run, idleFactor)
 	})
 }
 
@@ -312,7 +314,11 @@ func (x *Indexer) examineRuns(ctx context.Context, batch []*queuedRun, isSlow bo
 	if isSlow {
 		examiner, timeout = x.SlowExaminer, slowTimeout
 	}
-	request, copied := x.newRequest(ctx, batch)
+	results := x.askPeers(ctx, batch)
+	if batch = x.postponeRunsOfPeers(batch, results); len(batch) == 0 {
+		return nil
+	}
+	request, copied := newRequest(batch, results)
 	request.AllowsLargeRuns = isSlow
 	ctx, cancel := stall.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -19,7 +19,9 @@ import (
 const (
 	// peerDelay is how much longer a store leaves a run in its queue if another is first in line for it.
 	peerDelay   = 2 * passInterval
-	peerTimeout = time.Second
+	peerTimeout = 3 * time.Second
+	// maxPeerWait bounds the time for which postponeRunsOfPeers leaves a run to a peer.
+	maxPeerWait = maxDelay / 2
 	// peerRetryDelay keeps a store that does not answer from delaying each batch.
 	peerRetryDelay = 15 * time.Second
 	// maxCopiedUseCount keeps an answer below the size of a message.
@@ -35,11 +37,8 @@ func (x *Indexer) getRankOfStore(storeName, run string) int {
 		uint64(max(slices.Index(x.GroupStoreNames, storeName), 0))) % storeCount)
 }
 
-// newRequest returns the request for batch, which includes the groups that other stores have, and the summaries of
-// those.
-func (x *Indexer) newRequest(
-	ctx context.Context, batch []*queuedRun,
-) (*Request, map[activity.StartID]*activity.Summary) {
+// askPeers returns the result of askPeer for each of GroupStoreNames.
+func (x *Indexer) askPeers(ctx context.Context, batch []*queuedRun) []*activity.Result {
 	results := make([]*activity.Result, len(x.GroupStoreNames))
 	var queries sync.WaitGroup
 	for index, storeName := range x.GroupStoreNames {
@@ -48,6 +47,38 @@ func (x *Indexer) newRequest(
 		}
 	}
 	queries.Wait()
+	return results
+}
+
+// postponeRunsOfPeers returns batch without the new runs that an answering peer has yet to decode, if they are many.
+// Otherwise a store that falls behind would make all three decode each run, and keep them behind.
+func (x *Indexer) postponeRunsOfPeers(batch []*queuedRun, results []*activity.Result) []*queuedRun {
+	const minPostponedCount = 32
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	var own, others []*queuedRun
+	for _, run := range batch {
+		first := slices.IndexFunc(x.GroupStoreNames, func(name string) bool { return x.getRankOfStore(name, run.name) == 0 })
+		if first >= 0 && results[first] != nil && results[first].RunStates[run.name] == "" &&
+			len(run.state.Groups) == 0 && time.Since(run.since) < maxPeerWait && !run.since.Before(x.runDemandTime) {
+			others = append(others, run)
+		} else {
+			own = append(own, run)
+		}
+	}
+	if len(others) < minPostponedCount {
+		return batch
+	}
+	for _, run := range others {
+		run.changeTime = time.Now()
+		x.queue.returnRun(run)
+	}
+	return own
+}
+
+// newRequest returns the request for batch, which includes the groups that other stores have, and the summaries of
+// those.
+func newRequest(batch []*queuedRun, results []*activity.Result) (*Request, map[activity.StartID]*activity.Summary) {
 	request, copied := &Request{}, map[activity.StartID]*activity.Summary{}
 	for _, run := range batch {
 		groups := slices.Clone(run.state.Groups)

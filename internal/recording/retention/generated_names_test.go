@@ -31,7 +31,11 @@ func TestOnlyAnEndedRunThatNoScriptCanJoinIsSealedInTheFirstPass(t *testing.T) {
 	script := eventtest.NewLog().AddScript("job", "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", "10.1.1.9:22")
 	stream := &recordingtest.StreamBuilder{Name: "first", Time: time.Now()}
 	f.SaveStream(running, stream.AddScript(script).AddEvents(script, 0, len(script.Events), len(script.Events)))
-	requireNoError(t, f.runPasses(f.maintainers))
+	f.WaitUntilReplicated()
+	for _, maintainer := range f.maintainers {
+		_, err := maintainer.runPass(f.ctx)
+		requireNoError(t, err)
+	}
 	actual := []bool{f.isSealed(ended), f.isSealed(running), f.isSealed("named")}
 	requireEqual(t, "which runs are sealed", actual, []bool{true, false, false})
 }

@@ -153,6 +153,8 @@ func (r *repository) lockFile(operation appendOperation) (*objectFile, error) {
 			err = storerpc.CodeRemoved.Errorf("%s has a tombstone", key)
 		case operation.from.Size > 0 || len(operation.entries) == 0:
 			err = storerpc.CodeBehind.Errorf("%s is empty here", key)
+		case key.Kind == object.KindStream && r.addedCount >= maxBacklogCount && !operation.isReplayed:
+			err = fmt.Errorf("store is overloaded: %d new objects wait for a checkpoint", r.addedCount)
 		default:
 			file = newObjectFile(key)
 			r.addFileLocked(file)

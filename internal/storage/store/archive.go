@@ -49,6 +49,8 @@ type archive struct {
 	// mutex serializes changes of the index and of state. It is taken before objectFile.mutex, and is never held during a sync.
 	mutex sync.Mutex
 	state archiveState
+	// referenceCounts replace the positive counts of blobs in the index (changeReferenceCount).
+	referenceCounts map[object.Hash]uint64
 
 	// Only recovery and the checkpoint loop use the remaining fields.
 	savedState    []byte // nil until the index exists on the disk
@@ -200,6 +202,42 @@ func (r *repository) changeCount(key string, delta int, maximum uint64) (isToggl
 	return count == 0 || value == nil
 }
 
+// changeReferenceCount is changeCount for a blob. Each start names the same hundreds, so a count that neither was nor
+// becomes 0 enters the index only with freezeIndex. The caller holds archive.mutex.
+func (r *repository) changeReferenceCount(hash object.Hash, delta int) (isToggled bool) {
+	counts := r.archive.referenceCounts
+	count, isPending := counts[hash]
+	if !isPending {
+		count, _ = decodeCounts(r.readIndex(referencePrefix + string(hash[:])))
+	}
+	if count > 0 && count+uint64(delta) > 0 {
+		if counts == nil {
+			r.archive.referenceCounts = map[object.Hash]uint64{}
+		}
+		r.archive.referenceCounts[hash] = count + uint64(delta)
+		return false
+	}
+	if isPending {
+		r.setReferenceCount(hash, count)
+		delete(counts, hash)
+	}
+	return r.changeCount(referencePrefix+string(hash[:]), delta, 0)
+}
+
+func (r *repository) setReferenceCount(hash object.Hash, count uint64) {
+	r.archive.index.Set(referencePrefix+string(hash[:]), string(binary.AppendUvarint(binary.AppendUvarint(nil, count), 0)))
+}
+
+// freezeIndex selects what the next commit writes, and reports whether that is anything. It needs archive.mutex.
+func (r *repository) freezeIndex() (isChanged bool) {
+	for hash, count := range r.archive.referenceCounts {
+		r.setReferenceCount(hash, count)
+	}
+	r.archive.referenceCounts, isChanged = nil, r.archive.index.GetChangeSize() > 0
+	r.archive.index.Freeze()
+	return isChanged
+}
+
 func (r *repository) isReferencedInArchive(hash object.Hash) bool {
 	return r.readIndex(referencePrefix+string(hash[:])) != ""
 }
@@ -221,7 +259,7 @@ func (r *repository) countContentLocked(archived *archivedObject, data []byte, d
 	case archived.Kind == object.KindLink && r.changeCount(linkPrefix+string(archived.Head[:]), delta, 0):
 		hashes, _ := object.DecodeHashes(data)
 		for _, hash := range hashes {
-			if !r.changeCount(referencePrefix+string(hash[:]), delta, 0) {
+			if !r.changeReferenceCount(hash, delta) {
 				continue
 			}
 			if r.findArchived(object.GetBlobKey(hash).GetFingerprint()) != nil {

@@ -70,8 +70,7 @@ func (r *repository) saveIndex() error {
 	cursors := r.getPeerCursors()
 	openObjects, openBlobs := r.encodeOpenObjects()
 	a.mutex.Lock()
-	isChanged := a.index.GetChangeSize() > 0
-	a.index.Freeze()
+	isChanged := r.freezeIndex()
 	state := a.state
 	r.mutex.Lock()
 	state.Incarnations = append(slices.Clone(r.pastIncarnations), changeCursor{Incarnation: r.incarnation, Sequence: r.changes.lastSequence})

@@ -5,9 +5,13 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 )
@@ -19,12 +23,16 @@ const (
 	maxArchivedDerivedSize = 512 << 10
 	// archiveBatchSize bounds the bytes of one write and sync of a bundle.
 	archiveBatchSize = 4 << 20
+	// archiveLockCount objects enter the index with one acquisition of the mutexes that each append needs too.
+	archiveLockCount = 128
 	// maxRoundSize bounds the bytes that are copied before a checkpoint, an erasure or a stop gets its turn.
 	maxRoundSize = 64 << 20
 	// maxIndexChangeSize is the memory of uncommitted changes from which the index is committed at once.
 	maxIndexChangeSize = 32 << 20
 	// maxAddedCount new objects start a checkpoint, which bounds their memory and the time to recover them.
 	maxAddedCount = 1 << 14
+	// From maxBacklogCount of those, the previous checkpoint is too slow, and new streams are refused until the next.
+	maxBacklogCount = 4 * maxAddedCount
 	// streamIdleTime exceeds the time between two heartbeats of a running script.
 	streamIdleTime = 5 * time.Second
 )
@@ -70,25 +78,35 @@ func (f *objectFile) isArchivedInFull() bool {
 
 // selectCandidates returns the objects to copy, first those that would need a sync and then in key order, and whether to archive at all: a few objects stay files, which costs little.
 func (r *repository) selectCandidates(files []*objectFile) (candidates []archiveCandidate, isDue bool) {
-	var synced []archiveCandidate
-	for _, file := range files {
+	selected := make([]archiveCandidate, len(files))
+	var hasArchivedPart atomic.Bool
+	forEachObject(len(files), func(index int) {
+		file := files[index]
 		file.mutex.Lock()
+		defer file.mutex.Unlock()
 		r.mutex.Lock()
+		defer r.mutex.Unlock()
 		// A short new stream is archived in place of its first sync, since most never grow again.
 		isShort := file.archived == nil && !file.hasDirectoryEntry && file.durable.Size < maxUnfiledSize
-		if r.isClosableLocked(file) && (file.isIdle() || isShort) {
-			switch next := (archiveCandidate{file: file, end: file.durable, hasFile: file.hasDirectoryEntry}); {
-			case file.isArchivedInFull():
-			case next.hasFile:
-				synced = append(synced, next)
-			default:
-				candidates = append(candidates, next)
-			}
-			isDue = isDue || file.archived != nil
+		if !r.isClosableLocked(file) || !file.isIdle() && !isShort {
+			return
 		}
-		r.mutex.Unlock()
-		file.mutex.Unlock()
+		if !file.isArchivedInFull() {
+			selected[index] = archiveCandidate{file: file, end: file.durable, hasFile: file.hasDirectoryEntry}
+		}
+		if file.archived != nil {
+			hasArchivedPart.Store(true)
+		}
+	})
+	var synced []archiveCandidate
+	for _, next := range selected {
+		if next.hasFile {
+			synced = append(synced, next)
+		} else if next.file != nil {
+			candidates = append(candidates, next)
+		}
 	}
+	isDue = hasArchivedPart.Load()
 	return append(candidates, synced...), isDue || len(candidates)+len(synced) >= r.options.ArchiveCount
 }
 
@@ -136,37 +154,50 @@ func (r *repository) archiveObjects() error {
 	if err := r.commitIndex(); err != nil {
 		return err
 	}
-	for _, file := range files {
-		r.closeFile(file)
-	}
+	forEachObject(len(files), func(index int) { r.closeFile(files[index]) })
 	return nil
 }
 
 func (r *repository) archiveBatch(candidates []archiveCandidate) error {
 	bundle, offset := r.selectBundle()
-	var content []byte
-	var copied []archiveCandidate
-	for _, next := range candidates {
-		archived := &archivedObject{Info: object.Info{Key: next.file.key, Position: next.end}}
-		entries, err := next.file.readBytes(r.disk, 0, archived.Size)
+	const typicalHeaderSize = 256
+	contents, size := make([][]byte, len(candidates)), 0
+	forEachObject(len(candidates), func(index int) {
+		next := &candidates[index]
+		entries, err := next.file.readBytes(r.disk, 0, next.end.Size)
 		if err == nil {
-			next.data, err = verifyEntries(entries, archived.Position)
+			next.data, err = verifyEntries(entries, next.end)
 		}
 		if err != nil {
 			_ = r.classifyReadError(next.file, err) // schedules its repair
-			continue
+			return
 		}
-		archived.Bundle, archived.Offset, archived.writeTime = bundle, offset+int64(len(content)), r.encodeTime(r.getModificationTime(next.file))
-		content = append(append(content, archived.encodeHeader()...), entries...)
-		archived.ByteCount = offset + int64(len(content)) - archived.Offset
-		next.archived = archived
-		copied = append(copied, next)
+		next.archived = &archivedObject{Info: object.Info{Key: next.file.key, Position: next.end}}
+		contents[index], next.archived.writeTime = entries, r.encodeTime(r.getModificationTime(next.file))
+	})
+	defer func() {
+		for index := range candidates { // the caller's slice would keep all bytes of the round
+			candidates[index].data = nil
+		}
+	}()
+	for _, entries := range contents {
+		size += typicalHeaderSize + len(entries)
+	}
+	content := make([]byte, 0, size)
+	var copied []archiveCandidate
+	for index, next := range candidates {
+		if archived := next.archived; archived != nil {
+			archived.Bundle, archived.Offset = bundle, offset+int64(len(content))
+			content = append(append(content, archived.encodeHeader()...), contents[index]...)
+			archived.ByteCount = offset + int64(len(content)) - archived.Offset
+			copied = append(copied, next)
+		}
 	}
 	if err := r.appendToBundle(bundle, offset, content); err != nil || len(content) == 0 {
 		return err
 	}
-	for _, next := range copied {
-		r.addToArchive(next)
+	for batch := range slices.Chunk(copied, archiveLockCount) {
+		r.addToArchive(batch)
 	}
 	return r.getIndexError()
 }
@@ -217,29 +248,56 @@ func (r *repository) appendToBundle(id uint64, offset int64, content []byte) err
 	return nil
 }
 
-// addToArchive adds a copy that is durable in its bundle to the index.
-func (r *repository) addToArchive(next archiveCandidate) {
-	file, archived := next.file, next.archived
+// addToArchive adds copies that are durable in their bundle to the index.
+func (r *repository) addToArchive(batch []archiveCandidate) {
 	r.archive.mutex.Lock()
 	defer r.archive.mutex.Unlock()
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
-	if file.isRemoved {
-		r.archive.state.Erasures = append(r.archive.state.Erasures, archived.extent)
-		return
+	for _, next := range batch {
+		next.file.mutex.Lock()
+		defer next.file.mutex.Unlock()
 	}
 	r.mutex.Lock()
-	archived.sequence = file.changeSequence
-	r.mutex.Unlock()
-	if file.archived == nil {
-		r.countContentLocked(archived, next.data, +1)
-	} else if archived.sequence == 0 { // it was opened and has not grown
-		archived.sequence = file.archived.sequence
+	for _, next := range batch {
+		next.archived.sequence = next.file.changeSequence
 	}
-	r.replaceInIndexLocked(file.archived, archived)
+	r.mutex.Unlock()
+	for _, next := range batch {
+		file, archived := next.file, next.archived
+		if file.isRemoved {
+			r.archive.state.Erasures = append(r.archive.state.Erasures, archived.extent)
+			continue
+		}
+		if file.archived == nil {
+			r.countContentLocked(archived, next.data, +1)
+		} else if archived.sequence == 0 { // it was opened and has not grown
+			archived.sequence = file.archived.sequence
+		}
+		r.replaceInIndexLocked(file.archived, archived)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	file.archived, file.isArchiveVerified = archived, true
+	for _, next := range batch {
+		if !next.file.isRemoved {
+			next.file.archived, next.file.isArchiveVerified = next.archived, true
+		}
+	}
+}
+
+// forEachObject calls visit for the indexes [0, count). Under load, each wait for a mutex or the disk is followed by
+// one behind the goroutines of all connections, so a single goroutine would archive fewer objects than those add.
+func forEachObject(count int, visit func(index int)) {
+	const objectsPerGoroutine, maxGoroutineCount = 32, 64
+	if count <= objectsPerGoroutine {
+		for index := range count {
+			visit(index)
+		}
+		return
+	}
+	limit := min(count/objectsPerGoroutine+1, maxGoroutineCount)
+	_ = parallel.RunWithLimit(context.Background(), count, limit, func(_ context.Context, index int) error {
+		visit(index)
+		return nil
+	})
 }
 
 // closeFile deletes the file and the memory of an object that a committed index has in full.

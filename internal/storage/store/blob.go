@@ -29,11 +29,13 @@ func (r *repository) addReferences(link *objectFile, data []byte) error {
 	r.archive.mutex.Lock()
 	defer r.archive.mutex.Unlock()
 	needsNoCheck := make([]bool, len(hashes))
+	r.mutex.Lock()
 	for index, hash := range hashes {
-		r.mutex.Lock()
-		isKnown := r.blobReferences[hash] > 0 || r.blobPresence.isStored[hash]
-		r.mutex.Unlock()
-		needsNoCheck[index] = isKnown || r.findArchived(object.GetBlobKey(hash).GetFingerprint()) != nil
+		needsNoCheck[index] = r.blobReferences[hash] > 0 || r.blobPresence.isStored[hash]
+	}
+	r.mutex.Unlock()
+	for index, hash := range hashes {
+		needsNoCheck[index] = needsNoCheck[index] || r.findArchived(object.GetBlobKey(hash).GetFingerprint()) != nil
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

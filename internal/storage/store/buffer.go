@@ -118,7 +118,7 @@ func (f *bufferedFile) flushLocked(disk Disk) error {
 	f.bufferMutex.Lock()
 	defer f.bufferMutex.Unlock()
 	kept := f.buffer[:0]
-	if cap(kept) > maxBufferSize/4 {
+	if cap(kept) > maxBufferSize/4 || offset < maxUnfiledSize { // most small objects end here
 		kept = nil
 	}
 	f.buffer = append(kept, f.buffer[len(flushed):]...)

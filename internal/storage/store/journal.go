@@ -271,6 +271,13 @@ func (j *journal) writeCheckpoint(mayArchive bool) error {
 	for _, file := range idle {
 		file.freeBuffer()
 	}
+	// What an object gains from here on is in the new journal file.
+	coveredSizes := make(map[*objectFile]uint64, len(files))
+	for _, file := range files {
+		file.mutex.Lock()
+		coveredSizes[file] = file.written.Size
+		file.mutex.Unlock()
+	}
 	var archiveErr error
 	if mayArchive {
 		archiveErr = r.archiveObjects()
@@ -278,7 +285,8 @@ func (j *journal) writeCheckpoint(mayArchive bool) error {
 	j.checkpointed = slices.DeleteFunc(files, func(file *objectFile) bool {
 		file.mutex.Lock()
 		defer file.mutex.Unlock()
-		return file.isClosed() || mayArchive && archiveErr == nil && file.isArchivedInFull()
+		isArchived := file.isArchiveVerified && file.archived.Size >= coveredSizes[file]
+		return file.isClosed() || mayArchive && archiveErr == nil && isArchived
 	})
 	if err := cmp.Or(context.Cause(r.ctx), r.syncFiles(j.checkpointed)); err != nil {
 		for _, file := range j.checkpointed {
