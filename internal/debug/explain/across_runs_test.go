@@ -90,6 +90,13 @@ func TestQuotedElementIsFollowedToItsProducer(t *testing.T) {
 func newContrastExplainer(
 	t *testing.T, addOthers func(log *eventtest.Log), request, reply, passingReply, message string,
 ) *Explainer {
+	return newAuditExplainer(t, 6, addOthers, request, reply, passingReply, message)
+}
+
+// newAuditExplainer is newContrastExplainer with startCount passing starts.
+func newAuditExplainer(
+	t *testing.T, startCount int, addOthers func(log *eventtest.Log), request, reply, passingReply, message string,
+) *Explainer {
 	addAudit := func(log *eventtest.Log, second float64, reply string) script {
 		return addScript(log, "audit").setSecond(second).connectPeer(socket, deviceAddress).
 			exchangeBytes(second, second, request, reply)
@@ -102,7 +109,7 @@ func newContrastExplainer(
 	})
 	explainer.OpenPassingStarts = func(context.Context, int, int) (*inspect.PassingStarts, error) {
 		opened := &inspect.PassingStarts{Close: func() error { return nil }}
-		for index := range 6 {
+		for index := range startCount {
 			passing := eventtest.NewLog()
 			addAudit(passing, 1, passingReply).ExitProcess(0)
 			opened.Starts = append(opened.Starts,

@@ -16,42 +16,28 @@ import (
 // maxPassingStartCount bounds the starts with which a failure is compared. See journal/passing-starts.md.
 const maxPassingStartCount = 10
 
-// contrastWithPassingStarts returns a better explanation than known if a comparison with
-// the passing starts of the script gives one. Otherwise it returns known, with the counts of that comparison.
+// contrastWithPassingStarts returns a better explanation than known if a comparison gives one: with the passing starts
+// of the script, or else with its own earlier iterations, or else with the values that others sent. Otherwise it
+// returns known, with the counts of the comparison.
 func (s *search) contrastWithPassingStarts(
 	ctx context.Context, known *Explanation, timeout time.Duration,
 ) (_ *Explanation, err error) {
-	script := s.GetScriptIndex(s.Failure.ID.Process)
 	isToPeer := func(own *graph.Request) bool { return !own.IsFile && s.IsOwn(own.ID.Process) }
-	if s.OpenPassingStarts == nil || s.Failure.IsChosen || !slices.ContainsFunc(s.Observations, isToPeer) ||
-		s.CountScriptEvents(script) > graph.MaxQuickEventCount {
+	if s.Failure.IsChosen || !slices.ContainsFunc(s.Observations, isToPeer) {
 		return known, nil
 	}
-	s.ReportProgress("reading passing starts")
-	opened, err := s.OpenPassingStarts(ctx, script, maxPassingStartCount)
-	var starts []*graph.Start
-	if err == nil {
-		defer func() { err = errors.Join(err, opened.Close()) }()
-		starts, err = parallel.MapSlice(ctx, opened.Starts, s.readPassingStart)
-	}
+	starts, closeStarts, err := s.readPassingStarts(ctx)
+	defer func() { err = errors.Join(err, closeStarts()) }()
 	if err != nil {
 		known.Caveats = append(known.Caveats,
 			"Passing starts could not be read: "+s.Formatter.FormatText(err.Error())+".")
 		return known, ctx.Err()
-	} else if len(starts) == 0 {
-		return known, nil
 	}
 	compared, err := s.startComparison(ctx, starts)
 	if err != nil {
 		return nil, err
 	}
-	deviations := compared.ListDeviations(known.finding)
-	if known.involvesOtherActor() { // that explains the request in which it shows
-		deviations = slices.DeleteFunc(deviations, func(deviation *contrast.Deviation) bool {
-			return known.finding.IsShownIn(deviation.Request)
-		})
-	}
-	compared.TestDeviations(ctx, deviations, timeout)
+	deviations := compared.testDeviations(ctx, known, timeout)
 	found, hasOrigin := compared.ExplainDeviations(deviations, known.finding)
 	if !hasOrigin {
 		if explanation, err := s.searchLastUsers(ctx, starts, deviations, known); explanation != nil || err != nil {
@@ -60,9 +46,56 @@ func (s *search) contrastWithPassingStarts(
 	}
 	if found == nil {
 		compared.addDeviations(known, deviations)
+	}
+	if found == nil && !known.involvesOtherActor() && !slices.ContainsFunc(deviations, (*contrast.Deviation).IsDecisive) {
+		found = compared.explainWithoutStarts(ctx, known, timeout)
+	}
+	if found == nil {
 		return known, ctx.Err()
 	}
 	return s.renderContrast(ctx, compared, found, known)
+}
+
+// readPassingStarts returns none for a long script. The caller calls closeStarts, also after an error.
+func (s *search) readPassingStarts(ctx context.Context) (starts []*graph.Start, closeStarts func() error, _ error) {
+	script, doNothing := s.GetScriptIndex(s.Failure.ID.Process), func() error { return nil }
+	if s.OpenPassingStarts == nil || s.CountScriptEvents(script) > graph.MaxQuickEventCount {
+		return nil, doNothing, nil
+	}
+	s.ReportProgress("reading passing starts")
+	opened, err := s.OpenPassingStarts(ctx, script, maxPassingStartCount)
+	if err != nil {
+		return nil, doNothing, err
+	}
+	starts, err = parallel.MapSlice(ctx, opened.Starts, s.readPassingStart)
+	return starts, opened.Close, err
+}
+
+// testDeviations returns the deviations from the baseline that known does not explain, after their trials.
+func (s *search) testDeviations(ctx context.Context, known *Explanation, timeout time.Duration) []*contrast.Deviation {
+	deviations := s.ListDeviations(known.finding)
+	if known.involvesOtherActor() { // that explains the request in which it shows
+		deviations = slices.DeleteFunc(deviations, func(deviation *contrast.Deviation) bool {
+			return known.finding.IsShownIn(deviation.Request)
+		})
+	}
+	s.TestDeviations(ctx, deviations, timeout)
+	return deviations
+}
+
+// explainWithoutStarts returns a finding that says more than known by the script's earlier iterations, or by a value
+// that another script sent. It may return nil.
+func (s *search) explainWithoutStarts(ctx context.Context, known *Explanation, timeout time.Duration) *finding.Finding {
+	hasStarts := s.Baseline != nil
+	if s.SetEarlierIterations(known.finding) {
+		found, hasOrigin := s.ExplainDeviations(s.testDeviations(ctx, known, timeout), known.finding)
+		if hasOrigin || known.Cause == nil || known.Cause.Confidence == finding.Unconfirmed {
+			return found
+		}
+	} else if !hasStarts {
+		return s.FindSenderOfValue(known.finding)
+	}
+	return nil
 }
 
 // mayGainFromContrast reports whether the cause lacks another side, or is a single dependency that no replay has shown
@@ -91,7 +124,7 @@ func (s *search) searchLastUsers(
 ) (_ *Explanation, err error) {
 	index := slices.IndexFunc(tested, func(deviation *contrast.Deviation) bool {
 		shown := deviation.Request
-		return deviation.IsSignificant() && (deviation.IsDecisive() || known.finding.IsShownIn(shown)) &&
+		return deviation.IsUnusual() && (deviation.IsDecisive() || known.finding.IsShownIn(shown)) &&
 			!shown.IsOpaque && (shown.IsSQL() || !shown.HasIndependentKeys())
 	})
 	if index < 0 || s.OpenCausalSet == nil {

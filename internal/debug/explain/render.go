@@ -36,6 +36,8 @@ var basisTemplates = map[finding.Basis][]string{
 		"Replayed with the reply of a passing start, adapted to its own requests, {script} exits with 0."},
 	finding.BasisPassingReplies: {
 		"Replayed with the replies of one passing start to that and other requests, {script} exits with 0."},
+	finding.BasisEarlierReply: {
+		"Replayed with the reply of an earlier iteration, adapted to this request, {script} gets past the failure."},
 	finding.BasisDeadline:            {"That wait took more of the script's time than what followed it.", noReplay},
 	finding.BasisLateWrite:           {"The failure shows the wait, but no replay showed that the later write would have ended it."},
 	finding.BasisEndedInWait:         {"The process ended while it waited for this."},

@@ -196,7 +196,8 @@ func (s *search) addAssumptions(found *finding.Finding) {
 	hasPassed := found.HasEvidence(finding.AlternativeTrial) && found.GetEffect() == finding.EffectPassed
 	if found.Kind == finding.UnexpectedValue && found.Subject != nil && !hasPassed && s.MayComeFromRecordedWrite(found.Subject) {
 		limit := finding.Unconfirmed
-		if found.HasEvidence(finding.PassingReplyTrial) { // it claims no more than that the reply is unusual and matters
+		// It then claims no more than that the reply is unusual and matters.
+		if found.HasEvidence(finding.PassingReplyTrial) || found.HasEvidence(finding.EarlierReplyTrial) {
 			limit = finding.Consistent
 		}
 		found.AddAssumption(limit,

@@ -28,6 +28,7 @@ from pathlib import Path
 
 PASSING_COUNT = int(os.environ.get("PASSING_COUNT", "20"))
 LISTING = "The recording does not show whether that had an effect on it."
+SYMPTOM_KINDS = ("unexpected_value", "external_write", "error", "timeout", "unknown_outcome")
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 CLIENTS = tomllib.loads((SOURCE_DIRECTORY / "clients.toml").read_text())
 POSTGRESQL = "setpriv --reuid postgres --regid postgres --clear-groups /usr/lib/postgresql/15/bin/"
@@ -151,11 +152,13 @@ def check_explanation(name: str, scenario: Scenario) -> str:
     is_lead = cause["confidence"] == "unconfirmed" and cause["kind"] != "external_write"
     text = "" if is_lead else f"{cause['kind']}: {cause['description']} {attribution}"
     grade = "right" if re.search(scenario["expected"], text) else "unknown"
-    if grade == "right" and re.search("culprit|racer", scenario["expected"]) and LISTING in text and not attribution:
+    is_symptom = cause["kind"] in SYMPTOM_KINDS and LISTING in text and not attribution
+    if grade == "right" and re.search("culprit|racer", scenario["expected"]) and is_symptom:
         grade = "listed"
     if "forbidden" in scenario and re.search(scenario["forbidden"], text or attribution):
         grade = "wrong"
-    print(f"{grade:8}{name:36}{time.monotonic() - start_time:5.1f} s  {cause['kind']} ({cause['confidence']})")
+    duration = time.monotonic() - start_time
+    sys.stdout.write(f"{grade:8}{name:48}{duration:5.1f} s  {cause['kind']} ({cause['confidence']})\n")
     return grade
 
 
@@ -173,7 +176,9 @@ def main() -> None:
         if action == "record":
             record_scenarios(scenarios)
         else:
-            grades = [check_explanation(name, scenario) for name, scenario in scenarios.items() if Path(name).exists()]
+            names = [name for name in scenarios if Path(name).exists()]
+            with ThreadPoolExecutor(3) as pool:
+                grades = list(pool.map(lambda name: check_explanation(name, scenarios[name]), names))
             print({grade: grades.count(grade) for grade in ("right", "listed", "unknown", "wrong")})
     finally:
         subprocess.run(["reprise", "cluster", "down"], stdout=subprocess.DEVNULL)

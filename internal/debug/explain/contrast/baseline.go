@@ -13,17 +13,23 @@ import (
 	"strings"
 
 	"reprise/internal/debug/explain/graph"
+	"reprise/internal/model/display"
 )
 
 // MinStartCount is the number of passing starts from which a deviation counts without a replay. With fewer, most
 // requests deviate.
 const MinStartCount = 5
 
+// MinTestedStartCount is that number for a deviation that a replay has linked to the failure. From it on, a request
+// that the passing starts did not meet is evidence without the key of the result.
+const MinTestedStartCount = 3
+
 // Baseline pairs the requests of one start with those of passing starts. A nil Baseline has no starts.
 type Baseline struct {
-	argv   []string
-	own    *profile
-	starts []*profile
+	isOfIterations bool
+	argv           []string
+	own            *profile
+	starts         []*profile
 	// matches caches listMatches.
 	matches map[*class][]match
 	// variables caches ListVariables.
@@ -90,6 +96,9 @@ func NewBaseline(argv []string, requests []*graph.Request, starts []*graph.Start
 	}
 	// A word of a few starts may be an operand. One of nearly all is syntax.
 	isCommon := func(word string, share float64) bool {
+		if share > 0.5 && len(starts) > 1 { // two of a few starts often have a part of their keys in common
+			return startCounts[word] >= max(3, int(share*float64(len(starts))))
+		}
 		return startCounts[word] >= max(2, int(share*float64(len(starts))))
 	}
 	baseline := &Baseline{argv: argv, own: newProfile(nil, requests, isCommon), matches: map[*class][]match{}}
@@ -97,6 +106,17 @@ func NewBaseline(argv []string, requests []*graph.Request, starts []*graph.Start
 		baseline.starts = append(baseline.starts, newProfile(start, start.Requests, isCommon))
 	}
 	return baseline
+}
+
+// IsOfIterations reports whether the passing starts are earlier iterations of a loop in the compared script.
+func (b *Baseline) IsOfIterations() bool { return b != nil && b.isOfIterations }
+
+// FormatCount names count of the passing starts.
+func (b *Baseline) FormatCount(count int) string {
+	if b.IsOfIterations() {
+		return display.FormatCount(count, "earlier iteration", "earlier iterations")
+	}
+	return display.FormatCount(count, "compared passing start", "compared passing starts")
 }
 
 // selectSameSubcommand omits the starts that have other words as arguments and also did other work, since a word alone

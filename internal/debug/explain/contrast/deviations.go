@@ -31,16 +31,22 @@ type Effect uint8
 const (
 	EffectUnknown       Effect = iota
 	EffectOtherRequests        // the script sent other requests
+	EffectAvoided              // with the reply of an earlier iteration, it got past the failure
 	EffectPassedJointly        // it exited with 0 if later or earlier replies were changed too
 	EffectPassed               // it exited with 0
 )
 
 // IsDecisive reports whether a replay has shown that the failure depends on the result.
-func (d *Deviation) IsDecisive() bool { return d.Effect >= EffectPassedJointly }
+func (d *Deviation) IsDecisive() bool { return d.Effect >= EffectAvoided }
 
 // IsSignificant reports whether enough starts were compared for the deviation to count by itself. d may be nil.
 func (d *Deviation) IsSignificant() bool {
-	return d != nil && len(d.Counterparts) >= MinStartCount && d.EqualCount == 0 && !d.IsVariable
+	return d != nil && len(d.Counterparts) >= MinStartCount && d.IsUnusual()
+}
+
+// IsUnusual reports whether enough starts were compared for the deviation to count together with a replay.
+func (d *Deviation) IsUnusual() bool {
+	return len(d.Counterparts) >= MinTestedStartCount && d.EqualCount == 0 && !d.IsVariable
 }
 
 // featureSet holds properties of one result. Those that vary between passing starts drop out of every comparison by

@@ -140,7 +140,7 @@ func (b *Baseline) ListVariables() TokenSet {
 	}
 	b.variables = TokenSet{}
 	for token, count := range startCounts {
-		b.variables[token] = 2*count <= len(b.starts)
+		b.variables[token] = count <= max(len(b.starts)/2, 1)
 	}
 	return b.variables
 }

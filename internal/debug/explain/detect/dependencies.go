@@ -184,6 +184,8 @@ func (d *Detector) newObservedWrite(write, read *graph.Operation) *finding.Findi
 	verb := "wrote"
 	if write.Kind == protocol.KindDelete {
 		verb = getRemovalVerb(write)
+	} else if write.IsGuessedRemoval() {
+		verb = "deleted"
 	}
 	found := finding.NewFinding(finding.ObservedWrite, write, "%s %s %s, and %s read that state.", writer, verb, d.FormatKey(write), reader)
 	found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: true}).Lost = write

@@ -22,6 +22,31 @@ func (d *FailureDetector) SetPassingStarts(starts []*graph.Start) {
 	d.Baseline = contrast.NewBaseline(d.Processes[script].Argv, requests, starts)
 }
 
+// SetEarlierIterations sets Baseline to the earlier iterations of the loop in which the script failed, and reports
+// whether there is one. known is the cause so far, or nil.
+func (d *FailureDetector) SetEarlierIterations(known *finding.Finding) bool {
+	d.Baseline = nil
+	if last := d.findLastResult(known); last != nil {
+		d.Baseline = contrast.NewLoopBaseline(d.Graph, last)
+	}
+	return d.Baseline != nil
+}
+
+// findLastResult returns the script's request to a peer in which known shows, or else its last input, or nil.
+func (d *FailureDetector) findLastResult(known *finding.Finding) *graph.Request {
+	isToPeer := func(own *graph.Request) bool { return !own.IsFile && d.IsOwn(own.ID.Process) && d.IsSubstantial(own) }
+	index := slices.IndexFunc(d.Observations, known.IsShownIn)
+	if index < 0 {
+		index = slices.IndexFunc(d.Observations, func(own *graph.Request) bool {
+			return isToPeer(own) && (own.IsOpaque || !own.HasMutation() || slices.ContainsFunc(own.Operations, isPopOfElement))
+		})
+	}
+	if index < 0 || d.Observations[index].IsFile || !d.IsOwn(d.Observations[index].ID.Process) {
+		return nil
+	}
+	return d.Observations[index]
+}
+
 // isLinked reports whether known, which may be nil, is more than a lead.
 func isLinked(known *finding.Finding) bool {
 	return known != nil && known.GetVerdict().Confidence != finding.Unconfirmed
@@ -72,6 +97,10 @@ func (d *FailureDetector) ExplainDeviations(
 			symptoms = append(symptoms, deviation)
 		}
 	}
+	// A loop gets past its failure whenever it is given other work, so only the last such result counts.
+	if d.Baseline.IsOfIterations() {
+		symptoms, deviations = symptoms[:min(len(symptoms), 1)], nil
+	}
 	for _, symptom := range symptoms {
 		found, isKnown := d.newDeviationFinding(symptom, known), known.IsShownIn(symptom.Request)
 		if d.addOtherSide(found, symptom.Request) {
@@ -85,7 +114,7 @@ func (d *FailureDetector) ExplainDeviations(
 	}
 	for _, earlier := range slices.Backward(deviations) {
 		if len(symptoms) == 0 || earlier.Request.Position >= symptoms[0].Request.Position ||
-			earlier.Effect == contrast.EffectUnknown || !earlier.IsSignificant() || symptoms[0].IsVariable {
+			earlier.Effect == contrast.EffectUnknown || !earlier.IsUnusual() || symptoms[0].IsVariable {
 			continue
 		}
 		found := d.newDeviationFinding(symptoms[0], known)
@@ -112,7 +141,10 @@ func (d *FailureDetector) newDeviationFinding(symptom *contrast.Deviation, known
 	if symptom.IsDecisive() && (found.Fault == nil || !isLinked(found)) {
 		found.Evidence = nil
 		found.SetTrial(finding.MutationTrial, finding.EffectPassed)
-		if found.AddEvidence(finding.PassingReplyTrial); symptom.Effect == contrast.EffectPassedJointly {
+		if d.Baseline.IsOfIterations() {
+			found.SetTrial(finding.MutationTrial, finding.EffectAvoided)
+			found.AddEvidence(finding.EarlierReplyTrial)
+		} else if found.AddEvidence(finding.PassingReplyTrial); symptom.Effect == contrast.EffectPassedJointly {
 			found.SetTrial(finding.JointTrial, finding.EffectPassed)
 		}
 	}
@@ -134,12 +166,8 @@ func (d *FailureDetector) DescribeDeviation(deviation *contrast.Deviation) findi
 		return !other.HasEqualResult()
 	}), 0)]
 	return finding.NewStatement("%d of %s with a similar request had that result. In %s: %s%s.", deviation.EqualCount,
-		formatStartCount(len(deviation.Counterparts)), display.Escape(example.Start.Name),
+		d.Baseline.FormatCount(len(deviation.Counterparts)), display.Escape(example.Start.Name),
 		example.Start.FormatRequest(example.Request), describeFirstDifference(deviation.Request, example))
-}
-
-func formatStartCount(count int) string {
-	return display.FormatCount(count, "compared passing start", "compared passing starts")
 }
 
 // describeFirstDifference shows the byte in which two binary replies of one size differ, since their printable parts
@@ -182,12 +210,20 @@ func (h *peerHistory) addCalls(found *finding.Finding, requests ...*graph.Reques
 
 // addSharedValue states that call has a token which the reply to shown has gained or lost.
 func (h *peerHistory) addSharedValue(found *finding.Finding, call *peerCall) {
-	quoted, starts := "a value", formatStartCount(len(h.counterparts))
+	quoted := "a value"
 	if strings.Contains(h.FormatRequest(call.Request), call.value) { // the masked text decides, so no secret is named
 		quoted = strconv.Quote(call.value)
 	}
+	if h.Baseline == nil {
+		found.AddStatement("That request has the operands of the script's own, and %s, which the script received.", quoted)
+		return
+	}
+	starts, unit := h.Baseline.FormatCount(len(h.counterparts)), "start"
+	if h.Baseline.IsOfIterations() {
+		unit = "iteration"
+	}
 	if call.isGained {
-		found.AddStatement("That exchange has %s, which the failed start received and none of %s did.", quoted, starts)
+		found.AddStatement("That exchange has %s, which the failed %s received and none of %s did.", quoted, unit, starts)
 	} else {
 		found.AddStatement("That request has %s, which each of %s received and the failed one did not.", quoted, starts)
 	}

@@ -61,14 +61,10 @@ func (d *FailureDetector) findQuotedElement() *finding.Finding {
 	quotationIndex := slices.IndexFunc(quotations, func(quoted string) bool {
 		return graph.ContainsWord(string(pop.Value.Bytes), quoted) && !graph.ContainsWord(string(pop.Sent), quoted)
 	})
-	before, _ := d.ListNeighbors(pop)
-	pushes := slices.DeleteFunc(slices.Clone(before), func(other *graph.Operation) bool {
-		return other.Kind != protocol.KindPush || !bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
-	})
-	if quotationIndex < 0 || len(pushes) != 1 || d.IsSameActor(pushes[0].Request, pop.Request) {
+	push := d.findOnlyPush(pop)
+	if quotationIndex < 0 || push == nil {
 		return nil
 	}
-	push := pushes[0]
 	found := finding.NewFinding(finding.ObservedWrite, push,
 		"%s pushed the element of %s that %s took last. It has the text %s that the exception quotes.",
 		d.GetActorName(push.Request, pop.Request), d.FormatKey(push), d.GetActorName(pop.Request, push.Request),
@@ -77,6 +73,18 @@ func (d *FailureDetector) findQuotedElement() *finding.Finding {
 	found.SetEvidence(finding.LastObservation, index == 0)
 	found.AddEvidence(finding.QuotedInMessage)
 	return found.AddNote(push, "adds the element").AddNote(pop, "takes the element")
+}
+
+// findOnlyPush returns the push of the element that pop took, if there is only one and it is another actor's, or nil.
+func (d *Detector) findOnlyPush(pop *graph.Operation) *graph.Operation {
+	before, _ := d.ListNeighbors(pop)
+	pushes := slices.DeleteFunc(slices.Clone(before), func(other *graph.Operation) bool {
+		return other.Kind != protocol.KindPush || !bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
+	})
+	if len(pushes) != 1 || d.IsSameActor(pushes[0].Request, pop.Request) {
+		return nil
+	}
+	return pushes[0]
 }
 
 func isPopOfElement(own *graph.Operation) bool {

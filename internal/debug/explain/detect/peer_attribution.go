@@ -28,11 +28,10 @@ func (d *FailureDetector) addOtherSide(found *finding.Finding, shown *graph.Requ
 	h := d.newPeerHistory(shown)
 	suspects := h.rankSuspects(found)
 	// Starts that did other work, as with another subcommand, make every request look unusual.
-	isComparable := len(h.counterparts) >= contrast.MinStartCount &&
-		2*countMatches(h.counterparts, func(other contrast.Counterpart) bool {
-			return h.newCall(other.Request).shape == h.shown.shape
-		}) >= contrast.MinStartCount
-	if isComparable && (h.addLostUpdate(found) || h.explainResult(found, suspects)) {
+	isComparable := 2*countMatches(h.counterparts, func(other contrast.Counterpart) bool {
+		return h.newCall(other.Request).shape == h.shown.shape
+	}) >= min(len(h.counterparts), contrast.MinStartCount)
+	if h.addProducer(found) || isComparable && (h.addLostUpdate(found) || h.explainResult(found, suspects)) {
 		return true
 	}
 	h.quoteSuspects(found, suspects)
@@ -80,7 +79,7 @@ func (h *peerHistory) scoreCall(call *peerCall) (score int) {
 		contrast.CountOperands(h.shown.Request) == 0 {
 		score = max(score, 2)
 	}
-	if call.value != "" && call.key != "" && !h.shown.IsRefused() {
+	if call.value != "" && call.key != "" && !h.shown.IsRefused() && h.namesOtherAttribute(call) == "" {
 		score++
 	}
 	return score + h.rateValue(call.value)
@@ -111,10 +110,11 @@ func (h *peerHistory) isWriteOfResult(call *peerCall) bool {
 	})
 }
 
-// isExonerated reports whether call got the same unusual reply as shown, or is a usual request of an earlier passing
-// start of the script.
+// isExonerated reports whether call got the same unusual reply as shown without having stored it, or is a usual request
+// of an earlier passing start of the script.
 func (h *peerHistory) isExonerated(call *peerCall) bool {
-	if len(h.counterparts) > 0 && call.HasReply() && bytes.Equal(call.Received, h.shown.Received) {
+	isEcho := call.isGained && call.tokens[call.value] || !call.IsOpaque && h.isWriteOfResult(call)
+	if len(h.counterparts) > 0 && call.HasReply() && bytes.Equal(call.Received, h.shown.Received) && !isEcho {
 		return !bytes.Equal(call.Received, h.counterparts[0].Request.Received)
 	}
 	own, script := h.GetScriptIndex(h.shown.ID.Process), h.GetScriptIndex(call.ID.Process)
@@ -191,13 +191,14 @@ func (h *peerHistory) quoteSuspects(found *finding.Finding, suspects []*peerCall
 // explainResult reports whether it has added the origin of the result of shown to found.
 func (h *peerHistory) explainResult(found *finding.Finding, suspects []*peerCall) bool {
 	suspects = slices.DeleteFunc(slices.Clone(suspects), func(call *peerCall) bool {
-		return h.isEarlier(call) && h.isBystander(call)
+		return !h.hasEnoughEvidence(call) || h.isEarlier(call) && h.isBystander(call)
 	})
 	best := slices.DeleteFunc(slices.Clone(suspects), func(call *peerCall) bool {
 		return h.scoreCall(call) < max(h.scoreCall(suspects[0]), minAttributionScore)
 	})
 	hasValue := len(best) > 0 && best[0].value != ""
-	if !hasValue && (h.addBusyPeer(found) || h.addExpiry(found) || h.addUnknownWriter(found)) {
+	if !hasValue && len(h.counterparts) >= contrast.MinTestedStartCount &&
+		(h.addBusyPeer(found) || h.addExpiry(found) || h.addUnknownWriter(found)) {
 		return true
 	}
 	switch {
@@ -233,6 +234,9 @@ func (h *peerHistory) blameCall(found *finding.Finding, call *peerCall) {
 	h.addRole(found, call, "comes first")
 	if len(call.value) > 1 { // one character is often equal by accident
 		h.addSharedValue(found, call)
+	}
+	if h.namesOtherAttribute(call) != "" {
+		found.AddAssumption(finding.Unconfirmed, "That request has another word after the key than the script's own.")
 	}
 	if call.isUnfinished() {
 		found.AddStatement("By then %s had sent that peer fewer requests that may change it than each of its earlier "+
@@ -302,7 +306,8 @@ func (h *peerHistory) findLastChange(instant time.Time) *peerCall {
 // between those ages.
 func (h *peerHistory) addExpiry(found *finding.Finding) bool {
 	last := h.findLastChange(h.shown.SendTime)
-	if last == nil || !last.IsOpaque || last.IsBinary() || h.isForeign(last) && h.scoreCall(last) >= minAttributionScore {
+	if last == nil || !last.IsOpaque || last.IsBinary() || h.Baseline.IsOfIterations() ||
+		h.isForeign(last) && h.scoreCall(last) >= minAttributionScore {
 		return false
 	}
 	var maxAge time.Duration
@@ -346,7 +351,7 @@ func (h *peerHistory) addUnknownWriter(found *finding.Finding) bool {
 			})
 	})
 	words := slices.DeleteFunc(slices.Sorted(maps.Keys(h.gained)), func(value string) bool {
-		return !contrast.IsStoredWord(value)
+		return !contrast.IsStoredWord(value) || getAbsencePattern().MatchString(value)
 	})
 	if len(stored) == 0 || len(words) == 0 || !h.shown.IsOpaque || !h.shown.LooksLikeRead() ||
 		found.Kind != finding.UnexpectedValue ||
@@ -365,8 +370,7 @@ func (h *peerHistory) addUnknownWriter(found *finding.Finding) bool {
 func (h *peerHistory) addBusyPeer(found *finding.Finding) bool {
 	waited := found.UnblockedWait
 	if waited == nil || waited.Request != h.shown.Request || found.Kind != finding.Timeout || h.shown.WaitsForMessage() ||
-		contrast.DescribeShape(h.shown.Request, nil) != contrast.DescribeShape(h.counterparts[0].Request, nil) &&
-			!h.shown.IsOpaque {
+		h.shown.shape != h.newCall(h.counterparts[0].Request).shape && !h.shown.IsOpaque {
 		return false
 	}
 	outstanding := h.newPeerActivity(waited).outstanding

@@ -16,7 +16,7 @@ import (
 // isBystander reports whether call addresses something else than shown does, or leaves its value unexplained.
 func (h *peerHistory) isBystander(call *peerCall) bool {
 	isRead := h.shown.LooksLikeRead() && !h.shown.IsRefused()
-	if isRead && h.sharesOnlyValue(call) {
+	if (isRead || h.shown.IsBinary()) && h.sharesOnlyValue(call) || isJSONName(call.Sent, h.namesOtherAttribute(call)) {
 		return true
 	} else if !h.shown.HasReply() || h.isNamed(call.value) {
 		return false
@@ -34,6 +34,26 @@ func (h *peerHistory) isBystander(call *peerCall) bool {
 	default:
 		return !contrast.HaveSameVerb(call.Request, h.shown.Request) && !call.isUnfinished() || h.lacksQualifiedKey(call)
 	}
+}
+
+// namesOtherAttribute returns the token after which shown, an undecoded text, selects an attribute and call stores the
+// value of the reply under another. Otherwise it returns "".
+func (h *peerHistory) namesOtherAttribute(call *peerCall) string {
+	if !call.isGained || !call.IsOpaque || !h.shown.IsOpaque || h.shown.IsBinary() || !h.shown.LooksLikeRead() {
+		return ""
+	}
+	own, other := graph.ListTokens(h.shown.Sent), graph.ListTokens(call.Sent)
+	received := contrast.ListReceivedTokens(h.shown.Request)
+	for index := 1; index < len(own); index++ {
+		label, attribute := own[index-1], own[index]
+		next := slices.Index(other, label) + 1
+		if next > 0 && next < len(other) && !call.tokens[attribute] && attribute != h.shown.GetVerb() &&
+			!isNumber(attribute) && !received[other[next]] && (label == call.key || isJSONName(h.shown.Sent, label)) &&
+			!h.variables[attribute] {
+			return label
+		}
+	}
+	return ""
 }
 
 // sharesOnlyValue reports whether call is an undecoded request with a value of the reply, and without the operand by
@@ -116,7 +136,10 @@ func (h *peerHistory) hasUnexplainedReplacement() bool {
 // lacksSelector reports whether call lacks a constant word by which shown selects what it reads, such as a prefix, a
 // collection or an attribute. In a binary request, only a word that the reply repeats is known to be no option.
 func (h *peerHistory) lacksSelector(call *peerCall) bool {
-	replies := slices.Concat(h.shown.Received, h.counterparts[0].Request.Received)
+	replies := h.shown.Received
+	if len(h.counterparts) > 0 {
+		replies = slices.Concat(replies, h.counterparts[0].Request.Received)
+	}
 	for token := range h.shown.tokens {
 		isSelector := !h.variables[token] && token != h.shown.GetVerb() && getPlainValuePattern().MatchString(token) &&
 			(!h.shown.IsBinary() || bytes.Contains(replies, []byte(token)))

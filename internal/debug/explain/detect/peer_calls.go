@@ -59,7 +59,9 @@ func (d *FailureDetector) newPeerHistory(shown *graph.Request) *peerHistory {
 		variables:       d.Baseline.ListVariables(),
 		lastPassingTime: d.Baseline.FindLastPassingTime(shown)}
 	h.shown = h.newCall(shown)
-	h.gained, h.lost = d.Baseline.CompareValues(shown)
+	if h.gained, h.lost = d.Baseline.CompareValues(shown); d.Baseline == nil {
+		h.gained = h.listDecidingValues()
+	}
 	for _, other := range d.Requests[max(shown.Position-maxEarlierCount, 0):min(shown.Position+maxLaterCount,
 		len(d.Requests))] {
 		isSession := other.IsNotification || other.IsSessionSetup() || other.IsSessionEnd() ||
@@ -231,7 +233,8 @@ func (h *peerHistory) compareWithPassingStarts() {
 		isNewSender := call.key != "" && !isUsualOfProgram[program+" "+call.shape] &&
 			program != h.getProgramName(h.shown.Request)
 		call.isNew = len(h.counterparts) > 0 && (usualTokens[call.shape] == nil || isNewSender)
-		call.isUntimely = !isUsualInMiddle[call.shape] && isInMiddleOf(call, ownRequests, h.shown.Request)
+		call.isUntimely = len(h.counterparts) > 0 && !h.Baseline.IsOfIterations() && !isUsualInMiddle[call.shape] &&
+			isInMiddleOf(call, ownRequests, h.shown.Request)
 		h.matchValue(call, usualTokens[call.shape])
 	}
 	h.countRequests()

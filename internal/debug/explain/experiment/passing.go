@@ -14,14 +14,15 @@ import (
 // TestDeviations replays the script with replies of passing starts in place of the result of each of deviations, which
 // are latest first, and sets their Effect.
 func (t *Tester) TestDeviations(ctx context.Context, deviations []*contrast.Deviation, timeout time.Duration) {
-	if t.newRunner == nil || !t.IsFailedExit(t.Failure.ID) {
+	if len(deviations) == 0 || t.newRunner == nil || !t.IsFailedExit(t.Failure.ID) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	t.ReportProgress("testing the replies of passing starts by replay")
+	t.ReportProgress("testing the usual replies by replay")
 	t.runSeries(ctx, len(deviations), func(ctx context.Context, index int) { t.testDeviation(ctx, deviations[index]) })
-	if len(deviations) > 1 && !slices.ContainsFunc(deviations, (*contrast.Deviation).IsDecisive) {
+	if len(deviations) > 1 && !t.Baseline.IsOfIterations() &&
+		!slices.ContainsFunc(deviations, (*contrast.Deviation).IsDecisive) {
 		t.runSeries(ctx, 1, func(ctx context.Context, _ int) { t.testDeviationsJointly(ctx, deviations) })
 	}
 }
@@ -35,8 +36,11 @@ func (t *Tester) testDeviation(ctx context.Context, deviation *contrast.Deviatio
 	isNewWork := func(added newRequest) bool { return !bytes.Equal(added.sent, subject.Sent) }
 	for _, passing := range listPassingReplies(subject, deviation.Counterparts) {
 		outcome := t.runChange(ctx, subject.GetStart(), newReplyChange(subject, subject.Received, passing))
-		if outcome.effect == finding.EffectPassed && (deviation.IsSignificant() || !t.hasEndedEarly(subject, &outcome)) {
+		if outcome.effect == finding.EffectPassed && (deviation.IsUnusual() || !t.hasEndedEarly(subject, &outcome)) {
 			deviation.Effect = contrast.EffectPassed
+			return
+		} else if outcome.effect == finding.EffectAvoided && t.Baseline.IsOfIterations() { // such a loop may never end
+			deviation.Effect = contrast.EffectAvoided
 			return
 		} else if slices.ContainsFunc(outcome.writes, isSend) || slices.ContainsFunc(outcome.newRequests, isNewWork) {
 			deviation.Effect = contrast.EffectOtherRequests

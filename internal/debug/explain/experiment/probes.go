@@ -251,9 +251,8 @@ func (t *Tester) searchDependence(ctx context.Context, read *graph.Operation) *d
 		best.anyWrites = append(best.anyWrites, outcome.writes...)
 		// A garbled input changes the error of any script that parses it. Only a value in place of a missing one counts.
 		if outcome.effect == finding.EffectMessage || outcome.effect == finding.EffectLine {
-			outcome.effect = finding.EffectUnknown
-			if mutation.IsAddition && len(t.Failure.TracebackAccesses) > 0 {
-				outcome.effect = finding.EffectLine
+			if outcome.effect == finding.EffectMessage || !mutation.IsAddition || len(t.Failure.TracebackAccesses) == 0 {
+				outcome.effect = finding.EffectUnknown
 			}
 		}
 		if outcome.effect == finding.EffectPassed && t.hasEndedEarly(read.Request, &outcome) {

@@ -48,7 +48,7 @@ func (t *Tester) followChange(ctx context.Context, start causal.AccessID, change
 		p.injected = append(append(p.injected, ' '), change.New...)
 		for _, made := range t.ByScript[t.GetScriptIndex(start.Process)] {
 			if made.GetAccessID() == (causal.AccessID{Process: start.Process, Number: change.Access}) &&
-				bytes.Equal(made.Received, change.Old) && !made.HasMutation() {
+				bytes.Equal(made.Received, change.Old) && (!made.HasMutation() || t.Baseline.IsOfIterations()) {
 				p.trials[start.Process].Respond = t.newRepeatingResponder(made, change.New)
 			}
 		}

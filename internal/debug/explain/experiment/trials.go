@@ -234,7 +234,8 @@ func (c *comparison) getEffect(injected []byte) finding.Effect {
 		return finding.EffectUnknown
 	}
 	frame := findFailingFrame(c.control)
-	isAtSameLine := frame != nil && bytes.Equal(frame, findFailingFrame(c.result)) && !bytes.Equal(expected, actual)
+	isAtSameLine := frame != nil && bytes.Equal(frame, findFailingFrame(c.result)) &&
+		graph.RemoveDigits(string(expected)) != graph.RemoveDigits(string(actual))
 	if !counterfactual.IsSimilar(expected, actual) {
 		return map[bool]finding.Effect{true: finding.EffectLine}[isAtSameLine]
 	}

@@ -72,6 +72,7 @@ const (
 	TrialSkipped                                         // it could be tested, but the timeout or the number of suspects prevented that
 	ExitStatusIgnored                                    // the script fails in the same way if the child that met the fault exits with 0
 	PassingReplyTrial                                    // the changed replies came from a passing start
+	EarlierReplyTrial                                    // the changed reply came from an earlier iteration of the script
 	SentInFailedRequest                                  // the value is part of the request of the symptom that it feeds
 )
 

@@ -48,6 +48,7 @@ const (
 	BasisMutationPasses
 	BasisPassingReply
 	BasisPassingReplies
+	BasisEarlierReply
 	BasisDeadline
 	BasisLateWrite
 	BasisEndedInWait
@@ -89,6 +90,7 @@ var rules = []rule{
 		grade(has(SentInFailedRequest), tierPassed, Consistent, BasisSentInFailedRequest),
 		grade(feedsFault, tierPassed, Consistent, BasisPrecedesFailedRequest),
 		grade(matchAll(), tierPassed, Consistent, BasisFeedsLaterRequests)),
+	grade(has(EarlierReplyTrial), tierDependent, Consistent, BasisEarlierReply),
 	group(has(PassingReplyTrial),
 		grade(has(JointTrial), tierDependent, Consistent, BasisPassingReplies),
 		grade(matchAll(), tierDependent, Consistent, BasisPassingReply)),

@@ -58,11 +58,11 @@ func (r *Reader) FormatRequest(subject *Request) string {
 		Form: subject.Text.Form}.String()
 }
 
-var getPrintablePattern = CompileLazily(`[ -~]{3,}`)
+var getPrintablePattern, getWordPattern = CompileLazily(`[ -~]{3,}`), CompileLazily(`[[:alnum:]]{3}`)
 
 // ExtractText returns a text as it is, and the printable runs of a binary message with spaces between them. A string
 // that follows its length ends there, although the next field may start with a printable byte. One that ends with NUL
-// has no such length.
+// has no such length. Two strings whose lengths both precede them are divided too.
 func ExtractText(message []byte) []byte {
 	const minFieldSize = 3
 	if IsText(message) {
@@ -72,13 +72,35 @@ func ExtractText(message []byte) []byte {
 	for _, span := range getPrintablePattern().FindAllIndex(message, -1) {
 		start, end := span[0], span[1]
 		if start > 0 && (end == len(message) || message[end] != 0) {
-			if size := int(message[start-1]); size >= minFieldSize && size < end-start {
+			size := int(message[start-1])
+			if size >= minFieldSize && size < end-start && !getWordPattern().Match(message[start+size:end]) {
+				fields = append(fields, message[start:start+size], message[start+size:end]) // the rest is framing
+				continue
+			} else if first := findFirstSize(message[:start], end-start); first > 0 {
+				size = first
+			} else if first := findFirstSize(message[:start+1], end-start-1); first > 0 { // the second is printable
+				size, start = first, start+1
+			} else if size == 0 && int(message[start]) == end-start-1 {
+				start++
+			}
+			if size >= minFieldSize && size < end-start {
 				fields, start = append(fields, message[start:start+size]), start+size
 			}
 		}
 		fields = append(fields, message[start:end])
 	}
 	return bytes.Join(fields, []byte(" "))
+}
+
+// findFirstSize returns the first of two lengths at the end of header that add up to totalSize, or 0. Only zeros may
+// follow either.
+func findFirstSize(header []byte, totalSize int) int {
+	const maxSize = 8
+	sizes := bytes.ReplaceAll(header[max(len(header)-maxSize, 0):], []byte{0}, nil)
+	if last := len(sizes) - 1; last > 0 && int(sizes[last-1])+int(sizes[last]) == totalSize {
+		return int(sizes[last-1])
+	}
+	return 0
 }
 
 func (r *Reader) formatMessage(subject *Request, message []byte, summary string) string {
@@ -128,9 +150,12 @@ func (r *Request) LooksLikeRead() bool {
 	case !r.IsOpaque || len(r.Operations) > 0:
 		return !r.HasMutation() && (!r.IsRefused() || r.IsQuery())
 	case r.IsBinary():
-		sent := ExtractText(r.Sent)
+		sent, received := ExtractText(r.Sent), ExtractText(r.Received)
 		isEchoed := func(token string) bool { return len(token) >= minDataSize && bytes.Contains(r.Received, []byte(token)) }
-		hasData := len(ExtractText(r.Received)) >= len(sent)+minDataSize ||
+		// A request with nothing but a key stores no value. A status such as DELETED is no data.
+		isLookup := len(bytes.Fields(sent)) == 1 && len(received) >= minDataSize &&
+			!bytes.Equal(received, bytes.ToUpper(received))
+		hasData := isLookup || len(received) >= len(sent)+minDataSize ||
 			2*len(r.Received) > len(r.Sent) && slices.ContainsFunc(ListTokens(sent), isEchoed)
 		return getReadVerbPattern().MatchString(r.GetVerb()) || hasData && !getErrorPattern().Match(r.Received)
 	default:

@@ -1,6 +1,8 @@
 package graph
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 
 	"reprise/internal/analysis/protocol"
@@ -37,4 +39,27 @@ func TestComparisonsOfConditionsAreBounded(t *testing.T) {
 	if count := len(graph.listWideCandidates(index, subject)); count != 2*MaxObservationCount || graph.SearchLimits != LimitOperations {
 		t.Errorf("beyond the budget there are %d candidates and the limits %b", count, graph.SearchLimits)
 	}
+}
+
+func TestExtractTextDividesFieldsByTheirLengths(t *testing.T) {
+	for message, expected := range map[string]string{
+		"\x02\x04\x00\x05sw12spine":                    "sw12 spine",
+		"\x04\x17cn=ams-sw43525,dc=fleet0&0$":          "cn=ams-sw43525,dc=fleet 0&0$", // the tag and the length add up too
+		"\x02\x04\x00!sw12" + strings.Repeat("x", '!'): "sw12 " + strings.Repeat("x", '!'),
+	} {
+		if actual := string(ExtractText([]byte(message))); actual != expected {
+			t.Errorf("the text of %q is %q, expected %q", message, actual, expected)
+		}
+	}
+}
+
+func FuzzExtractText(f *testing.F) {
+	f.Add([]byte("\x02\x04\x00\x05sw12spine"))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		for field := range bytes.FieldsSeq(ExtractText(message)) {
+			if !bytes.Contains(message, field) {
+				t.Errorf("%q lacks its field %q", message, field)
+			}
+		}
+	})
 }

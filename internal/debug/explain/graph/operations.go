@@ -90,10 +90,20 @@ func (o *Operation) IsCertainWriteOf(subject *Operation) bool {
 // DescribeChange returns verb, which is in the past tense, if write certainly changed the footprint of subject, and otherwise a
 // possibility.
 func DescribeChange(write, subject *Operation, verb string) string {
+	if verb == "wrote" && write.IsGuessedRemoval() {
+		verb = "deleted"
+	}
 	if write.IsCertainWriteOf(subject) {
 		return verb
 	}
 	return "may have " + cmp.Or(map[string]string{"wrote": "written", "overwrote": "overwritten"}[verb], verb)
+}
+
+var getRemovalPattern = CompileLazily(`(?i)^(del|delete|remove|unset)$`)
+
+// IsGuessedRemoval reports whether the operation is an undecoded command with a verb such as delete.
+func (o *Operation) IsGuessedRemoval() bool {
+	return o.IsGuessed && getRemovalPattern().MatchString(o.GetFirstWord())
 }
 
 // IsBlindWrite reports whether the operation replaces the value whatever it is.

@@ -13,6 +13,8 @@ type Start struct {
 	// Name identifies the start for the user, and Script is the index of its first process.
 	Name   string
 	Script int
+	// Requests are those of Graph, or those of one iteration of a loop.
+	Requests []*Request
 }
 
 // ReadStart reads the last processes of the script that begins with the process script.
@@ -28,9 +30,11 @@ func (r *Reader) ReadStart(ctx context.Context, name string, script int) (*Start
 	if err != nil {
 		return nil, err
 	}
-	start := &Start{Name: name, Script: script}
-	start.Graph, err = r.NewGraph(ctx, requests)
-	return start, err
+	graph, err := r.NewGraph(ctx, requests)
+	if err != nil {
+		return nil, err
+	}
+	return &Start{Graph: graph, Name: name, Script: script, Requests: graph.Requests}, nil
 }
 
 // CountScriptEvents returns the number of events of the processes of script.
