@@ -21,6 +21,7 @@ func newWriterScript(second float64, request, reply string) func(*eventtest.Log)
 func TestWriterOfTheNamedValueNeedsNoPassingStart(t *testing.T) {
 	const lineRead, binaryRead = "FETCH sw12 role\n", "\x01\x04\x00\x00sw12"
 	const jsonRead = `{"op": "fetch", "port": "sw12", "field": "role"}` + "\n"
+	const jsonWrite = `{"op": "store", "port": "sw12", "field": "%s", "value": "spine"}` + "\n"
 	replies := map[string]string{lineRead: "= %s\n", jsonRead: `{"value": "%s"}` + "\n", binaryRead: "\x00\x00\x05%s"}
 	for name, test := range map[string]struct {
 		read, write string
@@ -29,8 +30,8 @@ func TestWriterOfTheNamedValueNeedsNoPassingStart(t *testing.T) {
 		"line":                 {lineRead, "STORE sw12 role spine\n", true},
 		"line, other key":      {lineRead, "STORE sw13 role spine\n", false},
 		"line, other value":    {lineRead, "STORE sw12 contact noc\n", false},
-		"JSON":                 {jsonRead, `{"op": "store", "port": "sw12", "field": "role", "value": "spine"}` + "\n", true},
-		"JSON, other field":    {jsonRead, `{"op": "store", "port": "sw12", "field": "note", "value": "spine"}` + "\n", false},
+		"JSON":                 {jsonRead, fmt.Sprintf(jsonWrite, "role"), true},
+		"JSON, other field":    {jsonRead, fmt.Sprintf(jsonWrite, "note"), false},
 		"binary":               {binaryRead, "\x02\x04\x00\x05sw12spine", true},
 		"binary, a longer key": {binaryRead, "\x02\x05\x00\x05sw123spine", false},
 	} {
@@ -50,8 +51,8 @@ func TestWriterOfTheNamedValueNeedsNoPassingStart(t *testing.T) {
 
 func TestCommandWithoutTheKeyNeedsThreePassingStarts(t *testing.T) {
 	for startCount, isBlamed := range map[int]bool{0: false, 2: false, 3: true} {
-		explainer := newAuditExplainer(t, startCount, newWriterScript(10, "WIPE\n", "DONE\n"), "FETCH sw12 role\n", "= none\n",
-			"= local\n", "the role is gone")
+		explainer := newAuditExplainer(t, startCount, newWriterScript(10, "WIPE\n", "DONE\n"), "FETCH sw12 role\n",
+			"= none\n", "= local\n", "the role is gone")
 		if isBlamed {
 			requireStatements(t, explainer, blamesWriter, "")
 		} else {
