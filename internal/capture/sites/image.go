@@ -13,6 +13,7 @@ const maxImageSize = 64 << 20
 type image struct {
 	text     segment
 	segments []segment // all others
+	words    []uint64  // the aligned ones of all segments
 }
 
 type segment struct {
@@ -45,6 +46,7 @@ func loadImage(file *elf.File, content io.ReaderAt) *image {
 		table := loaded.getBytes(section.Addr)
 		loaded.applyRelocations(table[:min(section.FileSize, uint64(len(table)))])
 	}
+	loaded.words = loaded.listWords()
 	return loaded
 }
 
@@ -80,7 +82,6 @@ func (i *image) readWord(address uint64) uint64 {
 
 func (i *image) isCodeAddress(address uint64) bool { return address-i.text.Vaddr < i.text.Filesz }
 
-// listWords returns the aligned 64-bit words of all segments.
 func (i *image) listWords() (words []uint64) {
 	for _, source := range append(slices.Clone(i.segments), i.text) {
 		for offset := int(-source.Vaddr % 8); offset+8 <= len(source.content); offset += 8 {
@@ -90,9 +91,9 @@ func (i *image) listWords() (words []uint64) {
 	return words
 }
 
-// markDistantTargets returns, for each byte of the text, whether a pointer among words, a branch with a distance of
+// markDistantTargets returns, for each byte of the text, whether a pointer, a branch with a distance of
 // 32 bits or an entry of a relative jump table may lead there.
-func (i *image) markDistantTargets(words []uint64) (isTarget []bool) {
+func (i *image) markDistantTargets() (isTarget []bool) {
 	const loadAddressOpcode, operandMask, relativeOperand, maxTableSize = 0x8d, 0xc7, 0x05, 1024
 	code, isTarget := i.text.content, make([]bool, len(i.text.content))
 	markTarget := func(address uint64) (isCode bool) {
@@ -101,7 +102,7 @@ func (i *image) markDistantTargets(words []uint64) (isTarget []bool) {
 		}
 		return isCode
 	}
-	for _, word := range words {
+	for _, word := range i.words {
 		markTarget(word)
 	}
 	for index := 1; index+JumpSize <= len(code); index++ {

@@ -19,5 +19,5 @@ func addPythonSteps(writer *stubWriter, symbols map[string]uint64) {
 		counter := order.AppendUint32(append(buildStepCounter(), 0x65, 0xc6, 0x04, 0x25), uint32(shm.HasDataRacesOffset))
 		addFunctionSteps(writer, symbols, pythonStepFunctions, append(counter, 1))
 	}
-	addPythonLoopSteps(writer, symbols)
+	addLoopSteps(writer, symbols, listPythonLoopHandlers)
 }

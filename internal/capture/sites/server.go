@@ -19,7 +19,7 @@ import (
 
 const (
 	// tableVersion changes with the layout of a table and with the rules of Scan.
-	tableVersion = 13
+	tableVersion = 14
 	// TablePattern matches the names of table files.
 	TablePattern = "sites-*"
 )

@@ -15,7 +15,7 @@ const (
 	searchedSize = 4096
 )
 
-// findSteps returns the sites of the steps of CPython, Perl or a C program.
+// findSteps returns the sites of the steps of CPython, CRuby, Perl or a C program.
 func findSteps(file *elf.File, content io.ReaderAt) []event.Site {
 	writer, symbols := newStubWriter(file, content), listExportedSymbols(file)
 	switch {
@@ -23,6 +23,8 @@ func findSteps(file *elf.File, content io.ReaderAt) []event.Site {
 		return nil
 	case symbols[cpython.InterpreterSymbol] != 0 || symbols[freeThreadingSymbol] != 0:
 		addPythonSteps(writer, symbols)
+	case symbols[rubySymbol] != 0:
+		addLoopSteps(writer, symbols, listRubyLoopHandlers)
 	case symbols[perlStepFunctions[0]] != 0:
 		addFunctionSteps(writer, symbols, perlStepFunctions, buildStepCounter())
 	default:

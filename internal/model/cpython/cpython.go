@@ -23,6 +23,8 @@ var (
 	absoluteJumpOpcodes = []uint8{113, 115, 114, 83}
 
 	dispatches = map[int]*Dispatch{
+		6:  {absoluteJumpOpcodes, 159, 97},
+		7:  {absoluteJumpOpcodes, 162, 94},
 		8:  {absoluteJumpOpcodes, 164, 92},
 		9:  {absoluteJumpOpcodes, 166, 90},
 		10: {absoluteJumpOpcodes, 166, 90},
@@ -38,7 +40,7 @@ var (
 // FindDispatch returns nil for a minor version of Python 3 that is not supported.
 func FindDispatch(minorVersion int) *Dispatch { return dispatches[minorVersion] }
 
-// FindMinorVersion returns 0 before Python 3.8. Only 3.11 added a variable, so earlier versions are known by the
+// FindMinorVersion returns 0 before Python 3.6. Only 3.11 added a variable, so earlier versions are known by the
 // functions that they added. findSymbol returns 0 for a name that is not defined.
 func FindMinorVersion(findSymbol func(name string) uint64, readWord func(address uint64) uint64) int {
 	switch address := findSymbol("Py_Version"); {
@@ -50,6 +52,10 @@ func FindMinorVersion(findSymbol func(name string) uint64, readWord func(address
 		return 9
 	case findSymbol("PyCode_NewWithPosOnlyArgs") != 0:
 		return 8
+	case findSymbol("PyThread_tss_create") != 0:
+		return 7
+	case findSymbol("PyOS_FSPath") != 0:
+		return 6
 	default:
 		return 0
 	}
