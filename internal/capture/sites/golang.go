@@ -23,6 +23,9 @@ var stepFunctions = []string{"runtime.mallocgc", "runtime.lock2", "runtime.memmo
 // The functions of Go's TLS library at which the shim records plaintext.
 const tlsReadFunction, tlsWriteFunction = "crypto/tls.(*Conn).Read", "crypto/tls.(*Conn).writeRecordLocked"
 
+// clockFunctions read the clock with a system call, since the script is not told about the vDSO.
+var clockFunctions = []string{"runtime.nanotime1", "time.now"}
+
 // function locates code in a file.
 type function struct{ offset, size uint64 }
 
@@ -36,6 +39,9 @@ func findGoSites(file *elf.File, content io.ReaderAt) []event.Site {
 	for _, name := range stepFunctions {
 		writer.addStub(functions[name], buildStepCounter(), stepEntryOffset)
 	}
+	for _, name := range clockFunctions {
+		shortenClockCalls(writer, functions[name])
+	}
 	// The caller reserves these words for the receiver and the buffer, and the compiler does not always fill them.
 	saveArguments := []byte("\x48\x89\x44\x24\x08\x48\x89\x5c\x24\x10") // mov %rax, 8(%rsp); mov %rbx, 16(%rsp)
 	if returns := findReturns(content, functions[tlsReadFunction]); len(returns) > 0 && writer.addStub(functions[tlsReadFunction], saveArguments, 0) {
@@ -45,6 +51,18 @@ func findGoSites(file *elf.File, content io.ReaderAt) []event.Site {
 		writer.addStub(functions[tlsWriteFunction], []byte{event.TLSWriteOpcode}, 0)
 	}
 	return writer.sites
+}
+
+// shortenClockCalls gives each clock_gettime of target the form that client/patch.c can turn into a jump. Otherwise each
+// read of the clock traps, while the thread holds the run lock.
+func shortenClockCalls(writer *stubWriter, target function) {
+	const longForm = "\x48\xc7\xc0\xe4\x00\x00\x00\x0f\x05" // mov $228, %rax; syscall
+	code := readBytes(writer.content, target.offset, int(min(target.size, windowSize)))
+	for position, size := 0, 1; position < len(code) && size > 0; position += size {
+		if size, _ = measureInstruction(code[position:]); bytes.HasPrefix(code[position:], []byte(longForm)) {
+			writer.addPatch(target.offset+uint64(position), 0x66, 0x90, 0xb8) // nop; mov $228, %eax
+		}
+	}
 }
 
 // findReturns returns the offset of each ret of a function.
@@ -94,7 +112,7 @@ func (w *window) getBytes(offset, size uint64) []byte {
 	return w.buffer[offset-w.offset:][:size]
 }
 
-// findGoFunctions looks the stepFunctions and those of TLS up in Go's function table, which
+// findGoFunctions looks the stepFunctions, the clockFunctions and those of TLS up in Go's function table, which
 // stripping keeps. debug/gosym would load all of its tens of megabytes.
 func findGoFunctions(file *elf.File, text *elf.Prog, content io.ReaderAt) map[string]function {
 	index := slices.IndexFunc(file.Sections, func(section *elf.Section) bool { return strings.HasSuffix(section.Name, ".gopclntab") })
@@ -120,7 +138,8 @@ func findGoFunctions(file *elf.File, text *elf.Prog, content io.ReaderAt) map[st
 		nameOffset := order.Uint32(records.getBytes(start+header.Entries+uint64(order.Uint32(entry[4:]))+4, 4))
 		name, _, _ := bytes.Cut(names.getBytes(start+header.Names+uint64(nameOffset), maxNameSize), []byte{0})
 		position, size := header.TextStart+uint64(order.Uint32(entry))-text.Vaddr, uint64(order.Uint32(entry[8:])-order.Uint32(entry))
-		isNeeded := string(name) == tlsReadFunction || string(name) == tlsWriteFunction || slices.Contains(stepFunctions, string(name))
+		isNeeded := string(name) == tlsReadFunction || string(name) == tlsWriteFunction ||
+			slices.Contains(stepFunctions, string(name)) || slices.Contains(clockFunctions, string(name))
 		if _, isFound := functions[string(name)]; isNeeded && !isFound && position < text.Filesz { // a wrapper of the same name comes later
 			functions[string(name)] = function{text.Off + position, size}
 		}
