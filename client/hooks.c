@@ -139,12 +139,9 @@ static void report_key(long context, long key, long iv, function *size_key, func
     return CLEAR_CALL_RESIDUE(result);                                                             \
   }
 
-// The third word of glibc's sem_t is nonzero if other processes may use it.
-static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; }
-
 #define DEFINE_SEMAPHORE_HOOK(name, call, clock, deadline)                                         \
   static long hook_##name(long a, long b, long c) {                                                \
-    if (!is_shared_semaphore(a))                                                                   \
+    if (!IS_SHARED_SEMAPHORE(a))                                                                   \
       return original_##name(a, b, c, 0);                                                          \
     long result = issue_pseudo_call(a, clock, deadline, 0, call);                                  \
     if (!result)                                                                                   \
@@ -264,7 +261,7 @@ static void end_allocating_call(struct allocating_call *call) {
 }
 
 static int hook_sem_getvalue(long semaphore, int *value) {
-  if (!is_shared_semaphore(semaphore))
+  if (!IS_SHARED_SEMAPHORE(semaphore))
     return original_sem_getvalue(semaphore, (long)value, 0, 0);
   *value = issue_pseudo_call(semaphore, 0, 0, 0, CALL_SEMAPHORE_VALUE);
   return CLEAR_CALL_RESIDUE(0);

@@ -43,6 +43,7 @@ struct process {
   int64_t turn_time, rotation_time; // when a waiter last took over; see enqueue_waiter
   int64_t request_cpu_time;         // of yielding_thread, when it was asked
   int64_t step_budget_time, position_budget_time; // see spend_budget
+  int64_t contention_time; // when a returning thread last found the run lock taken
   struct woken_futex woken_futexes[TRACKED_FUTEX_COUNT];
   uint32_t thread_count, last_thread_number;
   int64_t vfork_time; // when the holder of the run lock began to wait for its child, or 0

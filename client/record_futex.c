@@ -66,10 +66,6 @@ long execute_futex(struct record_thread *thread, struct call *call) {
   return result;
 }
 
-// The first word of glibc's sem_t has the value in the low half and the number of waiters in the
-// high half.
-#define SEMAPHORE_WAITER (1ul << 32)
-
 // pthread_cancel may send no signal to this thread, so beside other threads the wait returns
 // -EAGAIN after CANCEL_POLL_INTERVAL.
 static long wait_for_post(struct record_thread *thread, uint64_t *semaphore, int clock,

@@ -11,11 +11,6 @@
 enum { LOCK_FREE, LOCK_HELD, LOCK_RESERVED }; // only the first waiter takes a reserved lock
 enum { LOCK_CONTENDED = LOCK_RESERVED };      // of the queue_lock
 
-// The kernel's encoding of another thread's CPU clock.
-static int64_t read_thread_clock(int thread_id) {
-  return read_clock(~(unsigned)thread_id << 3 | 6);
-}
-
 // Takes the lock from a holder that has been in one call since *start_time.
 static bool take_lock_from_call(int64_t *start_time) {
   int64_t start = LOAD(*start_time);
@@ -84,10 +79,10 @@ static int64_t request_handoff(struct record_thread *waiter, int64_t now) {
   if (wait_time < timeout)
     return timeout - wait_time;
   if (EXCHANGE(process->yielding_thread, running) != running) {
-    process->request_cpu_time = read_thread_clock(running->id);
+    process->request_cpu_time = read_clock(GET_THREAD_CLOCK(running->id));
     spend_budget(&process->step_budget_time, now, is_prompt * STEP_PREEMPTION_COST);
   }
-  int64_t overrun_time = read_thread_clock(running->id) - process->request_cpu_time;
+  int64_t overrun_time = read_clock(GET_THREAD_CLOCK(running->id)) - process->request_cpu_time;
   bool is_spinning = is_prompt && wait_time - timeout < MAX_SPIN_TIME;
   // A thread that leaves the script from now on receives the signal in release_run_lock. It could
   // otherwise shorten a write.
@@ -138,9 +133,21 @@ static OUT_OF_LINE void wait_for_run_lock(struct record_thread *thread, int64_t 
   unlock_queue(process);
 }
 
+static bool try_run_lock(struct process *process) {
+  return LOAD(process->run_lock) == LOCK_FREE &&
+         __sync_bool_compare_and_swap(&process->run_lock, LOCK_FREE, LOCK_HELD);
+}
+
+// A thread whose call has just returned may spin, since a sleep outlasts the turn of a poller.
 static void take_turn(struct record_thread *thread, int64_t now) {
   struct process *process = thread->process;
-  if (!__sync_bool_compare_and_swap(&process->run_lock, LOCK_FREE, LOCK_HELD))
+  bool is_taken = try_run_lock(process);
+  if (!is_taken && thread->wake_time == now &&
+      now - EXCHANGE(process->contention_time, now) < MAX_CONTENTION_INTERVAL)
+    while (!(is_taken = try_run_lock(process)) &&
+           read_clock(CLOCK_MONOTONIC) - now < MAX_CONTENDED_SPIN_TIME)
+      __builtin_ia32_pause();
+  if (!is_taken)
     wait_for_run_lock(thread, now);
   STORE(process->running_thread, thread);
   STORE(process->acquire_count, process->acquire_count + 1);

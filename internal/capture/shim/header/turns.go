@@ -29,6 +29,10 @@ var turnLimits = []constant{
 	{"AGE_DIVISOR", 4},
 
 	{"MAX_SPIN_TIME", uint64(30 * time.Microsecond)}, // a timed wait would last for the timer slack of 50 µs
+	// While threads find the run lock taken at shorter intervals, they spin before they join the queue. Otherwise
+	// they do not, since that delays the preemption that exposes a race.
+	{"MAX_CONTENTION_INTERVAL", uint64(500 * time.Microsecond)},
+	{"MAX_CONTENDED_SPIN_TIME", uint64(40 * time.Microsecond)},
 	// A wake that finds no thread does not end a shorter turn. Java makes one after each timed wait.
 	{"MIN_TURN_TIME", uint64(200 * time.Microsecond)},
 	{"POLL_INTERVAL", uint64(200 * time.Microsecond)},
@@ -99,6 +103,10 @@ func writeTurnDecisions(output *bytes.Buffer) {
 	defineMacro("IS_PROMPT_AGE(sample_age)", "(sample_age) && (sample_age) < MIN_SAMPLE_AGE")
 	// The regions are small where a word is more likely a number than a pointer.
 	defineMacro("GET_REGION(address)", "(address) >> ((address) >> 32 ? 28 : 20)")
+	defineMacro("GET_THREAD_CLOCK(id)", "~(unsigned)(id) << 3 | 6") // the kernel's encoding of its CPU clock
+	// glibc's sem_t has three words: the value, the number of waiters, and whether other processes may use it.
+	defineMacro("SEMAPHORE_WAITER", "1ul << 32")
+	defineMacro("IS_SHARED_SEMAPHORE(semaphore)", "((int *)(semaphore))[2] != 0")
 	// The field cancelhandling of glibc's struct pthread is at a fixed distance from its robust list.
 	const stateOffset, disabled, canceled, exiting, terminated = 0x28, 0x01, 0x08, 0x10, 0x20
 	defineMacro("IS_CANCELLATION_PENDING(robust_list)", "(read_integer((robust_list) + %d, 4) & %d) == %d",
