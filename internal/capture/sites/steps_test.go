@@ -10,9 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"reprise/internal/model/event"
+	"reprise/testbed/require"
 )
 
 // scanFile returns the content of a file with its sites applied.
