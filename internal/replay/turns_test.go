@@ -127,15 +127,16 @@ for _ in range(30):
 func TestProgressOfRubyLoopsReplays(t *testing.T) {
 	t.Parallel()
 	log, outcome := shimtest.Record(t, "ruby", "--disable-gems", "-e", `
-progress = [0]
+progress = Class.new { attr_accessor :count }.new
+progress.count = 0
 Thread.new do
   while true
     index = 0
     (inner = 0; inner += 1 while inner < 250; index += 1) while index < 200
-    progress[0] += 1
+    progress.count += 1
   end
 end
-5.times { sleep 0.002; p progress }`)
+5.times { sleep 0.002; p progress.count }`)
 	requirePreemptionAtStep(t, log)
 	requireReproduced(t, log, outcome)
 }

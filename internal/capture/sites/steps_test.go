@@ -69,8 +69,9 @@ func TestOnlyCounterUpdatesWithUnusedFlagsAreSteps(t *testing.T) {
 		compiler := exec.CommandContext(t.Context(), "gcc", "-xassembler", "-o", path, "-")
 		compiler.Stdin = strings.NewReader(".lcomm count, 4; .globl main; main: .cfi_startproc; " + code +
 			"; ret; jmp pthread_create; .cfi_endproc\n")
-		output, err := compiler.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		if output, err := compiler.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
 		if _, patched := scanFile(t, path); (countSteps(patched) == 1) != isStep {
 			t.Errorf("%q has %d steps; one is expected: %v", code, countSteps(patched), isStep)
 		}
@@ -79,7 +80,7 @@ func TestOnlyCounterUpdatesWithUnusedFlagsAreSteps(t *testing.T) {
 
 func TestClockCallsOfGoGetShortForm(t *testing.T) {
 	t.Parallel()
-	path, err := os.Executable()
+	path, err := exec.LookPath("gofmt")
 	require.NoError(t, err)
 	original, patched := scanFile(t, path)
 	shortForm := []byte{0x66, 0x90, 0xb8, 0xe4, 0, 0, 0, event.EscapeOpcode, 0x05}
