@@ -12,6 +12,8 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [One table of what each call does](call-effects.md)
 - [Threads and signals](threads.md)
 - [Fair turns, and races between threads](fair-turns.md)
+- [Exact preemptions](exact-preemptions.md)
+- [Parallel functions that allocate, and the cost of turns](parallel-functions.md)
 - [Instructions that make no system call, and Go programs](instructions.md)
 - [Mapped memory, chroots and the executable link](mappings.md)
 - [Containers on the host's agent](containers.md)

@@ -21,8 +21,9 @@ which follows from the names of its instructions.
 | Replace the first instructions of the code with a jump to a stub | Kept. No branch or jump table led into those bytes in any of 11 builds of 3.8 to 3.14, and each had room for its stubs |
 | Only backward jumps | Not enough: recursion has none, and 3.11 fuses comparisons with jumps |
 
-The program with the list then had no preemption between steps, where it had 432, and replayed with Python 3.8, 3.10, 3.11, 3.12, 3.13, 3.14 and 3.14t.
-Three loops of 0.5 to 1 s, three times each, took 0.78 to 1.33 times as long as before, which is the noise of this machine.
+The program with the list then had no preemption between steps, where it had 432, and replayed with Python 3.8, 3.10, 3.11, 3.12, 3.13, 3.14 and 3.14t, and later with 3.6 and 3.7.
+A Ruby program of that kind went from 63 and 69 such preemptions to none. It had replayed before too.
+Three loops of 0.5 to 1 s, three times each, took 0.81 to 1.33 times as long as before, at a median of 1.02.
 The steps also fixed [a signal in an edited script](bugs/source-edit-stops-batch-early.md), and exposed Python's race of 10 ms: each of the two requests that take the interpreter's lock had waited up to 3 ms more.
 
 ## Where no step can be

@@ -11,7 +11,13 @@ That excluded `inflate`, xz, bzip2, Zstandard and PBKDF2.
 
 The shim now hooks the whole allocator. Inside such a function each allocation is a pair of events, between which the thread holds the run lock. Replay needs nothing new: it runs each part in one piece.
 
-ABLATIONS
+| Design | Result |
+|---|---|
+| No run lock for allocations, relying on glibc's own locks | 1 of 8 replays of four compressing threads failed, against 0 of 8 with the lock. Rejected |
+| The run lock for each allocation | Enough for the compressors. But PBKDF2 allocates twice in each iteration, and took 2.1 s for what the next design does in 0.5 s |
+| The same, but the function keeps the last four small blocks that it has freed, and reuses them without the lock | Kept |
+
+The first two are `call_with_run_lock` without its events, and `MAX_CACHED_BLOCK_SIZE` of 0. All 21 recordings of these functions beside signals, forks, `tracemalloc`, damaged input, and the threads of `xz`, `zstd` and `mksquashfs` replayed.
 
 PBKDF2 first fetches its algorithms from tables that all threads share, under read-write locks that have no hook. So it keeps the run lock for its first 4,096 allocations.
 
