@@ -53,8 +53,8 @@ func findGoSites(file *elf.File, content io.ReaderAt) []event.Site {
 	return writer.sites
 }
 
-// shortenClockCalls gives each clock_gettime of target the form that client/patch.c can turn into a jump. Otherwise each
-// read of the clock traps, while the thread holds the run lock.
+// shortenClockCalls gives each clock_gettime of target the form that client/patch.c can turn into a jump. Otherwise
+// each read of the clock traps, while the thread holds the run lock.
 func shortenClockCalls(writer *stubWriter, target function) {
 	const longForm = "\x48\xc7\xc0\xe4\x00\x00\x00\x0f\x05" // mov $228, %rax; syscall
 	code := readBytes(writer.content, target.offset, int(min(target.size, windowSize)))
