@@ -68,6 +68,24 @@ struct process {
   uint16_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
 };
 
+struct mapping {
+  uint64_t address, size;
+  uint64_t device, inode, file_start; // the last is where the file's first byte would be mapped
+  uint64_t shadow_size; // 0 if it is not compared, and over MAX_WATCHED_SIZE if it is large
+  uint64_t comparison_count, next_ticks; // the latter is when a settled mapping is compared again
+  uint64_t alias;                        // a second address of writable memory with traps, or 0
+  char *shadow;
+  char *source;              // the shared memory, if address is a view of it
+  int socket;                // the descriptor of a packet ring plus 1, or 0
+  uint8_t *connection_count; // of a WAL index
+  bool is_shared, is_writable, has_changed;
+  bool is_stale;            // what replay holds is unknown
+  bool is_settled;          // its file is old and not open for writing, and it has not changed
+  bool is_trapped, is_open; // the latter says that some of its pages are accessible
+};
+#define FOR_EACH_MAPPING(name)                                                                     \
+  for (struct mapping *name = mappings; name < mappings + mapping_count; name++)
+
 // A call or step at which a signal stayed deferred; see skip_boundary.
 struct boundary {
   uint32_t hash, cpu_time;
@@ -106,12 +124,13 @@ struct record_thread {
   uint64_t postponed_signals, exposed_signals; // see postpone_signal
   bool has_dropped_record;                     // of the call in progress
   bool has_released_run_lock;                  // for that call
-  bool is_at_barrier;                          // see observe_mutex
-  bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call
-  bool was_preemption_requested;               // at any time
-  bool is_parallel;                            // it executes the script without the run lock
-  bool is_strict;                              // in seccomp's strict mode
-  int preempt_timer; // its ID plus 1 while a signal is deferred or a view is polled
+  bool has_pin;                                // see record_traps.c, as for the next
+  struct robust_list_head robust_mirror;
+  bool has_overrun;              // it has had a PREEMPT_SIGNAL since its last call
+  bool was_preemption_requested; // at any time
+  bool is_parallel;              // it executes the script without the run lock
+  bool is_strict;                // in seccomp's strict mode
+  int preempt_timer;             // its ID plus 1 while a signal is deferred or a view is polled
   uint64_t
       interrupting_signals; // if deferred, they interrupt the current call and do not precede it
   volatile bool was_call_interrupted; // by the deferred signal, in the kernel
@@ -242,7 +261,11 @@ void add_reference(const struct stat *status);
 bool send_mapped_file(struct process *process, int descriptor, struct stat status, bool is_data);
 
 // record_mappings.c
+extern struct mapping mappings[];
 extern int mapping_count;
+bool is_small(const struct mapping *mapping);
+void write_change(struct record_thread *thread, uint64_t address, const void *content, size_t size,
+                  bool is_after_call, bool is_gap);
 extern bool has_polled_view, has_sqlite_lock;
 void record_added_pages(struct record_thread *thread, const struct call *call);
 void protect_shadows(int protection);
@@ -256,6 +279,13 @@ void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
 void record_changes(struct record_thread *thread, const struct call *call, bool is_after_call);
 bool create_view(const struct call *call, const struct stat *status, const char *path);
+
+// record_traps.c
+bool start_traps(struct mapping *mapping);
+bool is_trapping(const struct mapping *mapping);
+void open_traps(bool is_end);
+void begin_trapped_call(struct record_thread *thread, const struct call *call);
+void end_trapped_call(struct record_thread *thread, const struct call *call);
 
 // record_exclusion.c
 long map_exclusion(int ring_descriptor);

@@ -5,38 +5,20 @@
 // call through which the script can learn of a change, and each difference is a
 // CALL_MAPPED_CHANGE. Of a large mapping, what the process writes to the file is recorded, and a
 // shared one of up to SHARED_FILE_MAX_SIZE is compared when the process has waited for a child.
-// One that may be a daemon's cache is also compared after each receive or wait.
 //
-// That misses a change between two calls. Where the protocol on the memory is known to tolerate a
-// delay, the script gets a private view instead, which changes only at calls: its stores reach the
-// shared memory before a call, and those of others reach the view after it. These are the first
-// region of SQLite's WAL index and a packet ring; journal/mappings.md has the argument.
+// That misses a change between two calls, which record_traps.c does not. Where the protocol on the
+// memory is known to tolerate a delay, the script gets a private view instead, which changes only
+// at calls: its stores reach the shared memory before a call, and those of others reach the view
+// after it. These are the first region of SQLite's WAL index and a packet ring; journal/mappings.md
+// has the argument.
 //
 // A view is polled if its user may read it without a synchronizing call: a packet ring, and the WAL
 // index of a process with several connections, which share their file locks.
 #include "record.h"
 
-struct mapping {
-  uint64_t address, size;
-  uint64_t device, inode, file_start; // the last is where the file's first byte would be mapped
-  uint64_t
-      shadow_size; // 0 if the mapping is not compared, and over MAX_WATCHED_SIZE if it is large
-  uint64_t comparison_count, next_ticks; // the latter is when a settled mapping is compared again
-  char *shadow;
-  char *source;                 // the shared memory, if address is a view of it
-  int socket;                   // the descriptor of a packet ring plus 1, or 0
-  uint8_t *connection_count;    // of a WAL index
-  const struct thread *creator; // of a WAL index, until its next call
-  bool has_barriers;            // see observe_mutex
-  bool is_shared, is_writable;
-  bool is_stale;   // what replay holds is unknown
-  bool is_settled; // its file is old and not open for writing, and it has not changed
-  bool is_cache, has_changed;
-};
-
-static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
+struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
 int mapping_count;
-static bool is_refresh_requested, needs_barriers;
+static bool is_refresh_requested;
 bool has_polled_view, has_sqlite_lock;
 
 // Returns how often the log of a database was opened since its index was last unmapped, up to 2.
@@ -59,7 +41,7 @@ static bool is_polled(const struct mapping *mapping) {
 }
 
 bool is_in_shared_mapping(uint64_t address) {
-  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
+  FOR_EACH_MAPPING (mapping)
     if (mapping->is_shared && address - mapping->address < mapping->size)
       return true;
   return false;
@@ -106,9 +88,7 @@ OUT_OF_LINE long execute_header_read(struct record_thread *thread, struct call *
   return result;
 }
 
-static bool is_small(const struct mapping *mapping) {
-  return mapping->shadow_size == MAX_WATCHED_SIZE;
-}
+bool is_small(const struct mapping *mapping) { return mapping->shadow_size == MAX_WATCHED_SIZE; }
 
 // Adds a range that is like model, and returns whether it has a shadow.
 static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
@@ -125,11 +105,9 @@ static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
 }
 
 void protect_shadows(int protection) {
-  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
+  FOR_EACH_MAPPING (mapping)
     INVOKE(SYS_mprotect, mapping->shadow, mapping->shadow_size, protection);
 }
-
-static __attribute__((no_caller_saved_registers)) void observe_mutex(void);
 
 // Replaces the mapping that call has just made by a view. Its content follows as changes.
 OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status, const char *path) {
@@ -140,10 +118,7 @@ OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status,
                           .is_shared = true};
   model.inode = model.socket ? 0 : status->st_ino;
   model.connection_count = model.socket ? NULL : find_connection_count(path);
-  if (!model.socket) {
-    model.creator = get_thread();
-    mutex_observer = observe_mutex;
-  }
+  model.file_start = call->result;
   model.source = (char *)INVOKE(SYS_mmap, 0, size, protection, MAP_SHARED, descriptor, 0);
   if (!is_error((long)model.source) && add_mapping(model, call->result, call->result + size))
     return INVOKE(SYS_mmap, call->result, size, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED,
@@ -156,25 +131,24 @@ OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status,
 // empty, and follows as changes.
 OUT_OF_LINE bool watch_mapping(struct thread *thread, const struct call *call,
                                const struct stat *status, size_t content_size, int actions) {
-  bool is_cache = actions & ACTION_WATCH_CACHE && content_size > MAX_WATCHED_SIZE;
   struct mapping model = {.is_settled = actions & ACTION_WATCH_SETTLED,
-                          .is_cache = is_cache,
                           .device = status->st_dev,
                           .inode = status->st_ino,
                           .file_start = call->result - call->arguments[5],
                           .is_shared = call->arguments[3] & MAP_SHARED,
                           .is_writable = call->arguments[2] & PROT_WRITE,
-                          .is_stale = actions && !is_cache && content_size > MAX_WATCHED_SIZE};
+                          .is_stale = actions && content_size > MAX_WATCHED_SIZE};
   if (content_size <= (model.is_shared ? SHARED_FILE_MAX_SIZE : MAX_WATCHED_SIZE))
     model.shadow_size = MAX(ROUND_UP(content_size, PAGE_SIZE), MAX_WATCHED_SIZE);
-  if (!HAS_FEATURE(FEATURE_MAPPED_CHANGES) ||
-      !add_mapping(model, call->result, call->result + call->arguments[1]) || !actions ||
-      model.is_stale)
-    return false;
-  char *shadow = mappings[mapping_count - 1].shadow;
-  copy_checked(shadow, (void *)call->result, is_cache ? content_size : 0);
-  write_buffer(thread, ROLE_FILE_CONTENT, shadow, is_cache ? content_size : 0);
-  return true;
+  int index = mapping_count;
+  bool is_compared = HAS_FEATURE(FEATURE_MAPPED_CHANGES) &&
+                     add_mapping(model, call->result, call->result + call->arguments[1]) &&
+                     actions && !model.is_stale;
+  if (actions & ACTION_TRAP && mapping_count > index && start_traps(&mappings[index]))
+    write_buffer(thread, ROLE_TRAPPED_MAPPING, NULL, 0);
+  if (is_compared)
+    write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
+  return is_compared;
 }
 
 // Replaces a mapping by what remains of it after a call that unmapped or moved [start, end).
@@ -184,6 +158,8 @@ static void split_mapping(struct mapping *mapping, const struct call *call, uint
   *mapping = mappings[--mapping_count];
   if (old.shadow_size)
     INVOKE(SYS_munmap, old.shadow, old.shadow_size);
+  if (old.alias)
+    INVOKE(SYS_munmap, EXCHANGE(old.alias, 0), old.size);
   if (old.source) { // the users of views unmap them whole
     INVOKE(SYS_munmap, old.source, old.size);
     for (mapping = mappings; mapping < mappings + mapping_count; mapping++)
@@ -212,6 +188,8 @@ OUT_OF_LINE void update_mappings(const struct call *call) {
   for (struct mapping *mapping = mappings + mapping_count; mapping-- > mappings;) {
     if (end <= mapping->address || start >= mapping->address + mapping->size)
       continue;
+    if (call->number != SYS_madvise && call->number != SYS_msync)
+      mapping->is_stale |= EXCHANGE(mapping->is_trapped, false);
     if (call->number == SYS_mprotect)
       mapping->is_writable |= call->arguments[2] & PROT_WRITE && !mapping->source;
     else if (call->number == SYS_madvise)
@@ -221,8 +199,8 @@ OUT_OF_LINE void update_mappings(const struct call *call) {
   }
 }
 
-static void write_change(struct record_thread *thread, uint64_t address, const void *content,
-                         size_t size, bool is_after_call, bool is_gap) {
+void write_change(struct record_thread *thread, uint64_t address, const void *content, size_t size,
+                  bool is_after_call, bool is_gap) {
   begin_record(thread, KIND_INPUT, CALL_MAPPED_CHANGE, 2, ARGUMENTS(address, is_after_call), 0,
                false);
   write_buffer(&thread->base, ROLE_STRUCT, content, size);
@@ -250,11 +228,6 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
   size_t first = 0, end = PAGE_SIZE / 8;
   if (!read_page(mapping, offset, page))
     return false;
-  // A barrier lies between SQLite's reads of the two copies of the header, and it takes the write
-  // lock if they differ. So the second copy gets another process's commit only at the next one.
-  if (thread->is_at_barrier && mapping->source && !mapping->socket && !offset &&
-      memcmp(page, shadow, WAL_HEADER_COPY_SIZE))
-    memcpy((char *)page + WAL_HEADER_COPY_SIZE, shadow, WAL_HEADER_COPY_SIZE);
   while (!mapping->is_stale && first < end && page[first] == shadow[first])
     first++;
   if (first == end)
@@ -262,9 +235,8 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
   while (!mapping->is_stale && page[end - 1] == shadow[end - 1])
     end--;
   // The script may already have seen a change that did not happen during this call.
-  bool is_late =
-      mapping->is_cache || (mapping->comparison_count && !mapping->is_stale &&
-                            !mapping->is_writable && (mapping->is_settled || !is_after_call));
+  bool is_late = mapping->comparison_count && !mapping->is_stale && !mapping->is_writable &&
+                 (mapping->is_settled || !is_after_call);
   mapping->is_settled &= !mapping->comparison_count;
   memcpy(shadow, page, PAGE_SIZE);
   if (mapping->source)
@@ -304,22 +276,20 @@ static void publish_stores(const struct mapping *view) {
 }
 
 // Gives the script the shared memory itself if other shared memory could tell it of a commit
-// between two calls, unless the view can be refreshed at SQLite's barriers.
+// between two calls.
 static void remove_unsafe_view(struct mapping *view) {
-  for (struct mapping *other = mappings; other < mappings + mapping_count; other++) {
+  FOR_EACH_MAPPING (other) {
     if (other->source || !other->is_shared || other->is_settled || other->inode == view->inode ||
         !IS_PERMITTED(REMAPPING))
       continue;
-    if (view->creator || view->has_barriers) {
-      needs_barriers = true;
-      return;
-    }
     publish_stores(view);
     if (is_error(INVOKE(SYS_mremap, view->source, view->size, view->size,
                         MREMAP_MAYMOVE | MREMAP_FIXED, view->address)))
       return;
     view->source = NULL;
     view->is_writable = true;
+    if (HAS_FEATURE(FEATURE_TRAPPED_MAPPINGS))
+      start_traps(view);
     return;
   }
 }
@@ -327,7 +297,7 @@ static void remove_unsafe_view(struct mapping *view) {
 // Returns whether a polled view differs from its source in the WAL header or the first
 // max_packet_size bytes of a packet ring.
 static bool has_outdated_view(size_t max_packet_size) {
-  for (struct mapping *view = mappings; view < mappings + mapping_count; view++) {
+  FOR_EACH_MAPPING (view) {
     uint64_t header[WAL_HEADER_SIZE / 8];
     if (is_polled(view) &&
         (view->socket ? memcmp(view->source, view->shadow, MIN(view->size, max_packet_size))
@@ -336,19 +306,6 @@ static bool has_outdated_view(size_t max_packet_size) {
       return true;
   }
   return false;
-}
-
-// SQLite locks a mutex as its memory barrier before it trusts the header, unless it was built or
-// configured without mutexes. Only its own code runs between the mapping and the next call, which
-// shows that. A barrier at which the view is outdated becomes a call boundary, once.
-static void observe_mutex(void) {
-  struct record_thread *thread = (struct record_thread *)get_thread();
-  if (thread->is_parallel || (thread->is_at_barrier && EXCHANGE(thread->is_at_barrier, false)))
-    return;
-  for (struct mapping *view = mappings; view < mappings + mapping_count; view++)
-    view->has_barriers |= view->creator == &thread->base;
-  if (needs_barriers && (thread->is_at_barrier = has_outdated_view(0)))
-    REQUEST_STEP_PREEMPTION(thread);
 }
 
 // Runs for each preempt_after of CPU time. Returns whether the thread should reach a call boundary.
@@ -371,14 +328,8 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
                                 bool is_after_call) {
   bool has_child_ended = is_after_call && call->number == SYS_wait4 && call->result > 0;
   bool may_wait = call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
-  bool may_have_reply = call->spec->flags & (FLAG_RECEIVE | FLAG_DAEMON) &&
-                        !(thread->descriptor_flags & DESCRIPTOR_LOCAL) &&
-                        has_ring_room(thread->process, 0, CACHE_RING_PERCENT);
   has_polled_view = false;
-  needs_barriers &= !is_after_call;
-  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if (!is_after_call && mapping->creator == &thread->base)
-      mapping->creator = NULL;
+  FOR_EACH_MAPPING (mapping) {
     if (is_after_call && is_polled(mapping) && !mapping->socket)
       remove_unsafe_view(mapping);
     has_polled_view |= is_polled(mapping);
@@ -388,24 +339,21 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
       continue;
     if (mapping->source && (!is_after_call || thread->process->last_thread_number))
       publish_stores(mapping);
-    if (!(mapping->source || is_small(mapping) || has_child_ended ||
-          (mapping->is_cache && may_have_reply)) ||
+    if (!(mapping->source || is_small(mapping) || has_child_ended) ||
+        (is_trapping(mapping) && (mapping->comparison_count || !is_small(mapping))) ||
         (!is_after_call &&
-         (mapping->is_writable ? !may_wait
-                               : mapping->source || mapping->is_cache || mapping->is_settled)))
+         (mapping->is_writable ? !may_wait : mapping->source || mapping->is_settled)))
       continue;
     uint64_t ticks = __builtin_ia32_rdtsc();
-    if ((mapping->is_settled || mapping->is_cache) && !mapping->is_stale && !has_child_ended &&
+    if (mapping->is_settled && !mapping->is_stale && !has_child_ended &&
         ticks < mapping->next_ticks)
       continue;
     for (size_t offset = 0; offset < MIN(mapping->size, mapping->shadow_size); offset += PAGE_SIZE)
       if (!record_page(thread, mapping, offset, is_after_call))
         break;
-    uint64_t start =
-        mapping->is_cache ? MAX(mapping->next_ticks, ticks - CACHE_CREDIT_TICKS) : ticks;
     if (mapping->comparison_count++) // the first one also copies
       mapping->next_ticks =
-          start + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
+          ticks + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
     mapping->is_stale = false;
   }
   is_refresh_requested &= !is_after_call;
@@ -415,7 +363,7 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
 OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct call *call) {
   struct stat status = {0};
   bool has_offset = call->spec->argument_count > 3 && (long)call->arguments[3] >= 0;
-  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
+  FOR_EACH_MAPPING (mapping) {
     if ((is_small(mapping) && !mapping->is_settled) || !mapping->inode || !IS_PERMITTED(QUERIES) ||
         (!status.st_ino && !identify_descriptor(call->arguments[0], &status)) ||
         status.st_ino != mapping->inode || status.st_dev != mapping->device)
@@ -435,7 +383,7 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
 // Follows an mremap that succeeded. Added pages beyond the shadow are never compared, which is a
 // gap unless their file is settled. They are not read either, which on tmpfs would allocate them.
 OUT_OF_LINE void record_added_pages(struct record_thread *thread, const struct call *call) {
-  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
+  FOR_EACH_MAPPING (mapping) {
     uint64_t offset =
         MAX(ROUND_UP(call->arguments[1], PAGE_SIZE), is_small(mapping) ? MAX_WATCHED_SIZE : 0ul);
     if (mapping->address == (uint64_t)call->result && mapping->inode && !mapping->is_settled &&

@@ -365,7 +365,6 @@ OUT_OF_LINE void stop_recording(struct record_thread *thread) {
   attach_chunk(thread->process, &thread->process->private_chunk);
   thread->base.entry = bypass_shim;
   has_polled_view = false;
-  mutex_observer = NULL;
   if (thread->preempt_timer)
     INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
   INVOKE(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF);

@@ -232,6 +232,7 @@ bool handle_instruction(struct signal_frame *context);
 void finish_instruction(struct signal_frame *context);
 
 // signal_frame.c
+extern bool (*trap_handler)(struct signal_frame *context); // see record_traps.c
 size_t measure_extended_state(size_t stack_size);
 void move_extended_state(uint64_t *page, bool is_saved);
 struct signal_frame *suspend_script(const struct signal_frame *context, uint64_t alternate_top,

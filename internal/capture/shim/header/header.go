@@ -75,6 +75,7 @@ func Generate() []byte {
 	writeCallTable(output)
 	writeSignalDecisions(output)
 	writeUserChangers(output)
+	writeTrapDecisions(output)
 	writeTurnDecisions(output)
 	writeHandlers(output)
 	writeAnnotations(output)

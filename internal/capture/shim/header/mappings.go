@@ -23,9 +23,11 @@ type mappingFacts struct {
 	IsUnpacked          bool // its modification time is older than its change time by more than NEW_FILE_AGE_SECONDS
 	IsRecent            bool // changed within NEW_FILE_AGE_SECONDS
 	IsInstalled         bool // under INSTALLED_FILE_PREFIX
-	// IsUpdatedInPlace says that its last change was a write, within CACHE_AGE_SECONDS, and that the ring has room for a copy.
+	// IsUpdatedInPlace says that its last change was a write, within CACHE_AGE_SECONDS.
 	IsUpdatedInPlace bool
-	IsOpenForWriting bool
+	// The lists in traps.go define these two.
+	MayHaveTraps, IsInMemory bool
+	IsOpenForWriting         bool
 }
 
 // mappingActions are what the shim does about it. Of the first three it takes the first that succeeds.
@@ -34,7 +36,7 @@ type mappingActions struct {
 	Watch         bool // record its changes
 	InlineContent bool // write it to the ring, because the agent might not find it
 	WatchSettled  bool // within a time budget
-	WatchCache    bool // after each receive or wait, within a time budget, also if it exceeds MAX_WATCHED_SIZE
+	Trap          bool // see client/record_traps.c
 	SendFile      bool // to the agent; if that succeeds, it replaces InlineContent
 	AddSites      bool
 }
@@ -52,11 +54,13 @@ func decideMapping(f mappingFacts) (actions mappingActions) {
 		isSharedWritable && f.IsReadable && !f.IsExecutable && !f.IsFixed && f.IsAtStart
 	actions.Watch = isData && (!isSettled || f.IsShared && !f.IsInstalled)
 	actions.WatchSettled = actions.Watch && isSettled
-	// A daemon may store to such a file when the script asks it for an entry.
-	actions.WatchCache = actions.Watch && f.IsShared && f.IsReadable && !f.IsWritable && f.IsMedium && f.IsAtStart && f.IsUpdatedInPlace
+	// A store to a file in memory leaves its times unchanged.
+	mayChange := !isSettled || f.IsUpdatedInPlace || f.IsInMemory
+	actions.Trap = actions.Watch && f.IsShared && f.IsReadable && (!f.IsWritable || f.IsMedium) && mayChange &&
+		f.MayHaveViews && f.MayHaveTraps && !f.IsWalRegion
 	isTransient := isNew || actions.Watch && f.IsSmall || f.IsDeleted || !f.IsRegular
 	actions.InlineContent = f.IsReadable && f.IsInlinable && (isTransient || f.IsHidden)
-	actions.SendFile = f.IsHidden && !isTransient && !f.IsOpenForWriting && !actions.CreateView && !actions.WatchCache
+	actions.SendFile = f.IsHidden && !isTransient && !f.IsOpenForWriting && !actions.CreateView
 	// Writable segments have sites too, for their pointers to the vsyscall page.
 	actions.AddSites = f.IsRegular && !f.IsShared && (f.IsExecutable || f.IsFixed && f.IsWritable)
 	return actions
