@@ -11,7 +11,7 @@
 // while it is written. Other sites keep trapping, which is slower and equivalent.
 #include "shim.h"
 
-enum { JUMP_OPCODE = 0xe9, SYSCALL_OPCODE = 0x050f, STUB_RETURN_OFFSET = 20 };
+enum { JUMP_OPCODE = 0xe9, SYSCALL_OPCODE = 0x050f };
 #define GET_PAGE(address) ((uint8_t *)ROUND_DOWN((uint64_t)(address), PAGE_SIZE))
 
 char *stub_area;
@@ -55,10 +55,7 @@ static bool has_branch_into(const uint8_t *site, size_t size) {
 
 // Replaces the code at site, which becomes the stub's prologue or its epilogue.
 static void install_stub(uint8_t *site, uint8_t *return_address, size_t epilogue_size) {
-  static const uint8_t code[] = {
-      0x0f, 0x1f, 0x44, 0x00, 0x00,                         // nop, or the mov
-      0x48, 0x8d, 0x0d, 0x08, 0x00,         0x00, 0x00,     // lea STUB_RETURN_OFFSET(%rip), %rcx
-      0x65, 0xff, 0x24, 0x25, THREAD_ENTRY, 0,    0,    0}; // jmp *%gs:THREAD_ENTRY
+  static const uint8_t code[] = STUB_CODE;
   if (stub_count == MAX_STUB_COUNT)
     return;
   uint8_t *stub = memcpy(stub_area + stub_count++ * STUB_SIZE, code, sizeof code);

@@ -68,24 +68,6 @@ struct process {
   uint16_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
 };
 
-struct mapping {
-  uint64_t address, size;
-  uint64_t device, inode, file_start; // the last is where the file's first byte would be mapped
-  uint64_t shadow_size; // 0 if it is not compared, and over MAX_WATCHED_SIZE if it is large
-  uint64_t comparison_count, next_ticks; // the latter is when a settled mapping is compared again
-  uint64_t alias;                        // a second address of writable memory with traps, or 0
-  char *shadow;
-  char *source;              // the shared memory, if address is a view of it
-  int socket;                // the descriptor of a packet ring plus 1, or 0
-  uint8_t *connection_count; // of a WAL index
-  bool is_shared, is_writable, has_changed;
-  bool is_stale;            // what replay holds is unknown
-  bool is_settled;          // its file is old and not open for writing, and it has not changed
-  bool is_trapped, is_open; // the latter says that some of its pages are accessible
-};
-#define FOR_EACH_MAPPING(name)                                                                     \
-  for (struct mapping *name = mappings; name < mappings + mapping_count; name++)
-
 // A call or step at which a signal stayed deferred; see skip_boundary.
 struct boundary {
   uint32_t hash, cpu_time;
@@ -121,11 +103,12 @@ struct record_thread {
   volatile int pending_signal; // deferred until the next call boundary
   volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
   volatile bool has_caught_signal, is_in_script_call;
-  uint64_t postponed_signals, exposed_signals; // see postpone_signal
-  bool has_dropped_record;                     // of the call in progress
-  bool has_released_run_lock;                  // for that call
-  bool has_pin;                                // see record_traps.c, as for the next
-  struct robust_list_head robust_mirror;
+  uint64_t postponed_signals, exposed_signals;           // see postpone_signal
+  bool has_dropped_record;                               // of the call in progress
+  bool has_released_run_lock;                            // for that call
+  bool has_pin;                                          // see pin_count
+  uint64_t stepped_address, stepped_flags, stepped_mask; // of the trapped load in progress
+  bool is_at_barrier;                                    // see observe_mutex
   bool has_overrun;              // it has had a PREEMPT_SIGNAL since its last call
   bool was_preemption_requested; // at any time
   bool is_parallel;              // it executes the script without the run lock
@@ -160,12 +143,6 @@ struct record_thread {
 static inline void save_floating_point(struct record_thread *thread, struct process *process) {
   __asm__ volatile("fxsave64 %0" : "=m"(thread->saved.context.floating_point));
   thread->saved.process = process->chunk->process;
-}
-
-// Some versions of glibc implement fstat like this.
-static inline bool is_descriptor_status(const struct call *call) {
-  return call->number == SYS_newfstatat && call->arguments[3] & AT_EMPTY_PATH &&
-         (int)call->arguments[0] >= 0;
 }
 
 // Sets the sign bit with a store that cannot change the count. The thread's own increment may undo
@@ -208,7 +185,6 @@ long execute_classified_call(struct record_thread *thread, struct call *call);
 void mark_descriptor(struct process *process, int descriptor, int flags);
 const int *get_created_pair(const struct call *call);
 void check_shared_streams(struct record_thread *thread, const struct call *call);
-bool unshares_descriptors(const struct call *call);
 void check_unshared_descriptors(struct process *process, const struct call *call);
 void mark_low_descriptors(struct process *process);
 void note_dropped_call(struct process *process, const struct call *call);
@@ -261,31 +237,24 @@ void add_reference(const struct stat *status);
 bool send_mapped_file(struct process *process, int descriptor, struct stat status, bool is_data);
 
 // record_mappings.c
-extern struct mapping mappings[];
 extern int mapping_count;
-bool is_small(const struct mapping *mapping);
-void write_change(struct record_thread *thread, uint64_t address, const void *content, size_t size,
-                  bool is_after_call, bool is_gap);
 extern bool has_polled_view, has_sqlite_lock;
 void record_added_pages(struct record_thread *thread, const struct call *call);
 void protect_shadows(int protection);
 void count_wal_open(const char *path);
 bool request_view_refresh(void);
 void refresh_polled_views(struct record_thread *thread, const struct call *call);
-bool is_in_shared_mapping(uint64_t address);
+struct mapping *find_shared_mapping(uint64_t address);
+void open_traps(bool is_end);
+void open_traps_for_call(struct record_thread *thread, const struct call *call);
+void close_traps(struct record_thread *thread, const struct call *call);
+bool handle_trap(struct record_thread *thread, struct signal_frame *context);
 bool watch_mapping(struct thread *thread, const struct call *call, const struct stat *status,
                    size_t size, int actions);
 void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
 void record_changes(struct record_thread *thread, const struct call *call, bool is_after_call);
 bool create_view(const struct call *call, const struct stat *status, const char *path);
-
-// record_traps.c
-bool start_traps(struct mapping *mapping);
-bool is_trapping(const struct mapping *mapping);
-void open_traps(bool is_end);
-void begin_trapped_call(struct record_thread *thread, const struct call *call);
-void end_trapped_call(struct record_thread *thread, const struct call *call);
 
 // record_exclusion.c
 long map_exclusion(int ring_descriptor);

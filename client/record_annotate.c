@@ -120,8 +120,7 @@ static int decide_mapping(const struct process *process, const struct call *call
       [FACT_IS_RECENT] = age < NEW_FILE_AGE_SECONDS,
       [FACT_IS_UPDATED_IN_PLACE] =
           age < CACHE_AGE_SECONDS && last_status.st_mtime == last_status.st_ctime,
-      [FACT_MAY_HAVE_TRAPS] =
-          HAS_FEATURE(FEATURE_TRAPPED_MAPPINGS) && !IS_UNTRAPPED_PATH(last_path),
+      [FACT_MAY_HAVE_TRAPS] = HAS_FEATURE(FEATURE_TRAPPED_MAPPINGS),
       [FACT_IS_IN_MEMORY] = IS_MEMORY_PATH(last_path),
       [FACT_IS_INSTALLED] = has_prefix(last_path, INSTALLED_FILE_PREFIX)};
   int branch = FIRST_DECISION;

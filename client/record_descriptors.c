@@ -42,11 +42,6 @@ OUT_OF_LINE void note_dropped_call(struct process *process, const struct call *c
     process->has_changed_directory = HAS_FEATURE(FEATURE_DESCRIPTOR_STATES);
 }
 
-bool unshares_descriptors(const struct call *call) {
-  return (call->number == SYS_unshare && call->arguments[0] & CLONE_FILES) ||
-         (call->number == SYS_close_range && call->arguments[2] & CLOSE_RANGE_UNSHARE);
-}
-
 static bool is_stream(struct process *process, int descriptor) {
   return descriptor == 1 || descriptor == 2 ||
          get_descriptor_flags(process, descriptor) & DESCRIPTOR_STREAM;
@@ -79,7 +74,7 @@ OUT_OF_LINE void check_unshared_descriptors(struct process *process, const struc
     ADD(ring->shared_stream_change_count, 1);
     process->stream_change_count++;
   }
-  if (unshares_descriptors(call) && !call->result && process->thread_count == 1 &&
+  if (UNSHARES_DESCRIPTORS(call) && !call->result && process->thread_count == 1 &&
       process->stream_change_count == LOAD(ring->shared_stream_change_count))
     process->shares_descriptors = false;
 }

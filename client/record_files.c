@@ -88,7 +88,7 @@ static OUT_OF_LINE void wait_for_writers(struct process *process, const struct c
 void classify_call(struct record_thread *thread, const struct call *call) {
   struct process *process = thread->process;
   int call_flags = call->spec->flags, flags = 0;
-  if (call_flags & FLAG_PATH && !is_descriptor_status(call))
+  if (call_flags & FLAG_PATH && !IS_DESCRIPTOR_STATUS(call))
     flags = DESCRIPTOR_REMOTE;
   else if (call_flags & FLAG_DESCRIPTOR)
     flags = get_descriptor_flags(process, get_target(call));
@@ -96,7 +96,7 @@ void classify_call(struct record_thread *thread, const struct call *call) {
     flags |= get_descriptor_flags(process, call->arguments[call->number == SYS_sendfile]) &
              DESCRIPTOR_REMOTE;
   thread->descriptor_flags = flags;
-  if (process->thread_count > 1 && unshares_descriptors(call))
+  if (process->thread_count > 1 && UNSHARES_DESCRIPTORS(call))
     process->has_unshared_descriptors = true;
   if (process->thread_count > 1 && call->spec->effects & (EFFECT_REPLACES | EFFECT_CLOSES_ARGUMENT))
     wait_for_writers(process, call);

@@ -6,19 +6,41 @@
 // CALL_MAPPED_CHANGE. Of a large mapping, what the process writes to the file is recorded, and a
 // shared one of up to SHARED_FILE_MAX_SIZE is compared when the process has waited for a child.
 //
-// That misses a change between two calls, which record_traps.c does not. Where the protocol on the
-// memory is known to tolerate a delay, the script gets a private view instead, which changes only
-// at calls: its stores reach the shared memory before a call, and those of others reach the view
-// after it. These are the first region of SQLite's WAL index and a packet ring; journal/mappings.md
-// has the argument.
+// That misses a change between two calls. So read-only shared memory has traps instead: its pages
+// are inaccessible after each call, and each is recorded as it faults. Or only that instruction is
+// executed, and becomes a call boundary; see traps.go in the header package. Where the protocol on
+// the memory is known to tolerate a delay, the script gets a private view instead, which changes
+// only at calls: its stores reach the shared memory before a call, and those of others reach the
+// view after it. These are the first region of SQLite's WAL index and a packet ring;
+// journal/mappings.md has the argument.
 //
 // A view is polled if its user may read it without a synchronizing call: a packet ring, and the WAL
 // index of a process with several connections, which share their file locks.
 #include "record.h"
 
-struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
+struct mapping {
+  uint64_t address, size;
+  uint64_t device, inode, file_start; // the last is where the file's first byte would be mapped
+  uint64_t
+      shadow_size; // 0 if the mapping is not compared, and over MAX_WATCHED_SIZE if it is large
+  uint64_t comparison_count, next_ticks; // the latter is when a settled mapping is compared again
+  char *shadow;
+  char *source;                 // the shared memory, if address is a view of it
+  int socket;                   // the descriptor of a packet ring plus 1, or 0
+  uint8_t *connection_count;    // of a WAL index
+  const struct thread *creator; // of a WAL index, until its next call
+  bool has_barriers;            // see observe_mutex
+  bool is_shared, is_writable, has_changed;
+  bool is_stale;            // what replay holds is unknown
+  bool is_settled;          // its file is old and not open for writing, and it has not changed
+  bool is_trapped, is_open; // the latter says that some of its pages are accessible
+};
+
+static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
 int mapping_count;
-static bool is_refresh_requested;
+static bool is_refresh_requested, needs_barriers, have_traps_ended;
+static int pin_count; // of the threads whose system call or parallel function needs trapped pages
+static int idle_count, recent_count, new_count; // traps since a change, a call and any boundary
 bool has_polled_view, has_sqlite_lock;
 
 // Returns how often the log of a database was opened since its index was last unmapped, up to 2.
@@ -40,11 +62,11 @@ static bool is_polled(const struct mapping *mapping) {
   return mapping->source && (mapping->socket || *mapping->connection_count > 1);
 }
 
-bool is_in_shared_mapping(uint64_t address) {
-  FOR_EACH_MAPPING (mapping)
+struct mapping *find_shared_mapping(uint64_t address) {
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
     if (mapping->is_shared && address - mapping->address < mapping->size)
-      return true;
-  return false;
+      return mapping;
+  return NULL;
 }
 
 // SQLite and glibc's client of nscd make ordinary calls if they cannot map their file. Those are
@@ -88,7 +110,9 @@ OUT_OF_LINE long execute_header_read(struct record_thread *thread, struct call *
   return result;
 }
 
-bool is_small(const struct mapping *mapping) { return mapping->shadow_size == MAX_WATCHED_SIZE; }
+static bool is_small(const struct mapping *mapping) {
+  return mapping->shadow_size == MAX_WATCHED_SIZE;
+}
 
 // Adds a range that is like model, and returns whether it has a shadow.
 static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
@@ -105,9 +129,11 @@ static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
 }
 
 void protect_shadows(int protection) {
-  FOR_EACH_MAPPING (mapping)
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
     INVOKE(SYS_mprotect, mapping->shadow, mapping->shadow_size, protection);
 }
+
+static __attribute__((no_caller_saved_registers)) void observe_mutex(void);
 
 // Replaces the mapping that call has just made by a view. Its content follows as changes.
 OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status, const char *path) {
@@ -118,7 +144,10 @@ OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status,
                           .is_shared = true};
   model.inode = model.socket ? 0 : status->st_ino;
   model.connection_count = model.socket ? NULL : find_connection_count(path);
-  model.file_start = call->result;
+  if (!model.socket) {
+    model.creator = get_thread();
+    mutex_observer = observe_mutex;
+  }
   model.source = (char *)INVOKE(SYS_mmap, 0, size, protection, MAP_SHARED, descriptor, 0);
   if (!is_error((long)model.source) && add_mapping(model, call->result, call->result + size))
     return INVOKE(SYS_mmap, call->result, size, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED,
@@ -132,6 +161,8 @@ OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status,
 OUT_OF_LINE bool watch_mapping(struct thread *thread, const struct call *call,
                                const struct stat *status, size_t content_size, int actions) {
   struct mapping model = {.is_settled = actions & ACTION_WATCH_SETTLED,
+                          .is_trapped = actions & ACTION_TRAP && !have_traps_ended,
+                          .is_open = true,
                           .device = status->st_dev,
                           .inode = status->st_ino,
                           .file_start = call->result - call->arguments[5],
@@ -140,15 +171,14 @@ OUT_OF_LINE bool watch_mapping(struct thread *thread, const struct call *call,
                           .is_stale = actions && content_size > MAX_WATCHED_SIZE};
   if (content_size <= (model.is_shared ? SHARED_FILE_MAX_SIZE : MAX_WATCHED_SIZE))
     model.shadow_size = MAX(ROUND_UP(content_size, PAGE_SIZE), MAX_WATCHED_SIZE);
-  int index = mapping_count;
-  bool is_compared = HAS_FEATURE(FEATURE_MAPPED_CHANGES) &&
-                     add_mapping(model, call->result, call->result + call->arguments[1]) &&
-                     actions && !model.is_stale;
-  if (actions & ACTION_TRAP && mapping_count > index && start_traps(&mappings[index]))
+  if (model.is_trapped)
     write_buffer(thread, ROLE_TRAPPED_MAPPING, NULL, 0);
-  if (is_compared)
-    write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
-  return is_compared;
+  if (!HAS_FEATURE(FEATURE_MAPPED_CHANGES) ||
+      !add_mapping(model, call->result, call->result + call->arguments[1]) || !actions ||
+      model.is_stale)
+    return false;
+  write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
+  return true;
 }
 
 // Replaces a mapping by what remains of it after a call that unmapped or moved [start, end).
@@ -158,8 +188,6 @@ static void split_mapping(struct mapping *mapping, const struct call *call, uint
   *mapping = mappings[--mapping_count];
   if (old.shadow_size)
     INVOKE(SYS_munmap, old.shadow, old.shadow_size);
-  if (old.alias)
-    INVOKE(SYS_munmap, EXCHANGE(old.alias, 0), old.size);
   if (old.source) { // the users of views unmap them whole
     INVOKE(SYS_munmap, old.source, old.size);
     for (mapping = mappings; mapping < mappings + mapping_count; mapping++)
@@ -199,8 +227,8 @@ OUT_OF_LINE void update_mappings(const struct call *call) {
   }
 }
 
-void write_change(struct record_thread *thread, uint64_t address, const void *content, size_t size,
-                  bool is_after_call, bool is_gap) {
+static void write_change(struct record_thread *thread, uint64_t address, const void *content,
+                         size_t size, bool is_after_call, bool is_gap) {
   begin_record(thread, KIND_INPUT, CALL_MAPPED_CHANGE, 2, ARGUMENTS(address, is_after_call), 0,
                false);
   write_buffer(&thread->base, ROLE_STRUCT, content, size);
@@ -228,6 +256,11 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
   size_t first = 0, end = PAGE_SIZE / 8;
   if (!read_page(mapping, offset, page))
     return false;
+  // A barrier lies between SQLite's reads of the two copies of the header, and it takes the write
+  // lock if they differ. So the second copy gets another process's commit only at the next one.
+  if (thread->is_at_barrier && mapping->source && !mapping->socket && !offset &&
+      memcmp(page, shadow, WAL_HEADER_COPY_SIZE))
+    memcpy((char *)page + WAL_HEADER_COPY_SIZE, shadow, WAL_HEADER_COPY_SIZE);
   while (!mapping->is_stale && first < end && page[first] == shadow[first])
     first++;
   if (first == end)
@@ -276,20 +309,22 @@ static void publish_stores(const struct mapping *view) {
 }
 
 // Gives the script the shared memory itself if other shared memory could tell it of a commit
-// between two calls.
+// between two calls, unless the view can be refreshed at SQLite's barriers.
 static void remove_unsafe_view(struct mapping *view) {
-  FOR_EACH_MAPPING (other) {
+  for (struct mapping *other = mappings; other < mappings + mapping_count; other++) {
     if (other->source || !other->is_shared || other->is_settled || other->inode == view->inode ||
         !IS_PERMITTED(REMAPPING))
       continue;
+    if (view->creator || view->has_barriers) {
+      needs_barriers = true;
+      return;
+    }
     publish_stores(view);
     if (is_error(INVOKE(SYS_mremap, view->source, view->size, view->size,
                         MREMAP_MAYMOVE | MREMAP_FIXED, view->address)))
       return;
     view->source = NULL;
     view->is_writable = true;
-    if (HAS_FEATURE(FEATURE_TRAPPED_MAPPINGS))
-      start_traps(view);
     return;
   }
 }
@@ -297,7 +332,7 @@ static void remove_unsafe_view(struct mapping *view) {
 // Returns whether a polled view differs from its source in the WAL header or the first
 // max_packet_size bytes of a packet ring.
 static bool has_outdated_view(size_t max_packet_size) {
-  FOR_EACH_MAPPING (view) {
+  for (struct mapping *view = mappings; view < mappings + mapping_count; view++) {
     uint64_t header[WAL_HEADER_SIZE / 8];
     if (is_polled(view) &&
         (view->socket ? memcmp(view->source, view->shadow, MIN(view->size, max_packet_size))
@@ -306,6 +341,19 @@ static bool has_outdated_view(size_t max_packet_size) {
       return true;
   }
   return false;
+}
+
+// SQLite locks a mutex as its memory barrier before it trusts the header, unless it was built or
+// configured without mutexes. Only its own code runs between the mapping and the next call, which
+// shows that. A barrier at which the view is outdated becomes a call boundary, once.
+static void observe_mutex(void) {
+  struct record_thread *thread = (struct record_thread *)get_thread();
+  if (thread->is_parallel || (thread->is_at_barrier && EXCHANGE(thread->is_at_barrier, false)))
+    return;
+  for (struct mapping *view = mappings; view < mappings + mapping_count; view++)
+    view->has_barriers |= view->creator == &thread->base;
+  if (needs_barriers && (thread->is_at_barrier = has_outdated_view(0)))
+    REQUEST_STEP_PREEMPTION(thread);
 }
 
 // Runs for each preempt_after of CPU time. Returns whether the thread should reach a call boundary.
@@ -321,6 +369,101 @@ OUT_OF_LINE void refresh_polled_views(struct record_thread *thread, const struct
   record_changes(thread, call, true);
 }
 
+static bool has_traps(const struct mapping *mapping) {
+  return mapping && mapping->is_trapped && !have_traps_ended;
+}
+
+// Comparisons take over once the traps have ended.
+void open_traps(bool is_end) {
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
+    if (has_traps(mapping)) {
+      mapping->is_open = !INVOKE(SYS_mprotect, mapping->address, mapping->size, PROT_READ);
+      mapping->is_stale |= is_end && is_small(mapping);
+      idle_count++;
+    }
+  have_traps_ended |= is_end;
+}
+
+static void record_piece(struct thread *thread, UNUSED int role, UNUSED size_t buffer_size,
+                         uint64_t address, size_t size) {
+  if (has_traps(find_shared_mapping(address)))
+    write_change((struct record_thread *)thread, address, (void *)address, size, true, false);
+}
+
+// The kernel fails a call that reaches an inaccessible page.
+OUT_OF_LINE void open_traps_for_call(struct record_thread *thread, const struct call *call) {
+  bool is_needed = call->spec->flags & FLAG_MEMORY || HAS_INDIRECT_BUFFERS(call->number);
+  for (int index = 0; index < call->spec->argument_count; index++)
+    is_needed |= has_traps(find_shared_mapping(call->arguments[index]));
+  bool has_pin = is_needed && thread->process->thread_count > 1;
+  pin_count += has_pin - EXCHANGE(thread->has_pin, has_pin);
+  if (is_needed) {
+    open_traps(call->number == CALL_UNSUPPORTED);
+    visit_buffers(&thread->base, call, DIRECTION_IN, record_piece);
+  }
+}
+
+OUT_OF_LINE void close_traps(struct record_thread *thread, const struct call *call) {
+  static int64_t budget_time;
+  int64_t now = new_count ? read_agent_clock() : 0;
+  budget_time = MAX(budget_time, now) + EXCHANGE(new_count, 0) * TRAP_INTERVAL;
+  recent_count *= call->number == CALL_RESUME;
+  if (idle_count > MAX_IDLE_TRAP_COUNT || (now && budget_time > now + TRAP_BURST_TIME))
+    open_traps(true);
+  pin_count -= (call->number != CALL_PARALLEL || !call->result) && EXCHANGE(thread->has_pin, false);
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
+    if (has_traps(mapping) && !pin_count && EXCHANGE(mapping->is_open, false))
+      INVOKE(SYS_mprotect, mapping->address, mapping->size, PROT_NONE);
+}
+
+// The operand may have changed since it was recorded, so replay gets the registers too. Returns
+// only if the instruction has raised another signal.
+static bool end_single_step(struct record_thread *thread, struct signal_frame *context) {
+  uint64_t address = EXCHANGE(thread->stepped_address, 0), *registers = context->registers;
+  context->mask = thread->stepped_mask;
+  registers[REG_EFL] &= ~TRAP_FLAG;
+  if (context->info.si_signo != SIGTRAP || context->info.si_code != TRAP_TRACE)
+    return false;
+  registers = suspend_script(context, thread->base.instruction_top, CALL_RESUME)->registers;
+  begin_record(thread, KIND_INPUT, CALL_SHARED_ACCESS, 2, ARGUMENTS(address, thread->stepped_flags),
+               0, false);
+  write_buffer(&thread->base, ROLE_STRUCT, registers, (REG_EFL + 1) * sizeof *registers);
+  end_record(thread);
+  handle_frame();
+}
+
+// Returns whether a signal belongs to a trap.
+bool handle_trap(struct record_thread *thread, struct signal_frame *context) {
+  static uint64_t known_bytes[KNOWN_BYTE_COUNT] SPARSE;
+  uint64_t address = (uint64_t)context->info.si_addr, page = ROUND_DOWN(address, PAGE_SIZE),
+           *registers = context->registers;
+  struct mapping *mapping = IS_DENIED_LOAD(context) ? find_shared_mapping(address) : NULL;
+  if (!mapping || !mapping->is_trapped)
+    return thread->stepped_address && end_single_step(thread, context);
+  mapping->is_open = ++new_count;
+  if (INVOKE(SYS_mprotect, page, PAGE_SIZE, PROT_READ) || ++idle_count > MAX_IDLE_TRAP_COUNT)
+    open_traps(true);
+  if (!EXCHANGE(thread->base.is_in_script, false))
+    return true; // the shim may be writing a record
+  set_kernel_mask(~FAULT_SIGNALS, NULL);
+  size_t size = PAGE_SIZE;
+  if (!thread->stepped_address && !is_shim_address(registers[REG_RIP]) &&
+      thread->process->actions[SIGTRAP].handler != IGNORE_ACTION &&
+      IS_SINGLE_STEPPED(address - mapping->file_start, recent_count++,
+                        read_integer(registers[REG_RIP], 3))) {
+    uint64_t byte = (address ^ mapping->inode << 16) << 8 | read_integer(address, 1);
+    if ((EXCHANGE(known_bytes[address % KNOWN_BYTE_COUNT], byte) ^ byte) - 1 < UINT8_MAX)
+      idle_count = 0; // this address had another value
+    thread->stepped_flags = EXCHANGE(registers[REG_EFL], registers[REG_EFL] | TRAP_FLAG);
+    thread->stepped_mask = EXCHANGE(context->mask, ~FAULT_SIGNALS);
+    size = MIN(MAX_OPERAND_SIZE, page + PAGE_SIZE - address);
+    page = thread->stepped_address = address;
+  }
+  write_change(thread, page, (void *)page, size, true, false);
+  thread->base.is_in_script = true;
+  return true;
+}
+
 // The comparison before a call takes in the script's own stores, which another process may undo
 // during the call. In read-only memory it finds the changes that are a gap. Other threads may have
 // stored to a view meanwhile.
@@ -329,7 +472,10 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
   bool has_child_ended = is_after_call && call->number == SYS_wait4 && call->result > 0;
   bool may_wait = call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
   has_polled_view = false;
-  FOR_EACH_MAPPING (mapping) {
+  needs_barriers &= !is_after_call;
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
+    if (!is_after_call && mapping->creator == &thread->base)
+      mapping->creator = NULL;
     if (is_after_call && is_polled(mapping) && !mapping->socket)
       remove_unsafe_view(mapping);
     has_polled_view |= is_polled(mapping);
@@ -339,14 +485,8 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
       continue;
     if (mapping->source && (!is_after_call || thread->process->last_thread_number))
       publish_stores(mapping);
-    if (!(mapping->source || is_small(mapping) || has_child_ended) ||
-        (is_trapping(mapping) && (mapping->comparison_count || !is_small(mapping))) ||
-        (!is_after_call &&
-         (mapping->is_writable ? !may_wait : mapping->source || mapping->is_settled)))
-      continue;
     uint64_t ticks = __builtin_ia32_rdtsc();
-    if (mapping->is_settled && !mapping->is_stale && !has_child_ended &&
-        ticks < mapping->next_ticks)
+    if (!IS_COMPARED(mapping, is_after_call, has_child_ended, may_wait, ticks))
       continue;
     for (size_t offset = 0; offset < MIN(mapping->size, mapping->shadow_size); offset += PAGE_SIZE)
       if (!record_page(thread, mapping, offset, is_after_call))
@@ -363,7 +503,7 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
 OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct call *call) {
   struct stat status = {0};
   bool has_offset = call->spec->argument_count > 3 && (long)call->arguments[3] >= 0;
-  FOR_EACH_MAPPING (mapping) {
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
     if ((is_small(mapping) && !mapping->is_settled) || !mapping->inode || !IS_PERMITTED(QUERIES) ||
         (!status.st_ino && !identify_descriptor(call->arguments[0], &status)) ||
         status.st_ino != mapping->inode || status.st_dev != mapping->device)
@@ -383,7 +523,7 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
 // Follows an mremap that succeeded. Added pages beyond the shadow are never compared, which is a
 // gap unless their file is settled. They are not read either, which on tmpfs would allocate them.
 OUT_OF_LINE void record_added_pages(struct record_thread *thread, const struct call *call) {
-  FOR_EACH_MAPPING (mapping) {
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
     uint64_t offset =
         MAX(ROUND_UP(call->arguments[1], PAGE_SIZE), is_small(mapping) ? MAX_WATCHED_SIZE : 0ul);
     if (mapping->address == (uint64_t)call->result && mapping->inode && !mapping->is_settled &&

@@ -256,6 +256,8 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   if (number == SIGSYS)
     set_kernel_mask(~0ul, NULL);
   struct record_thread *thread = (struct record_thread *)get_thread();
+  if (handle_trap(thread, context))
+    return;
   const struct action *actions = thread->process->actions;
   uint64_t bit = SIGNAL_BIT(number), handler = actions[number].handler;
   uint64_t stack_pointer = context->registers[REG_RSP];
@@ -365,6 +367,7 @@ OUT_OF_LINE void stop_recording(struct record_thread *thread) {
   attach_chunk(thread->process, &thread->process->private_chunk);
   thread->base.entry = bypass_shim;
   has_polled_view = false;
+  mutex_observer = NULL;
   if (thread->preempt_timer)
     INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
   INVOKE(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF);

@@ -64,25 +64,6 @@ struct call {
   long result;
 };
 
-// The kernel's struct rt_sigframe, after the address of the restorer. The kernel ignores the fields
-// from state to reserved.
-struct signal_frame {
-  uint64_t flags, link;
-  stack_t stack;
-  uint64_t registers[NGREG];
-  struct _libc_fpstate *floating_point;
-  uint64_t state, call, resume_address, size, alternate_top;
-  uint32_t results[4]; // of CALL_INSTRUCTION
-  uint64_t reserved, mask;
-  siginfo_t info;
-};
-
-// What the frame of a handler depends on, besides its signal. Earlier recordings have zeros.
-struct handler_setup {
-  stack_t alternate_stack;
-  uint64_t extended_size; // of the vector registers, if the frame is at the top of that stack
-};
-
 // Receives one contiguous piece of a call's buffer. role is 0 if the piece continues
 // the previous buffer; otherwise buffer_size is the sum of the new buffer's pieces.
 typedef void visitor(struct thread *thread, int role, size_t buffer_size, uint64_t address,
@@ -232,7 +213,6 @@ bool handle_instruction(struct signal_frame *context);
 void finish_instruction(struct signal_frame *context);
 
 // signal_frame.c
-extern bool (*trap_handler)(struct signal_frame *context); // see record_traps.c
 size_t measure_extended_state(size_t stack_size);
 void move_extended_state(uint64_t *page, bool is_saved);
 struct signal_frame *suspend_script(const struct signal_frame *context, uint64_t alternate_top,

@@ -196,14 +196,10 @@ static _Noreturn void leave_trap_handler(struct thread *thread,
   handle_frame();
 }
 
-bool (*trap_handler)(struct signal_frame *context);
-
 static void dispatch_signal(int number, siginfo_t *info, struct signal_frame *context) {
   char *instruction = (char *)context->registers[REG_RIP];
   if (number == SIGSYS && info->si_code == DISPATCH_SIGNAL_CODE)
     leave_trap_handler(get_thread(), context);
-  if (trap_handler && trap_handler(context))
-    return;
   if ((number == SIGSEGV || number == SIGBUS) && info->si_code > 0 &&
       instruction >= (char *)copy_checked && instruction < checked_failure)
     context->registers[REG_RIP] = (uint64_t)checked_failure;

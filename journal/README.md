@@ -16,6 +16,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Parallel functions that allocate, and the cost of turns](parallel-functions.md)
 - [Instructions that make no system call, and Go programs](instructions.md)
 - [Mapped memory, chroots and the executable link](mappings.md)
+- [Shared memory that changes between two calls](shared-memory.md)
 - [Containers on the host's agent](containers.md)
 - [Large files and transfers](large-files.md)
 - [Bulk data: pacing, and storing a pipe once](bulk-data.md)

@@ -299,7 +299,8 @@ func (p *process) hasRecordedFailure(actual *event.Event) bool {
 			return false
 		case isFailureOf(e, actual):
 			return true
-		case !describesMemory(e) && e.Kind != event.KindExit && (e.Kind != event.KindEntry && e.Kind != event.KindInput || p.classifyCall(e) == edit.Required):
+		case !describesMemory(e) && e.Kind != event.KindExit && (e.Kind != event.KindEntry && e.Kind != event.KindInput ||
+			p.classifyCall(e) == edit.Required):
 			return false
 		}
 	}

@@ -5,6 +5,7 @@ package replay
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -12,9 +13,11 @@ import (
 	"reprise/internal/replay/shm"
 )
 
-// The kernel's signal frame has the registers at registerOffset. The flags follow the first generalRegisterCount, the
-// stack pointer and the instruction pointer.
-const registerOffset, generalRegisterCount, flagsIndex, registerSize = 40, 15, 17, 8
+// These describe shm.SignalFrame.Registers. The stack and instruction pointers keep their values.
+const (
+	registerOffset                                 = uint64(unsafe.Offsetof(shm.SignalFrame{}.Registers))
+	generalRegisterCount, flagsIndex, registerSize = 15, 17, 8
+)
 
 // feedSharedAccess runs the owner through the instruction of e, and leaves it as if it had been preempted there.
 // An edited script only gets the changes of the memory.
@@ -24,11 +27,10 @@ func (p *process) feedSharedAccess(owner *thread, e *event.Event) (isFed bool, e
 		return true, nil
 	}
 	page, registers := e.Arguments[0]&^(pageSize-1), e.Buffers.Find(event.RoleStruct)
-	parts := p.memory.regions.clip(page, page+pageSize)
-	if len(parts) == 0 || len(registers) != (flagsIndex+1)*registerSize || owner != p.thread {
+	if len(registers) != (flagsIndex+1)*registerSize || owner != p.thread {
 		return false, p.describeDamage(e, "it is not an access of the running thread to a shared mapping")
 	}
-	if p.needsResume {
+	if p.needsResume { // or else this call is repeated
 		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, pageSize, unix.PROT_NONE)
 		p.runToFault(e, unix.SIGSEGV)
 	}
@@ -39,7 +41,7 @@ func (p *process) feedSharedAccess(owner *thread, e *event.Event) (isFed bool, e
 		p.faultFrameSize = getInstructionTop(owner) - p.channel.ReadStackPointer()
 	}
 	savedRegisters := getInstructionTop(owner) - p.faultFrameSize + registerOffset
-	p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, pageSize, parts[0].protection)
+	p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, pageSize, unix.PROT_READ)
 	p.writeUint64(savedRegisters+flagsIndex*registerSize, e.Arguments[1]|event.TrapFlag)
 	p.finishCall(owner, 0, nil)
 	p.runToFault(e, unix.SIGTRAP)
@@ -67,18 +69,22 @@ func (p *process) endSharedAccess(owner *thread, e *event.Event) (isFed bool) {
 	if owner.hasSharedAccess = p.editor != nil && e.Call != event.CallResume; e.Call != event.CallResume {
 		return false
 	}
-	if p.editor == nil {
-		p.finishCall(owner, 0, nil)
+	if p.editor != nil {
+		return true
 	}
+	if p.needsResume { // another thread has had a turn
+		p.resume()
+	}
+	p.finishCall(owner, 0, nil)
 	return true
 }
 
 // feedSharedMemory handles the events that only describe mapped memory.
 func (p *process) feedSharedMemory(owner *thread, e *event.Event) (isHandled, isFed bool, err error) {
-	switch {
-	case e.Call == event.CallMappedChange:
+	switch e.Call {
+	case event.CallMappedChange:
 		isFed, err = p.feedMappedChange(e)
-	case e.Call == event.CallSharedAccess:
+	case event.CallSharedAccess:
 		isFed, err = p.feedSharedAccess(owner, e)
 	default:
 		isFed = owner.hasSharedAccess && p.endSharedAccess(owner, e)

@@ -84,7 +84,7 @@ const (
 	// RoleStruct is the key, which decrypts TLS and is never displayed.
 	CallAESKey
 	// CallSharedAccess is an input: the thread's first access to a page since its last event was executed alone, and read
-	// what the preceding CallMappedChange has. Arguments: the address, and the flags before the instruction.
+	// what a preceding CallMappedChange has. Arguments: the address, and the flags before the instruction.
 	// RoleStruct is the registers after it, as in a signal frame and up to the flags. CallResume follows.
 	CallSharedAccess
 

@@ -37,7 +37,7 @@ func Generate() []byte {
 	}
 	fmt.Fprintf(output, "#define COMMON_FUNCTIONS \"%s\"\n#define COMMON_FUNCTION_COUNT %d\n", strings.Join(commonFunctions, `\0`), len(commonFunctions))
 
-	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <stdint.h>\n")
+	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <signal.h>\n#include <stdint.h>\n")
 	writeStruct[launch.SignalAction](output, "action")
 	writeStruct[shim.Parameters](output, "parameters")
 	writeStruct[ring.OutputStream](output, "output_stream")
@@ -53,6 +53,8 @@ func Generate() []byte {
 	writeStruct[shm.Frame](output, "frame")
 	writeStruct[shm.Thread](output, "thread")
 	writeStruct[shm.Context](output, "context")
+	writeStruct[shm.SignalFrame](output, "signal_frame")
+	writeStruct[shm.HandlerSetup](output, "handler_setup")
 	writeStruct[checkpoint.RecordedProcess](output, "recorded_process")
 	writeStruct[checkpoint.RecordedThread](output, "recorded_thread")
 	writeStruct[event.BufferSpec](output, "buffer_spec")
@@ -76,6 +78,9 @@ func Generate() []byte {
 	writeSignalDecisions(output)
 	writeUserChangers(output)
 	writeTrapDecisions(output)
+	writeComparisonDecisions(output)
+	writeStubCode(output)
+	writeCallClasses(output)
 	writeTurnDecisions(output)
 	writeHandlers(output)
 	writeAnnotations(output)

@@ -25,9 +25,9 @@ type mappingFacts struct {
 	IsInstalled         bool // under INSTALLED_FILE_PREFIX
 	// IsUpdatedInPlace says that its last change was a write, within CACHE_AGE_SECONDS.
 	IsUpdatedInPlace bool
-	// The lists in traps.go define these two.
-	MayHaveTraps, IsInMemory bool
-	IsOpenForWriting         bool
+	MayHaveTraps     bool // the agent knows their events
+	IsInMemory       bool // by its path; see memoryPrefixes
+	IsOpenForWriting bool
 }
 
 // mappingActions are what the shim does about it. Of the first three it takes the first that succeeds.
@@ -36,7 +36,7 @@ type mappingActions struct {
 	Watch         bool // record its changes
 	InlineContent bool // write it to the ring, because the agent might not find it
 	WatchSettled  bool // within a time budget
-	Trap          bool // see client/record_traps.c
+	Trap          bool // record each page as it is used
 	SendFile      bool // to the agent; if that succeeds, it replaces InlineContent
 	AddSites      bool
 }
@@ -56,8 +56,9 @@ func decideMapping(f mappingFacts) (actions mappingActions) {
 	actions.WatchSettled = actions.Watch && isSettled
 	// A store to a file in memory leaves its times unchanged.
 	mayChange := !isSettled || f.IsUpdatedInPlace || f.IsInMemory
-	actions.Trap = actions.Watch && f.IsShared && f.IsReadable && (!f.IsWritable || f.IsMedium) && mayChange &&
-		f.MayHaveViews && f.MayHaveTraps && !f.IsWalRegion
+	// The kernel must be able to mark a robust mutex of a killed process, so writable memory has no traps.
+	actions.Trap = actions.Watch && f.IsShared && f.IsReadable && !f.IsWritable && mayChange &&
+		f.MayHaveViews && f.MayHaveTraps
 	isTransient := isNew || actions.Watch && f.IsSmall || f.IsDeleted || !f.IsRegular
 	actions.InlineContent = f.IsReadable && f.IsInlinable && (isTransient || f.IsHidden)
 	actions.SendFile = f.IsHidden && !isTransient && !f.IsOpenForWriting && !actions.CreateView

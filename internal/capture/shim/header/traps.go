@@ -1,6 +1,6 @@
 package header
 
-// The policy of client/record_traps.c. journal/shared-memory.md has the measurements.
+// The policy of the traps of client/record_mappings.c. journal/shared-memory.md has the measurements.
 
 import (
 	"bytes"
@@ -21,24 +21,18 @@ var trapLimits = []constant{
 	// A process ends its traps after this many without a sign of another process's store.
 	{"MAX_IDLE_TRAP_COUNT", 16 << 10},
 	{"KNOWN_BYTE_COUNT", 251}, // the addresses at which it looks for that sign
-	// It also does if it executes more than one single instruction for each interval, after a burst.
-	{"TRAP_INTERVAL", uint64(20 * time.Microsecond)},
-	{"TRAP_BURST_TIME", uint64(10 * time.Second)},
-	{"MAX_LOAD_ATTEMPT_COUNT", 4},
+	// It also does if it has more than one trap for each interval, after a burst. That also ends a
+	// loop which retries until a writer leaves it alone for longer than a few traps take.
+	{"TRAP_INTERVAL", uint64(100 * time.Microsecond)},
+	{"TRAP_BURST_TIME", uint64(5 * time.Second)},
 	{"MAX_OPERAND_SIZE", 64},
 	{"TRAP_FLAG", event.TrapFlag},
-	{"WRITE_FAULT", 1 << 1}, // bits of the error code of a page fault
-	{"FETCH_FAULT", 1 << 4},
 	{"CALL_SHARED_ACCESS", uint64(event.CallSharedAccess)},
 	{"ROLE_TRAPPED_MAPPING", uint64(event.RoleTrappedMapping)},
 	{"FEATURE_TRAPPED_MAPPINGS", uint64(event.FeatureTrappedMappings)},
 }
 
-var (
-	// untrappedPrefixes are those of files that only their own process writes, and often: the counters of a JVM.
-	untrappedPrefixes = []string{"/tmp/hsperfdata_"}
-	memoryPrefixes    = []string{"/dev/shm/", "/run/", "/memfd:"}
-)
+var memoryPrefixes = []string{"/dev/shm/", "/run/", "/memfd:"}
 
 // indirectCalls may reach memory that no argument points to. A parallel function may reach any.
 var indirectCalls = []event.Call{
@@ -55,7 +49,9 @@ func writeTrapDecisions(output *bytes.Buffer) {
 		fmt.Fprintf(output, "#define %s %#xl\n", limit.name, limit.value)
 	}
 	writeAlternatives(output, "HAS_INDIRECT_BUFFERS(number)", "(number) == %d", indirectCalls)
-	writeAlternatives(output, "IS_UNTRAPPED_PATH(path)", "has_prefix(path, %q)", untrappedPrefixes)
+	const writeFault, fetchFault = 1 << 1, 1 << 4 // bits of the error code of a page fault
+	fmt.Fprintf(output, "#define IS_DENIED_LOAD(context) (context->info.si_signo == SIGSEGV && "+
+		"context->info.si_code == SEGV_ACCERR && !(context->registers[REG_ERR] & %d))\n", writeFault|fetchFault)
 	writeAlternatives(output, "IS_MEMORY_PATH(path)", "has_prefix(path, %q)", memoryPrefixes)
 	// Processors differ in how many iterations of a string instruction one step executes. code has the first three
 	// bytes of the instruction: a repeat prefix, perhaps an operand size or REX prefix, and an opcode from 0xa0 to 0xaf.

@@ -1,0 +1,106 @@
+package replay_test
+
+import (
+	"encoding/binary"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
+)
+
+// startSharedWriter changes a sparse file of over 32 MiB until the test ends, as testdata/shared_reader.c describes.
+func startSharedWriter(t *testing.T) (path string) {
+	t.Helper()
+	const pageSize, journalPage, maxRoundCount = 4096, 8192, 50_000
+	const sequence, first, second = 0, 8, 2*pageSize/8 - 1
+	path = filepath.Join(t.TempDir(), "segment")
+	file, err := os.Create(path)
+	if err != nil || file.Truncate(journalPage*pageSize) != nil {
+		t.Fatalf("cannot create %s: %v", path, err)
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, 4*pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		t.Fatal(err)
+	}
+	copy(memory[3*pageSize:], "text\n")
+	words := unsafe.Slice((*int64)(unsafe.Pointer(&memory[0])), len(memory)/8)
+	writeRound := func() {
+		round := atomic.LoadInt64(&words[first])
+		entry := binary.LittleEndian.AppendUint64(nil, uint64(round+1))
+		if _, err := file.WriteAt(entry, (journalPage+min(round, maxRoundCount))*pageSize); err != nil {
+			t.Error(err)
+		}
+		for _, index := range []int{sequence, first, second, sequence} {
+			atomic.AddInt64(&words[index], 1)
+		}
+	}
+	writeRound()
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(300 * time.Microsecond) {
+			writeRound()
+		}
+	})
+	t.Cleanup(func() {
+		writer.Wait()
+		_, _ = unix.Munmap(memory), file.Close()
+	})
+	return path
+}
+
+func compileSharedReader(t *testing.T) (program string) {
+	t.Helper()
+	program = filepath.Join(t.TempDir(), "shared_reader")
+	output, err := exec.Command("cc", "-O1", "-pthread", "-o", program, "testdata/shared_reader.c").CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return program
+}
+
+func TestReadsOfChangingSharedMemoryReplay(t *testing.T) {
+	program := compileSharedReader(t)
+	for _, mode := range []string{"sequence", "threads", "fork", "spin", "signals", "journal"} {
+		t.Run(mode, func(t *testing.T) {
+			log, recorded := shimtest.Record(t, program, startSharedWriter(t), mode)
+			if !strings.Contains(recorded.Stdout, "\nend ") || strings.Contains(recorded.Stdout, "torn") {
+				t.Fatalf("recorded %+v, expected only consistent values", recorded)
+			}
+			requireReproduced(t, log, recorded)
+		})
+	}
+}
+
+func TestTrapsChangeNoCallOrSignal(t *testing.T) {
+	program := compileSharedReader(t)
+	for _, mode := range []string{"kernel", "kernel-threads", "faults", "idle"} {
+		t.Run(mode, func(t *testing.T) {
+			path := startSharedWriter(t)
+			native, err := exec.Command(program, path, mode).Output()
+			log, recorded := shimtest.Record(t, program, path, mode)
+			if err != nil || recorded.Stdout != string(native) {
+				t.Fatalf("recorded %+v, expected the native output %q (%v)", recorded, native, err)
+			}
+			accessCount := 0
+			for _, e := range log.Events[0] {
+				if e.Call == event.CallSharedAccess {
+					accessCount++
+				}
+			}
+			if accessCount > 20_000 {
+				t.Errorf("%d accesses were trapped, expected the traps to end while nothing changes", accessCount)
+			}
+			requireReproduced(t, log, recorded)
+		})
+	}
+}
