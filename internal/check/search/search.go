@@ -282,29 +282,15 @@ func (s *Search) addReversals(source *execution) {
 			isSwap:   compareFootprints(&order.steps[found.first].Footprint, &order.steps[found.second].Footprint) < conflictDirect,
 		}
 		if index := findFailedPoll(order, found); index >= 0 {
-			added.poll = &keys[index]
+			s.addOvertaking(*added, index, found.second)
+			if !maySucceedEarlier(order, index, found) {
+				added.poll = &keys[index]
+			}
 		}
 		if added.poll == nil || !s.isEndless[*added.poll] {
 			s.addCandidate(added)
 		}
 	}
-}
-
-// findFailedPoll returns the index of the request that the second step of a race repeats, if that precedes the first, or -1.
-func findFailedPoll(order *partialOrder, found race) int {
-	second := &order.steps[found.second]
-	for index := second.Cause; second.isAccess() && index != NoCause; index = order.steps[index].Cause {
-		switch earlier := &order.steps[index]; {
-		case earlier.HasWritten, earlier.Script != second.Script, earlier.Fault != FaultNone:
-			return -1
-		case earlier.Kind != second.Kind || earlier.Signature != second.Signature:
-		case order.pasts[found.first].Bit(index) == 1:
-			return index
-		default:
-			return -1
-		}
-	}
-	return -1
 }
 
 func (s *Search) addFaultVariant(source *execution, index int, fault Fault, cost int) {
