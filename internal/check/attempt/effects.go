@@ -120,7 +120,9 @@ func (e *execution) noteTransaction(state *streamState, request *protocol.Reques
 // isDataChange excludes what an unsuccessful attempt to get a lock may do.
 func isDataChange(operation *protocol.Operation) bool {
 	lockKinds := []protocol.Kind{protocol.KindLock, protocol.KindUnlock, protocol.KindDelete, protocol.KindExpire}
-	return operation.Kind.IsMutation() && !operation.IsUncertain && !slices.Contains(lockKinds, operation.Kind)
+	isSameValue := operation.Previous.State == protocol.StateKnown && operation.Value.State == protocol.StateKnown &&
+		bytes.Equal(operation.Previous.Bytes, operation.Value.Bytes) // as with GETSET
+	return operation.Kind.IsMutation() && !operation.IsUncertain && !isSameValue && !slices.Contains(lockKinds, operation.Kind)
 }
 
 // isCompoundStatement reports whether a request reads, writes and commits. Two such requests can race inside the server.

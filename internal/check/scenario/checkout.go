@@ -56,34 +56,172 @@ func removeCommonSuffix(recordedPath, localPath string) deployment {
 	return deployment{recordedPath, localPath}
 }
 
-// findDeployment returns the one that explains most of the scripts' own files.
-// paths are relative to root. isFound is false if no file has the name of a recorded one.
-func (s *Scenario) findDeployment(root string, paths []string) (_ deployment, isFound bool, _ error) {
-	localPaths, scores := map[string][]string{}, map[deployment]int{} // the former by base name
-	for _, path := range paths {
-		localPaths[filepath.Base(path)] = append(localPaths[filepath.Base(path)], path)
+// locateFile returns the recorded path of a file of the checkout, or "" if that is not part of the deployment.
+func (d deployment) locateFile(localPath string) string {
+	relative, err := filepath.Rel(d.local, localPath)
+	if err != nil || !filepath.IsLocal(relative) {
+		return ""
 	}
+	return filepath.Join(d.recorded, relative)
+}
+
+func (d deployment) formatSource(root string) string {
+	return d.recorded + "=" + filepath.Join(root, d.local)
+}
+
+// checkout is the files of one value of --source.
+type checkout struct {
+	// root is the directory as the user named it.
+	root string
+	// paths are relative to root, and namesakes has them by base name.
+	paths     []string
+	namesakes map[string][]string
+	// deployments are those that have been added, and localPaths has their files by recorded path.
+	deployments []deployment
+	localPaths  map[string]string
+}
+
+func newCheckout(root string, paths []string) *checkout {
+	created := &checkout{root: root, paths: paths, namesakes: map[string][]string{}, localPaths: map[string]string{}}
+	for _, path := range paths {
+		created.namesakes[filepath.Base(path)] = append(created.namesakes[filepath.Base(path)], path)
+	}
+	return created
+}
+
+// addDeployment takes the files whose recorded paths are still free, and are accepted by isIncluded.
+func (c *checkout) addDeployment(added deployment, isIncluded func(recordedPath string) bool) {
+	if slices.Contains(c.deployments, added) {
+		return
+	}
+	c.deployments = append(c.deployments, added)
+	for _, path := range c.paths {
+		if target := added.locateFile(path); target != "" && c.localPaths[target] == "" && isIncluded(target) {
+			c.localPaths[target] = path
+		}
+	}
+}
+
+func includeAll(string) bool { return true }
+
+func (c *checkout) newAmbiguityError(deployments []deployment) error {
+	var texts []string
+	for _, next := range deployments {
+		texts = append(texts, next.formatSource(c.root))
+	}
+	slices.Sort(texts)
+	return fmt.Errorf("it is unclear where that was deployed; give those that apply of %s",
+		strings.Join(slices.Compact(texts), ", "))
+}
+
+// listBestDeployments returns those that explain most of the scripts' own files by their names.
+func (s *Scenario) listBestDeployments(source *checkout) (best []deployment) {
+	scores, maxScore := map[deployment]int{}, 0
 	for recordedPath := range s.originals {
 		if getInstalledPattern().MatchString(recordedPath) {
 			continue
 		}
-		for _, localPath := range localPaths[filepath.Base(recordedPath)] {
-			scores[removeCommonSuffix(recordedPath, localPath)]++
+		for _, localPath := range source.namesakes[filepath.Base(recordedPath)] {
+			next := removeCommonSuffix(recordedPath, localPath)
+			scores[next]++
+			maxScore = max(maxScore, scores[next])
 		}
 	}
-	if len(scores) == 0 {
-		return deployment{}, false, nil
+	maps.DeleteFunc(scores, func(_ deployment, score int) bool { return score < maxScore })
+	return slices.Collect(maps.Keys(scores))
+}
+
+// isVersionOf reports whether content has more than half of the lines of original that are not blank.
+func isVersionOf(content, original []byte) bool {
+	hasLine, balance := map[string]bool{}, 0
+	for line := range strings.Lines(string(content)) {
+		hasLine[strings.TrimSpace(line)] = true
 	}
-	maxScore := slices.Max(slices.Collect(maps.Values(scores)))
-	var best deployment
-	var texts []string
-	for next, score := range scores {
-		if score == maxScore {
-			best, texts = next, append(texts, next.recorded+"="+filepath.Join(root, next.local))
+	for line := range strings.Lines(string(original)) {
+		if line = strings.TrimSpace(line); line != "" {
+			balance += map[bool]int{true: 1, false: -1}[hasLine[line]]
 		}
 	}
-	if slices.Sort(texts); len(texts) > 1 {
-		return best, false, fmt.Errorf("it is unclear where that was deployed; give one of %s", strings.Join(texts, ", "))
+	return balance > 0
+}
+
+// classifyNamesakes returns the files of source that are versions of a recorded file, and those that may be rewrites
+// of it.
+func (s *Scenario) classifyNamesakes(source *checkout, recordedPath string) (versions, rewrites []string) {
+	isInstalled, originals := getInstalledPattern().MatchString(recordedPath), s.originals[recordedPath]
+	isCode := getLibraryPatterns().source.MatchString(recordedPath) && len(slices.Concat(originals...)) > 0
+	for _, localPath := range source.namesakes[filepath.Base(recordedPath)] {
+		if getInstalledPattern().MatchString("/" + localPath) { // a virtual environment
+			continue
+		}
+		content, _ := os.ReadFile(filepath.Join(source.root, localPath)) // an unreadable file matches nothing
+		hasSameParent := filepath.Base(filepath.Dir(localPath)) == filepath.Base(filepath.Dir(recordedPath))
+		isGeneric := strings.HasPrefix(filepath.Base(recordedPath), "__") // as __init__.py
+		switch {
+		case isGeneric && !hasSameParent:
+		case slices.ContainsFunc(originals, func(original []byte) bool { return isVersionOf(content, original) }):
+			versions = append(versions, localPath)
+		case isCode && !isInstalled:
+			rewrites = append(rewrites, localPath)
+		}
 	}
-	return best, true, nil
+	return versions, rewrites
+}
+
+// inferDeployments adds the directory that has most of the scripts' files, and each that has a version of another
+// recorded file, such as a library. An edit that is left out could make a false fix pass, so a doubt is an error.
+func (s *Scenario) inferDeployments(source *checkout) error {
+	best := s.listBestDeployments(source)
+	if len(best) == 1 {
+		source.addDeployment(best[0], includeAll)
+	}
+	var unclear []deployment
+	rewritten := map[string][]string{} // by recorded path
+	for _, recordedPath := range slices.Sorted(maps.Keys(s.originals)) {
+		if source.localPaths[recordedPath] != "" {
+			continue
+		}
+		versions, rewrites := s.classifyNamesakes(source, recordedPath)
+		if len(versions) == 1 {
+			source.localPaths[recordedPath] = versions[0]
+			isNew := func(target string) bool { return s.originals[target] == nil }
+			source.addDeployment(removeCommonSuffix(recordedPath, versions[0]), isNew)
+		} else {
+			rewritten[recordedPath] = slices.Concat(versions, rewrites)
+		}
+	}
+	for recordedPath, localPaths := range s.resolveRewrites(source, rewritten) {
+		for _, localPath := range localPaths {
+			unclear = append(unclear, removeCommonSuffix(recordedPath, localPath))
+		}
+	}
+	if len(source.deployments) == 0 {
+		unclear = append(unclear, best...)
+	}
+	if len(unclear) > 0 {
+		return source.newAmbiguityError(slices.Concat(source.deployments, unclear))
+	}
+	return nil
+}
+
+// resolveRewrites takes the files of source that may stand for each recorded path. It adds the code that lies in a
+// known deployment, and returns the candidates that remain.
+func (s *Scenario) resolveRewrites(source *checkout, candidates map[string][]string) map[string][]string {
+	isTaken := map[string]bool{}
+	for recordedPath := range s.originals {
+		for _, localPath := range source.namesakes[filepath.Base(recordedPath)] {
+			isDeployed := slices.Contains(source.deployments, removeCommonSuffix(recordedPath, localPath))
+			if isDeployed && source.localPaths[recordedPath] == "" && getLibraryPatterns().source.MatchString(recordedPath) {
+				source.localPaths[recordedPath] = localPath
+			}
+		}
+		isTaken[source.localPaths[recordedPath]] = true
+	}
+	left := map[string][]string{}
+	for recordedPath, localPaths := range candidates {
+		if source.localPaths[recordedPath] == "" {
+			left[recordedPath] = slices.DeleteFunc(localPaths, func(path string) bool { return isTaken[path] })
+		}
+	}
+	return left
 }

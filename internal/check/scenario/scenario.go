@@ -91,6 +91,7 @@ func Build(ctx context.Context, analyzer *inspect.Analyzer, options Options) (*S
 			return nil, err
 		}
 	}
+	b.MentionsFileAges = (&Edit{Scenario: b.Scenario.Scenario}).matchOwnCode(getFileAgePattern())
 	if options.HasSetup {
 		return &b.Scenario, nil
 	}
