@@ -37,7 +37,7 @@ Two Python scripts of 13 Redis requests, with a lock that expires and a `WATCH` 
 | Four jobs | 13.6 s, 13.1 s |
 | One job | 22.8 s |
 
-The gain is below four, presumably because one job already starts the next interpreters on the other cores. Expiries were not pruned, and attempts do not run on the fleet's workers.
+The gain is below four, presumably because one job already starts the next interpreters on the other cores. For the pruning of expiries and for the fleet's workers, see [the trial](check-trial.md).
 
 PostgreSQL is not seeded. A recording shows neither constraints nor triggers, and a verdict on a guessed schema could be a wrong `fixed`.
 
