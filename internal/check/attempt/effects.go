@@ -122,7 +122,8 @@ func isDataChange(operation *protocol.Operation) bool {
 	lockKinds := []protocol.Kind{protocol.KindLock, protocol.KindUnlock, protocol.KindDelete, protocol.KindExpire}
 	isSameValue := operation.Previous.State == protocol.StateKnown && operation.Value.State == protocol.StateKnown &&
 		bytes.Equal(operation.Previous.Bytes, operation.Value.Bytes) // as with GETSET
-	return operation.Kind.IsMutation() && !operation.IsUncertain && !isSameValue && !slices.Contains(lockKinds, operation.Kind)
+	return operation.Kind.IsMutation() && !operation.IsUncertain && !isSameValue &&
+		!slices.Contains(lockKinds, operation.Kind)
 }
 
 // isCompoundStatement reports whether a request reads, writes and commits. Two such requests can race inside the server.

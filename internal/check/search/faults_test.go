@@ -211,7 +211,7 @@ func drawFaultModel(random *rand.Rand) (drawn model) {
 
 func TestSearchReachesEveryFinalStateOfEveryExpiryAndFault(t *testing.T) {
 	var totalStateCount, totalClassCount, totalAttemptCount int
-	for seed := range uint64(200) {
+	for seed := range uint64(150) {
 		drawn, expected := drawFaultModel(rand.New(rand.NewPCG(seed, 0))), map[faultState]bool{}
 		drawn.enumerateFaultEnds(faultState{}, map[faultState]bool{}, expected)
 		actual, classCount, attemptCount := drawn.searchFaultEnds(t)

@@ -3,7 +3,8 @@ package search
 // A reversal that only makes a polling script fail once more is pruned. This file finds those reversals, and the orders
 // that the search would have reached through them.
 
-// findFailedPoll returns the index of the request that the second step of a race repeats, if that precedes the first, or -1.
+// findFailedPoll returns the index of the request that the second step of a race repeats, if that precedes the
+// first, or -1.
 func findFailedPoll(order *partialOrder, found race) int {
 	second := &order.steps[found.second]
 	for index := second.Cause; second.isAccess() && index != NoCause; index = order.steps[index].Cause {
