@@ -33,7 +33,8 @@ const (
 // script is one selected script.
 type script struct {
 	members []int
-	work    time.Duration
+	// work is that of all its processes, and longestWork that of the longest.
+	work, longestWork time.Duration
 	// boundaries are the checkpoints at which it is divided.
 	boundaries []checkpoint.Entry
 	chain      chain
@@ -66,7 +67,8 @@ func listScripts(processes []event.Process, selected []int) (scripts []*script, 
 	for _, members := range replay.GroupByScript(processes, selected) {
 		added := &script{members: members}
 		for _, index := range members {
-			added.work += replay.EstimateWork(processes[index].AccessCount, 1)
+			work := replay.EstimateWork(processes[index].AccessCount, 1)
+			added.work, added.longestWork = added.work+work, max(added.longestWork, work)
 		}
 		scripts, totalWork = append(scripts, added), totalWork+added.work
 	}
@@ -164,9 +166,15 @@ func (s *script) listDividedTasks() []*task {
 // otherwise leave most cores idle, and its checkpoints.
 func IsFasterDivided(options *Options, coreCount int) bool {
 	divided := divideScripts(options, replay.GetCheckpointVersion(), coreCount)
-	var longestScript, longestPiece time.Duration
+	var wholeTime, dividedTime float64
 	for _, next := range divided.tasks {
-		longestScript, longestPiece = max(longestScript, next.scripts[0].work), max(longestPiece, next.work)
+		owner := next.scripts[0]
+		// A session runs the children of a script at once. A shell script kept 3.3 cores busy.
+		const minSerialShare = 0.3
+		serialShare := max(float64(owner.longestWork)/float64(owner.work), minSerialShare)
+		wholeTime = max(wholeTime, serialShare*float64(owner.work))
+		dividedTime = max(dividedTime, serialShare*float64(next.work))
 	}
-	return longestScript > max(longestPiece, divided.totalWork/time.Duration(coreCount))*5/4
+	const minGain = 1.25
+	return wholeTime > minGain*max(dividedTime, float64(divided.totalWork)/float64(coreCount))
 }
