@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -16,6 +17,8 @@ import (
 const (
 	// A task is repeated once it has taken hedgeFactor times as long as the recent ones of its kind, within these bounds.
 	hedgeFactor, minHedgeDelay, maxHedgeDelay = 4, time.Second, 5 * time.Second
+	// initialDuration is assumed for a new kind. The first tasks are large, and each starts a child process.
+	initialDuration = 750 * time.Millisecond
 	// maxRemoteAttemptCount machines get a task before the follower runs it itself.
 	maxRemoteAttemptCount = 2
 	// A machine that fails or is overtaken gets no task for minSuspension, or for twice as long as the last time.
@@ -185,7 +188,7 @@ func (p *Pool) takeSlot(used []*machineState, isLocalOnly bool) (chosen *machine
 func (p *Pool) getHedgeDelay(kind task.Kind) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return min(max(hedgeFactor*p.durations[kind], minHedgeDelay), maxHedgeDelay)
+	return min(max(hedgeFactor*cmp.Or(p.durations[kind], initialDuration), minHedgeDelay), maxHedgeDelay)
 }
 
 // outcome is the end of one attempt.
@@ -242,7 +245,8 @@ func (p *Pool) noteResult(kind task.Kind, winner outcome, earlier []*machineStat
 	} else if p.counts.Remote++; time.Since(winner.machine.probeTime) > maxSuspension {
 		winner.machine.suspension = 0
 	}
-	p.durations[kind] += (winner.duration - p.durations[kind]) / averagedCount
+	average := cmp.Or(p.durations[kind], initialDuration)
+	p.durations[kind] = average + (winner.duration-average)/averagedCount
 	for _, machine := range earlier {
 		if winner.err == nil && !hasFailed {
 			p.suspendLocked(machine, errors.New("another machine has finished its task first"))
