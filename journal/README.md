@@ -100,6 +100,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [One index, in periods, with saved state and a key index](one-index.md)
 - [Planning a subset without the order of the whole run](order-levels.md)
 - [The limits of one follower](follower-limits.md)
+- [Dividing the follower: tasks, pipelines and shared tables](follower-tasks.md)
 - [The index of dense traffic](dense-index.md)
 - [Widening `why` and `races` from the failure](widening-search.md)
 

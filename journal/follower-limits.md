@@ -39,7 +39,7 @@ In the burst, 4,943 of 4.7 million edges were rejected for a cycle, against none
 
 ## Dividing it
 
-It was **not built**. The plan had assumed that 87% of the work belongs to one stream. That share includes the scan, and was measured without hot keys.
+It was **not built** then; [follower-tasks.md](follower-tasks.md) has what followed. The plan had assumed that 87% of the work belongs to one stream. That share includes the scan, and was measured without hot keys.
 
 | Design | Share that it moves: mixed; burst | Best gain | Obstacle |
 |---|---|---|---|
