@@ -25,6 +25,7 @@ import (
 const (
 	// Reading a run is mostly waiting for the stores. One of more than maxTinySize takes largeSlotCount of the slots.
 	examineSlotCount, largeSlotCount, maxTinySize = 32, 8, 256 << 10
+	maxTinyDuration                               = 10 * time.Millisecond
 	// A run with more new bytes or streams than these is left to the slow queue.
 	maxQuickSize, maxQuickStreamCount = 2 << 20, 64
 	// maxCoarseFailureCount bounds the failed starts of one group that get a copy of its coarse uses.
@@ -120,7 +121,10 @@ func (e *LocalExaminer) Examine(ctx context.Context, request *Request) (*Respons
 		if err := e.examineRun(ctx, runs[index], &request.Runs[index], request.AllowsLargeRuns, report); err != nil {
 			*report = Report{Error: err.Error()}
 		}
-		report.Duration = time.Since(startTime)
+		// A run rests in proportion to this. The time for which a tiny one has shared the processors is not its cost.
+		if report.Duration = time.Since(startTime); weight == 1 && len(runs) > 1 {
+			report.Duration = min(report.Duration, maxTinyDuration)
+		}
 		return nil
 	})
 }
