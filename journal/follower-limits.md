@@ -82,6 +82,8 @@ Neither was built. The two formats stay.
 
 ## What stands in the way
 
+[The index of dense traffic](dense-index.md) has since changed the burst, the clocks and the undecoded peer.
+
 - **The burst** needs 21 cores in one process, and its shortest step has 16 million events. Expect the index at about a third of real time on 8 cores, and over 4 GB (E).
 - **The fleet-wide run** ends with 1.5 GB for its ended processes, and about 9 s to seal and publish a failure (E, from 3.6 s for 300,000). The manifest, the pack's table and the metadata must become incremental.
 - **Inexact clocks** need a boundary that follows the edges process by process, and **a busy undecoded peer** a chain in place of its timing edges. Both change `causal.Version`.

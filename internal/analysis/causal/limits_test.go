@@ -98,8 +98,11 @@ func measureFollower(b *testing.B, log event.Log) {
 		pauseStart := getProcessorTime()
 		liveSize = max(liveSize, measureHeap()-heapSize-int64(cap(state)))
 		saveStart := getProcessorTime()
-		state, err = builder.SaveState(ctx)
-		stateTime, pauseTime = getProcessorTime()-saveStart, pauseTime+int64(getProcessorTime()-pauseStart)
+		saved, err := builder.SaveState(ctx)
+		if saved != nil { // the last period becomes stable after the scan has ended
+			state, stateTime = saved, getProcessorTime()-saveStart
+		}
+		pauseTime += int64(getProcessorTime() - pauseStart)
 		return err
 	})
 	if _, err := builder.Finish(b.Context(), log); err != nil {

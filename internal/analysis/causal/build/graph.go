@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,7 @@ import (
 // graphWrite is the writing of a period other than the last. err is set once isDone is closed.
 type graphWrite struct {
 	*period
+	isSent bool
 	isDone chan struct{}
 	err    error
 }
@@ -72,12 +74,13 @@ func (b *builder) writeGraph(ctx context.Context) error {
 // startWrite follows detachGraph and awaitWrite. The caller calls awaitWrite before ctx ends.
 func (p *PeriodBuilder) startWrite(ctx context.Context, current *period) {
 	write := &graphWrite{period: current, isDone: make(chan struct{})}
+	write.isSent = !p.isFinishing && current.number >= p.nextSentPeriod && current.isWorthSending(ctx)
 	p.write, current.onStage = write, nil
 	go func() {
 		defer close(write.isDone)
 		switch current.stored.ResumePoints, write.err = current.file.WriteValue(current.resumePoints); {
 		case write.err != nil:
-		case current.isWorthSending(ctx):
+		case write.isSent:
 			write.err = current.sendGraph(ctx)
 		default:
 			write.err = current.writeGraph(ctx)
@@ -101,6 +104,20 @@ func (p *PeriodBuilder) awaitWrite(ctx context.Context) error {
 		return p.onStable(ctx)
 	}
 	return nil
+}
+
+// awaitPreviousWrite is awaitWrite for a caller that has the next graph. A task has fewer threads than the builder. If
+// one has held that up, the next periods are written locally.
+func (p *PeriodBuilder) awaitPreviousWrite(ctx context.Context) error {
+	const maxDelay, localPeriodCount = 200 * time.Millisecond, 8
+	if write := p.write; write != nil && write.isSent {
+		select {
+		case <-write.isDone:
+		case <-time.After(maxDelay):
+			p.nextSentPeriod = p.countPeriods() + localPeriodCount
+		}
+	}
+	return p.awaitWrite(ctx)
 }
 
 // countPeriods includes the one that is being written.

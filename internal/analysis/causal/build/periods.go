@@ -69,6 +69,9 @@ type PeriodBuilder struct {
 	onStable func(context.Context) error
 	// write is nil between two calls.
 	write *graphWrite
+	// No graph is sent before the period nextSentPeriod, or while isFinishing, when a command is waiting.
+	nextSentPeriod int
+	isFinishing    bool
 	*periodState
 }
 
@@ -191,7 +194,7 @@ func (p *PeriodBuilder) finishIndex(ctx context.Context, log event.Log) (*indexf
 func (p *PeriodBuilder) runSteps(
 	ctx context.Context, log event.Log, isFinal bool, deadline time.Time,
 ) (isDone bool, err error) {
-	err = p.advanceLog(log)
+	p.isFinishing, err = isFinal, p.advanceLog(log)
 	if err == nil {
 		p.file.TruncateBlocks(p.stableSize)
 	}
@@ -290,7 +293,7 @@ func (p *PeriodBuilder) tryPeriod(ctx context.Context, eventCount int) (map[stri
 		p.retryCount++
 		return nil, nil
 	}
-	if err := cmp.Or(current.detachGraph(), p.awaitWrite(ctx)); err != nil {
+	if err := cmp.Or(current.detachGraph(), p.awaitPreviousWrite(ctx)); err != nil {
 		return nil, err
 	}
 	p.merged.beginPeriod(current)
