@@ -73,6 +73,8 @@ Three things would have changed the script.
 - `pkill -f 'sudo tcpdump'` missed a linked `sudo`. Its first argument is now the script's whole command line, followed by its path, from which sudo takes its name. The step restores `SUDO_COMMAND`.
 - Under `log_subcmds`, sudo traces each exec, so a carrier with a seccomp filter makes the native one without the shim's probe.
 
+In three alternating runs of 20 on a busy machine, root's `sudo -u nobody true` took 10 to 12 ms natively, 10 to 12 ms unlinked, and 27 to 28 ms as a step.
+
 Only the caller's ring knows which pipes carry an excluded script. So while anything is excluded, a step that inherits a pipe is not recorded.
 
 Tests: `TestSudoInsideScriptReplays`, `TestStepChangesNoStatusOutputOrFile`, and those in `test/recipes/steps_test.go`.
