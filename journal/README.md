@@ -64,6 +64,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [What a store spends on a start and on a segment](store-cost.md)
 - [What a store holds for a long run](store-bytes.md)
 - [Many runs: expiry, listings and full stores](many-runs.md)
+- [Starts per second](start-rate.md)
 
 ## Recordings
 
