@@ -57,6 +57,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [One relation between runs, and holds](related-runs.md)
 - [The index of the starts, causes in other runs, and the right occurrence](start-index.md)
 - [Comparing a failure with passing starts](passing-starts.md)
+- [Naming a writer with few passing starts, or none](few-passing-starts.md)
 - [Grouping and reporting failures, and keeping their causes](triage.md)
 - [Noticing that a run has lost scripts](lost-groups.md)
 - [Reading and saving while a group is down](absent-groups.md)
@@ -103,6 +104,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The limits of one follower](follower-limits.md)
 - [Dividing the follower: tasks, pipelines and shared tables](follower-tasks.md)
 - [The index of dense traffic](dense-index.md)
+- [What `history`, `races` and `why` read of a long run](reading-ranges.md)
 - [Widening `why` and `races` from the failure](widening-search.md)
 
 ## Replay
