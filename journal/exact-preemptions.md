@@ -42,7 +42,8 @@ A search that exceeds 9.4 s misses its point, and these came within a factor of 
 | Keep the following bytes, as the high bytes of the jump's distance | Kept. The stub's address then depends on the code, and redundant prefixes give up to seven choices. Of 656 searches, one needed a jump that can trap |
 
 The shim also reports a match now, so a search ends there instead of running three more rounds of 0.2 ms. All 656 matched in their first round, the slowest after 50 ms.
-Six computing Java threads replayed in 6.2 and 6.5 s, against 15 to 37 s in six replays before, for recordings of 4 to 6 s.
+Six computing Java threads replayed in 6.2 and 6.5 s, against 15 to 37 s in five replays before, for recordings of 4 to 6 s.
+Twelve more with `-XX:+UseParallelGC`, four at a time, all replayed, in 5.5 to 8 s. That is too few to show that a halt in 151 is gone.
 
 The report of a halt named `rdrand` because the search for that instruction cannot exclude it once code has been discarded. A preemption now takes precedence.
 

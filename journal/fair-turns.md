@@ -38,7 +38,7 @@ So the delay is a quarter of the holder's age, which left 400 and cost no races.
 Designs that were not built:
 
 - **Counting stubs at hot addresses, learned while recording.** They would be exact, but miss the first window, which is the only one of a rare failure, and would patch the live code of a JIT compiler.
-- **Steps in CPython's backward jumps,** found through `opcode_targets`. Exact, but the opcodes differ in each version, and 3.11 fuses comparisons with jumps. They would remove Python's caveats.
+- **Steps in CPython's backward jumps,** found through `opcode_targets`. Exact, but the opcodes differ in each version, and 3.11 fuses comparisons with jumps. They were [built later](exact-preemptions.md).
 - **Single-stepping from the last call.** Exact, at microseconds for each instruction, so it reaches only windows in the first few hundred.
 
 ## Finding thousands of preemptions again
@@ -80,7 +80,7 @@ word that was just loaded would find it with few.
 ## Parallel computation
 
 Six computing threads still take as long as on one core. Running them at once is exact only if replay knows that they shared nothing, or in which order they did. Page protection is the same for all threads of a process,
-these machines have no protection keys, and a list of safe functions does not reach generated code. `lzma_code` and PBKDF2 allocate, which decides addresses. Nothing was built.
+these machines have no protection keys, and a list of safe functions does not reach generated code. `lzma_code` and PBKDF2 allocate, which decides addresses. [Those two now run in parallel](parallel-functions.md).
 
 ## An independent test
 
