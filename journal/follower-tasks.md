@@ -4,7 +4,7 @@
 In the fleet-wide run the pack had 33% of its CPU time, the secrets 22% and the collector 20%, and the index advanced at a quarter of real time. All windows went to one group.
 [The limits of one follower](follower-limits.md) had estimated 9 s to seal and publish a failure among 735,000 processes.
 
-Every figure below is from four cores of a busy machine. **E** marks an estimate. None of these changes has been measured at full size on separate machines.
+Every figure below is from four cores of a busy machine. **E** marks an estimate. Only the last but one section is from separate machines.
 
 ## Tasks
 
@@ -69,6 +69,18 @@ A manifest of which a command reads only some pages needs stable process numbers
 
 **Wrong guess:** dropping the manifest's entries from the follower's recordings, and the scans of ended processes from the secrets, would shrink its heap much. A profile shows what each ended process still takes:
 600 bytes of scan, 320 in two lists of processes, and 210 in the pack.
+
+## The fleet-wide run on separate machines
+
+With 3,000 scripts, two groups and three workers, an extension of the pack took 2.3 to 4.1 s, and a requested pack 1.6 and 2.7 s. Other machines ran 1,436 of 1,566 tasks. The index advanced at 45% of real time, and its lag grew to 67 s.
+The following changes came after that run, and **none of them has been measured**.
+
+| Finding | Change |
+|---|---|
+| The collector took 40% of the follower's CPU time, with 2.2 GB live | The heap may grow to twice its live size, within a third of the machine. That gives up the target of 4 GB for this run |
+| Encoding a state of 224 MB stopped the index for 8 s | States are five minutes further apart while it is behind |
+| The follower still spent 14% on secrets, presumably of declined scripts | A declined script stays local for one further extension instead of six. Why they are declined was not examined |
+| It spent 5% on tasks for which no remote core was free | With twice its own cores elsewhere, it runs only repetitions |
 
 ## Not done
 

@@ -10,11 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/atomicfile"
+	"reprise/internal/base/retry"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/triage"
 	"reprise/internal/fleet/config"
@@ -107,12 +109,20 @@ func runAsChildProcess(storeName string, run func(*recording.Catalog) error) err
 	return run(newStoreCatalog(configuration, storeName, client))
 }
 
+// computeFollowerHeapLimit keeps a follower within 4 GB, unless that leaves less than its live heap for garbage while
+// the machine has room. With 2.2 GB live under a limit of 3.4 GiB, the collector took 40% of its time.
+func computeFollowerHeapLimit(liveSize, memorySize uint64) uint64 {
+	const usualLimit, overheadSize = 3400 << 20, 256 << 20
+	return max(usualLimit, min(2*liveSize+overheadSize, memorySize/3))
+}
+
 // followRun extends the pack, the list of secrets and the index of a run until that has ended.
 func followRun(ctx context.Context, catalog *recording.Catalog, storeName, runName string) error {
-	// By default the heap grows to twice its live size, which is mostly arrays without pointers and so costs little to mark.
-	const gcPercent, heapLimit = 40, 3400 << 20
-	debug.SetGCPercent(gcPercent)
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heapLimit))
+	givenLimit, memorySize := debug.SetMemoryLimit(-1), readMemorySize()
+	limitHeap := func(liveSize uint64) {
+		debug.SetMemoryLimit(min(givenLimit, int64(computeFollowerHeapLimit(liveSize, memorySize))))
+	}
+	limitHeap(0)
 	inference, err := loadInferenceConfig()
 	if err != nil {
 		return err
@@ -134,6 +144,11 @@ func followRun(ctx context.Context, catalog *recording.Catalog, storeName, runNa
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go pool.WatchMachines(ctx)
+	go func() {
+		for retry.SleepFor(ctx, time.Second) == nil {
+			limitHeap(recording.ReadLiveHeapSize())
+		}
+	}()
 	return errors.Join(follower.FollowRun(task.WithRunner(ctx, pool)), follower.Close())
 }
 

@@ -24,12 +24,16 @@ const tasksFlag = "run-tasks"
 // taskHeapLimit is the soft limit of such a process. Together they get at most a quarter of the memory.
 const taskHeapLimit = 512 << 20
 
+// readMemorySize returns the memory of the machine or the limit of the control group, or 0 if it is unknown.
+func readMemorySize() uint64 {
+	var system unix.Sysinfo_t
+	_ = unix.Sysinfo(&system)
+	return min(system.Totalram*uint64(system.Unit), cgroup.ReadMemoryLimit(os.DirFS("/")))
+}
+
 // newTaskServer returns what takes tasks for a node. arguments start its command.
 func newTaskServer(client *quorum.Client, coreCount int, arguments ...string) *dispatch.Server {
-	var system unix.Sysinfo_t
-	_ = unix.Sysinfo(&system) // without it there is one process
-	memorySize := min(system.Totalram*uint64(system.Unit), cgroup.ReadMemoryLimit(os.DirFS("/")))
-	return dispatch.NewServer(max(min(coreCount, int(memorySize/4/taskHeapLimit)), 1), func() *exec.Cmd {
+	return dispatch.NewServer(max(min(coreCount, int(readMemorySize()/4/taskHeapLimit)), 1), func() *exec.Cmd {
 		child := newChildCommand(context.Background(), append(arguments, "--"+tasksFlag)...)
 		child.Stderr = os.Stderr
 		return child

@@ -235,7 +235,8 @@ func (f *Follower) handleListing(ctx context.Context, listing followerListing, p
 	return err
 }
 
-func readLiveHeapSize() uint64 {
+// ReadLiveHeapSize returns the bytes that the last garbage collection has marked.
+func ReadLiveHeapSize() uint64 {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	return samples[0].Value.Uint64()

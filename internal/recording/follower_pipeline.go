@@ -119,7 +119,7 @@ func (f *Follower) logLagLocked(ctx context.Context) {
 		file.pipeline.isLogged = true
 	}
 	f.logger.Info("run indexed", "run", f.runName, "lag", time.Since(slowest.pipeline.extendedTime), "file", slowest.Name,
-		"pack_size", f.packWindows.size, "live_heap_size", readLiveHeapSize(), "tasks", task.GetRunner(ctx))
+		"pack_size", f.packWindows.size, "live_heap_size", ReadLiveHeapSize(), "tasks", task.GetRunner(ctx))
 }
 
 // advancePublication gives a file that is behind one time slice, so that an older request can still precede this one.

@@ -29,6 +29,8 @@ const (
 	// A follower saves its state after minStateInterval, unless that would take more than one part in statePauseFactor of its time,
 	// or the pack has grown by less than the size of the last state.
 	minStateInterval, statePauseFactor = 20 * time.Second, 15
+	// While a file is behind, each state after the first comes lateStateDelay later, since encoding it stops that file.
+	lateStateDelay = 5 * time.Minute
 )
 
 // followerState is the saved part of a Follower.
@@ -117,7 +119,13 @@ func (f *Follower) maintainState(ctx context.Context, run *quorum.Run) error {
 			return nil
 		}
 	}
-	if time.Now().Before(f.stateTime) || f.packWindows.size < f.statePackSize {
+	f.mutex.Lock()
+	dueTime, packSize := f.stateTime, f.packWindows.size
+	if slices.ContainsFunc(f.files, func(file *followedFile) bool { return file.pipeline.backlog > 0 }) {
+		dueTime = dueTime.Add(lateStateDelay)
+	}
+	f.mutex.Unlock()
+	if time.Now().Before(dueTime) || packSize < f.statePackSize {
 		return nil
 	}
 	f.startStateUpload(ctx, run)

@@ -73,7 +73,7 @@ func TimeFailureAmongManyProcesses(b *testing.B, files []FollowedFile) {
 	}
 	readHeapSize := func() float64 {
 		runtime.GC()
-		return float64(readLiveHeapSize()) / 1e6
+		return float64(ReadLiveHeapSize()) / 1e6
 	}
 	timeStep := func(name string, step func() error) {
 		runtime.GC()

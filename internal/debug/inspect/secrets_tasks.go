@@ -27,8 +27,8 @@ const (
 	defaultTaskEventCount, processEventCount = 200_000, 200
 	// A script with more new events than maxScriptEventCount would make too large a task.
 	maxScriptEventCount = 1 << 20
-	// declinedExtensionCount extensions read a script locally after a task has declined it.
-	declinedExtensionCount = 6
+	// declinedExtensionCount further extensions read a script locally after a task has declined it.
+	declinedExtensionCount = 1
 	maxTaskConcurrency     = 32
 )
 

@@ -19,6 +19,8 @@ const (
 	hedgeFactor, minHedgeDelay, maxHedgeDelay = 4, time.Second, 5 * time.Second
 	// initialDuration is assumed for a new kind. The first tasks are large, and each starts a child process.
 	initialDuration = 750 * time.Millisecond
+	// With minRemoteFactor times its own cores on other machines, the follower leaves first attempts to those.
+	minRemoteFactor = 2
 	// maxRemoteAttemptCount machines get a task before the follower runs it itself.
 	maxRemoteAttemptCount = 2
 	// A machine that fails or is overtaken gets no task for minSuspension, or for twice as long as the last time.
@@ -167,13 +169,16 @@ func (p *Pool) GetCounts() Counts {
 func (p *Pool) takeSlot(used []*machineState, isLocalOnly bool) (chosen *machineState, changed <-chan struct{}) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	remoteCount := 0
 	for _, machine := range p.machines {
+		remoteCount += machine.slotCount
 		isFree := !isLocalOnly && machine.runningCount < machine.slotCount && !slices.Contains(used, machine)
 		if isFree && (chosen == nil || machine.runningCount*chosen.slotCount < chosen.runningCount*machine.slotCount) {
 			chosen = machine
 		}
 	}
-	if (chosen == nil || len(used) > 0) && p.local.runningCount < p.local.slotCount {
+	isLocalUseful := chosen == nil && remoteCount < minRemoteFactor*p.local.slotCount
+	if (isLocalUseful || len(used) > 0) && p.local.runningCount < p.local.slotCount {
 		chosen = p.local
 	}
 	if chosen == nil {
