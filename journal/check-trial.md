@@ -56,19 +56,27 @@ Either hides a failure only if a script acts differently after it has waited. Wi
 
 | Attempts | Before | After |
 |---|---|---|
-| The fence in Lua | 86 | 94 |
-| Three scripts poll `mkdir` | 38 | 49 |
+| The fence in Lua | 86, 23 s | 94, 25 s |
+| `WATCH` of the data under a lock that expires | 136, 32 s | 199, 49 s |
+| Three scripts poll `ln -s` | 72 | 127 |
+
+The searches thus became longer and not shorter. That was accepted, since a missed order can be a wrong `fixed`.
 
 ## Pruning expiries and faults
 
 The plan was to prune expiries and faults at steps that are independent of the lock or the request. That was a wrong guess: none is left to prune.
 An expiry is injected only after a step that uses its key, and it and a late request move only by races. A test now shows that 40 independent steps take as many attempts as 4.
-The 1,500 models need 227,662 attempts for 220,790 inequivalent traces, and the fence in Lua 94 for 84, so an optimal reduction of this kind would save 3% and 11%.
+The 1,500 models need 227,662 attempts for 220,790 inequivalent traces, and the fence in Lua 94 for 84, so an optimal reduction of this kind would save at most 3% and 11%.
 
 | Further option | Why it was not built |
 |---|---|
 | Drop the traces that differ by a failed try | It loses failures. The two gaps above were of this kind |
 | Let a read commute with a write if its reply is equal in both orders | That holds only in one state, so both orders still run there. Pruning the subtrees needs another proof than that of this search |
+
+## Repeats
+
+The export of the three cron runs was checked 20 times with the lock and 20 times with the busy flag, without a cluster and with `--junit`. The two series shared four cores with each other and with further checks.
+Each series had one verdict, one scope, one number of attempts and the same counts in its JUnit files.
 
 ## Attempts on the fleet's workers
 
