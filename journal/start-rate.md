@@ -10,6 +10,7 @@ so the load is a burst of 15 s, and the figure is CPU time until all runs have e
 | Before, at 100/s | 24.5 | 5.5 | 329 | 64 |
 | The first six changes below, at 150/s | 11.9 | 2.1 | 241 | 37 |
 | The next three too | 10.8 | 1.7 | 239 | 36 |
+| With the fixes of the next section, and links that differ | 10.3 | 2.1 | 230 | |
 
 The least work is to receive, hash and twice write 97 kB, and to decode a third of the starts: about 2.5 ms. Saving alone takes 2.1 to 2.9 ms.
 
