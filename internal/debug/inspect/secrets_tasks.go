@@ -133,6 +133,10 @@ func (b *SecretsBuilder) describeProcesses(numbers []int) (processes []taskProce
 			}
 		}
 	}
+	// The decoders of a scan leave their process indexes at 0, which must therefore stay 0 in a task.
+	if _, isListed := byNumber[0]; !isListed {
+		byNumber[0] = taskProcess{hasEnded: true}
+	}
 	for _, number := range slices.Sorted(maps.Keys(byNumber)) {
 		processes = append(processes, byNumber[number])
 	}
