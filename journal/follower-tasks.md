@@ -73,13 +73,13 @@ A manifest of which a command reads only some pages needs stable process numbers
 ## The fleet-wide run on separate machines
 
 With 3,000 scripts, two groups and three workers, an extension of the pack took 2.3 to 4.1 s, and a requested pack 1.6 and 2.7 s. Other machines ran 1,436 of 1,566 tasks. The index advanced at 45% of real time, and its lag grew to 67 s.
-The following changes came after that run, and **none of them has been measured**.
+The following changes came after that run, and **their gains have not been measured** at that size.
 
 | Finding | Change |
 |---|---|
-| The collector took 40% of the follower's CPU time, with 2.2 GB live | The heap may grow to twice its live size, within a third of the machine. That gives up the target of 4 GB for this run |
+| The collector took 40 to 60% of the follower's CPU time, with 2.2 GB live | `GOGC` is 100 instead of 40, and the heap may grow to twice its live size, within a third of the machine. That gives up the target of 4 GB for this run |
 | Encoding a state of 224 MB stopped the index for 8 s | States are five minutes further apart while it is behind |
-| The follower still spent 14% on secrets, presumably of declined scripts | A declined script stays local for one further extension instead of six. Why they are declined was not examined |
+| The follower still spent 14% on secrets | Tasks took the unset process index of a decoder for process 0 of another script, and declined. A small mixed run had 228 such declines, and a shorter one none after the fix. A declined script now stays local for one further extension instead of six |
 | It spent 5% on tasks for which no remote core was free | With twice its own cores elsewhere, it runs only repetitions |
 
 ## Not done
