@@ -114,20 +114,22 @@ func TestGraphsFromTasksEqualLocalOnes(t *testing.T) {
 func TestPeriodsEndWithInexactClocks(t *testing.T) {
 	t.Parallel()
 	log, requests := workload{
-		processCount: 40, requestCount: 350, keyCount: 20, valueCount: 1 << 40, latency: 200 * time.Microsecond,
+		processCount: 40, requestCount: 1000, keyCount: 20, valueCount: 1 << 40, latency: 200 * time.Microsecond,
 		thinkTime: 10 * time.Millisecond, hostCount: 10, clockError: 50 * time.Millisecond, commands: registerCommands,
 	}.simulate()
 	inferenceCount := 0
 	index := openIndexWithOptions(t, log, causal.Options{
-		Periods: causal.PeriodOptions{Step: time.Second, Margin: 2 * time.Second, MinEventCount: 1, MinRunEventCount: 1},
+		Periods: causal.PeriodOptions{
+			Step: 2 * time.Second, Margin: 2 * time.Second, MinEventCount: 1, MinRunEventCount: 1,
+		},
 		OnStage: func(name string) {
 			if name == "infer" {
 				inferenceCount++
 			}
 		},
 	})
-	if index.CountPeriods() < 3 || inferenceCount != index.CountPeriods() {
-		t.Errorf("%d periods took %d inferences, expected at least 3 with one each", index.CountPeriods(), inferenceCount)
+	if index.CountPeriods() < 5 || inferenceCount != index.CountPeriods() {
+		t.Errorf("%d periods took %d inferences, expected at least 5 with one each", index.CountPeriods(), inferenceCount)
 	}
 	ranks := map[[2]int]int{} // by process and request number
 	for rank, request := range requests {
@@ -143,14 +145,22 @@ func TestPeriodsEndWithInexactClocks(t *testing.T) {
 			t.Errorf("edge %+v is reversed", edge)
 		} else if edge.Confidence > infer.Guess && edge.IsRejected {
 			rejectedCount++ // only the period after a boundary has found it
+		} else if !edge.IsRejected && edge.GateAccess == 0 {
+			t.Errorf("edge %+v has no gate", edge)
 		}
 	}
 	if rejectedCount > len(edges)/1000 {
 		t.Errorf("%d of %d edges are rejected although they are no guesses, expected at most 0.1%%", rejectedCount,
 			len(edges))
 	}
-	if _, err := plan.BuildPlan(t.Context(), index, []int{0, 1, 2, 3}, true); err != nil {
-		t.Error(err)
+	// runPlan fails if the gates form a cycle.
+	c, random := newChecker(t, log, index), rand.New(rand.NewPCG(1, 2))
+	for _, selected := range [][]int{{0, 1, 2, 3}, random.Perm(len(c.events))} {
+		gatePlan, err := plan.BuildPlan(t.Context(), index, selected, true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.runPlan(random, gatePlan, selected)
 	}
 }
 
