@@ -32,3 +32,11 @@ Recording is no obstacle. The commands waited for 90 to 96% of their time, for t
 A minute of the follower's profile in the fleet-wide run had the pack at 33%, of which chained segments 25%, the secrets at 22% and the garbage collector at 20%. The index had about 15%.
 These phases take turns. Each seal that a trailing worker requested stopped the index for a publication of the pack, which took 7 to 66 s, and a state of 150 to 190 MB stopped everything for 8 to 9 s.
 All derived data went to one group, whose stores had three times the bytes of the other's.
+
+## Tasks on other machines
+
+Build `6eebb847`, on the same machines, with the fleet-wide run for 150 s after its launches. The pack kept up, in 2 to 7 s for each step, and the three workers shared the trailing, at most 49 s behind.
+**The index still advanced at 30 to 45% of real time, and neither `--from failure` nor `why` had begun after 60 s.** The other stores were 85% idle.
+The garbage collector took 40% of the follower's time at first and 60% later: 2.2 to 2.4 GB were live, under a limit of 3.4 GiB and a growth of 40%.
+
+**Next question.** Does the index keep up with a limit that follows the live heap? Has the typical run kept its figures on the new follower, and how long do all of its scripts take on 128 cores of workers?
