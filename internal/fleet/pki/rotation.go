@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -51,6 +52,10 @@ func (a *Authority) BeginRotation() error {
 	if err != nil {
 		return err
 	}
+	issuedPath := filepath.Join(a.directory, issuedFileName)
+	if err := writePrivateFile(issuedPath, os.O_APPEND, []byte(a.GetID()+"\n")); err != nil {
+		return err
+	}
 	return a.replaceFile(next, trust{next.Leaf, endorsements, []*x509.Certificate{a.trust.current}, a.trust.retired})
 }
 
@@ -77,7 +82,8 @@ func (a *Authority) replaceFile(certificate tls.Certificate, next trust) error {
 	return nil
 }
 
-// listIssued returns the Serial, Role, Name and Scope of all certificates, in the order of their issue.
+// listIssued returns the Serial, Role, Name and Scope of all certificates, in the order of their issue, and the
+// Authority of those that precede a rotation, which adds a line with only that.
 func (a *Authority) listIssued() (issued []Principal, _ error) {
 	content, err := os.ReadFile(filepath.Join(a.directory, issuedFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -87,6 +93,10 @@ func (a *Authority) listIssued() (issued []Principal, _ error) {
 		if fields := strings.Fields(line); len(fields) >= 3 {
 			scope := Scope(strings.Join(fields[3:], " "))
 			issued = append(issued, Principal{Serial: fields[0], Role: Role(fields[1]), Name: fields[2], Scope: scope})
+		} else if len(fields) == 1 {
+			for index := range issued {
+				issued[index].Authority = cmp.Or(issued[index].Authority, fields[0])
+			}
 		}
 	}
 	return issued, nil
@@ -100,5 +110,7 @@ func (a *Authority) ListHolders() ([]Principal, error) {
 	}
 	revocations := Revocations{}.AddRevocations(revoked...)
 	issued, err := a.listIssued()
-	return slices.DeleteFunc(issued, func(holder Principal) bool { return revocations.Includes(holder.Serial) }), err
+	return slices.DeleteFunc(issued, func(holder Principal) bool {
+		return revocations.Includes(holder.Serial) || revocations.Includes(holder.Authority)
+	}), err
 }

@@ -117,6 +117,25 @@ func TestRotationKeepsSignaturesAndIdentifiesTheIssuer(t *testing.T) {
 	}
 }
 
+func TestHoldersExcludeTheCertificatesOfARevokedAuthority(t *testing.T) {
+	authority := createTestAuthority(t)
+	requireHolderCount := func(previous error, expected int) {
+		t.Helper()
+		if holders, err := authority.ListHolders(); previous != nil || err != nil || len(holders) != expected {
+			t.Fatalf("the holders are %+v with the errors %v and %v, expected %d", holders, previous, err, expected)
+		}
+	}
+	latest := issueTestIdentity(t, authority, "alice", RoleReader, "")
+	for range 2 {
+		requireHolderCount(authority.BeginRotation(), 1)
+		latest = issueTestIdentity(t, authority, "alice", RoleReader, "")
+		requireHolderCount(nil, 2)
+		requireHolderCount(authority.FinishRotation(), 1)
+	}
+	_, err := authority.Revoke(latest.Serial)
+	requireHolderCount(err, 0) // otherwise the next rotation would issue a new identity
+}
+
 var clientUsage = x509.VerifyOptions{KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 
 // issueWithKeyID returns the connection of an administrator whose certificate has the authority key ID keyID.
