@@ -19,6 +19,8 @@ import (
 
 func TestClosedConnectionsToAHiddenComponentNeedNoMemory(t *testing.T) {
 	const connectionCount, maxSizePerConnection = 10_000, 30
+	// Each worker allocates a cache of up to 1 MiB for its first process, in whichever period it gets one.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	smallerSize := measureScanOfConnections(t, connectionCount)
 	if size := (measureScanOfConnections(t, 3*connectionCount) - smallerSize) / (2 * connectionCount); size > maxSizePerConnection {
 		t.Errorf("the scan keeps %d bytes for each connection, expected at most %d", size, maxSizePerConnection)

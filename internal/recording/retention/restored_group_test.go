@@ -3,6 +3,7 @@ package retention
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -194,6 +195,13 @@ func TestRestoredCheckpointWaitsForItsStream(t *testing.T) {
 		f.saveStartAsAgent(f.client, name, "first", 0, 0, false)
 		opened := f.openRecording(f.newCatalog(), name)
 		requireNoError(t, opened.SaveCheckpoint(f.ctx, opened.ListProcesses()[0].Script, "shim", checkpoint.Entry{Time: 1}, []byte("memory")))
+	}
+	// Without its suffix a checkpoint is in the group of its run, as those of release 0.4.0 are, and not of its stream.
+	suffix := regexp.MustCompile(`-\d+-spread$`)
+	for key := range f.listObjectKeys() {
+		if name := suffix.ReplaceAllString(key.Name, ""); name != key.Name {
+			requireNoError(t, f.client.PutDerived(f.ctx, key.Run, name, quorum.NewBytesContent([]byte("memory"))))
+		}
 	}
 	f.requireNoDeletionAfterRestore(f.expireRuns, func(key object.Key) bool { return key.Kind == object.KindDerived })
 }
