@@ -162,6 +162,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The typical run with one index and ranged reads](time-typical-run.md)
 - [The typical run with shared recordings and levels](time-typical-run-2.md)
 - [The fleet-wide run and the burst](time-fleet-run.md)
+- [Many starts, and 5,000 agents](time-starts.md)
 
 ## Bugs
 

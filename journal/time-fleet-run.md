@@ -40,3 +40,26 @@ Build `6eebb847`, on the same machines, with the fleet-wide run for 150 s after 
 The garbage collector took 40% of the follower's time at first and 60% later: 2.2 to 2.4 GB were live, under a limit of 3.4 GiB and a growth of 40%.
 
 **Next question.** Does the index keep up with a limit that follows the live heap? Has the typical run kept its figures on the new follower, and how long do all of its scripts take on 128 cores of workers?
+
+## A heap limit that follows the live heap
+
+Build `a1af9f2b`, which also saves fewer states while it is behind, and gives more searches for secrets to tasks. Their gains were not measured one by one. The run lasted 186 s after its launches, and had 83 million accesses and no gap.
+
+| Command | Begun after the failure, s | Seconds | Target | Limit (E) | Computing; waiting, % | It waited for |
+|---|---|---|---|---|---|---|
+| Ten scripts, `--from failure` | 10 | **95.5** | 10 | 2 | 3; 96 | The index, for 92.5 s. The replay took 2 s |
+| `why`, `confirmed` | 106 | **96.5** | 15 | 3 | 5; 92 | The run had just ended: 61 s to open its last recording, and 28 s for that index |
+| `history --key` | 203 | 2.4 | | 1 | 21; 76 | |
+| Ten scripts from their start | 205 | 3.2 | | 2.1 | 42; 54 | |
+
+Every output equalled the original. The index's lag stayed near 30 s for the first 40 s of the full load, and was 55 s at the failure. It then advanced at about two thirds of real time, and took 35 s more to end and publish.
+The follower and its store's other children had 7.9 GB, against a target of 4 for one process. The other stores were 68 to 80% idle, and trailing was at most 38 s behind.
+
+## What stands in the way
+
+| Obstacle | Measurement | Next design |
+|---|---|---|
+| The scan and the inference are in one process | Only [an eighth of the index's work](dense-index.md) can move | The scan as a task for each host |
+| A failure's period waits for all earlier ones | 92.5 s of 95.5 | Index the last seconds first, or let the scripts run and show their output once the order has come |
+| A state stops the index | 240 MB, and 7.6 s to encode | Flat tables that need no reflection |
+| The heap is mostly pointers | 2.2 to 4.1 GB live | The same |

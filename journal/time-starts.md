@@ -19,3 +19,20 @@ Build `0bfeffff`. The hosts' cores allowed 375 starts a second. **All three stor
 | Expiry | None |
 | The index of the starts | No progress, with 0.2 cores |
 | The first row of `ls`, at 180 s | 25 s |
+
+[The cause and its fix](start-rate.md) came from these samples.
+
+## 5,037 agents at once
+
+Build `a1af9f2b`, with 73 agents on each of 69 hosts. All started the job within 4.4 s. A site was cut off for 70 s from about 3 s after the first start, which was later than planned, and the store of another lost power 8 s after that, for 20 s.
+The jobs ran for 24 s at the median, since each core had 18 of them.
+
+| | |
+|---|---|
+| Recorded, and listed with their true result and no gap | 5,036. All 19 sampled replays had the original output |
+| **Refused** (target: none) | **1:** its agent did not answer within 2.1 s |
+| Spools empty after the site was back | On 22 of its 23 hosts within 43 s. The last took over 68 s |
+| A store's memory | 3.0 to 4.4 GB |
+| **`ls`** | **No row within 60 s,** begun 75 s after the site was back. Six minutes later `ls --failed` took 7.3 s, of which 7.0 were its own CPU time |
+
+Two thirds of two stores' CPU time were then in `visitRelatedFailures`, for expiry. Only three jobs had failed, so its index of failures probably held the runs that the outage had left unfinished, and each run is compared with all of them.
