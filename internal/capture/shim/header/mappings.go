@@ -57,8 +57,9 @@ func decideMapping(f mappingFacts) (actions mappingActions) {
 	// A store to a file in memory leaves its times unchanged.
 	mayChange := !isSettled || f.IsUpdatedInPlace || f.IsInMemory
 	// The kernel must be able to mark a robust mutex of a killed process, so writable memory has no traps.
+	// A buffer may start before a MAP_FIXED mapping and extend into it, and the kernel would then stop at the trap.
 	actions.Trap = actions.Watch && f.IsShared && f.IsReadable && !f.IsWritable && mayChange &&
-		f.MayHaveViews && f.MayHaveTraps
+		f.MayHaveViews && f.MayHaveTraps && !f.IsFixed
 	isTransient := isNew || actions.Watch && f.IsSmall || f.IsDeleted || !f.IsRegular
 	actions.InlineContent = f.IsReadable && f.IsInlinable && (isTransient || f.IsHidden)
 	actions.SendFile = f.IsHidden && !isTransient && !f.IsOpenForWriting && !actions.CreateView
