@@ -36,3 +36,17 @@ The jobs ran for 24 s at the median, since each core had 18 of them.
 | **`ls`** | **No row within 60 s,** begun 75 s after the site was back. Six minutes later `ls --failed` took 7.3 s, of which 7.0 were its own CPU time |
 
 Two thirds of two stores' CPU time were then in `visitRelatedFailures`, for expiry. Only three jobs had failed, so its index of failures probably held the runs that the outage had left unfinished, and each run is compared with all of them.
+
+## 250 starts a second
+
+The same build, on empty stores, with 276 agents and 55,000 starts in 220 s. **The group does not sustain this rate,** which is half of the target. The listing was not compared with the starts, and expiries were not counted.
+
+| | |
+|---|---|
+| A store's cores; its children's | 1.2 to 1.8; 0.5 to 1.1. With the tunnel, the machines were 90% busy |
+| Its memory | At most 2.1 GB |
+| Stored; written to disk | 96 kB for each start; 50 to 60 MB/s |
+| **The delay of the index of the starts** | **138 s at the end, and growing by 0.6 s a second** |
+| The first row of `ls`, just after the load | 2.8 s. `ls --failed` then did not end within 20 s |
+
+A start costs each store about 10 ms, and 500 a second allow 8. What stands in the way: every store summarizes every start, a start has about eight objects, and it is four times its target size.
