@@ -55,8 +55,8 @@ Build `a1af9f2b`, which also saves fewer states while it is behind, and gives mo
 Every output equalled the original. The index's lag stayed near 30 s for the first 40 s of the full load, and was 55 s at the failure. It then advanced at about two thirds of real time, and took 35 s more to end and publish.
 The follower and its store's other children had 7.9 GB, against a target of 4 for one process. The other stores were 68 to 80% idle, and trailing was at most 38 s behind.
 
-The burst then ran for 81 s after its launches, with no gap. The pack kept up, and a failure was sealed and published in about 1 s. The index had 6 cores and 3.5 GB, and advanced at about 40% of real time.
-**`--from failure` had not ended after 210 s.**
+The burst then ran for 81 s after its launches, with no gap. The pack kept up, and a failure was sealed and published in about 1 s. The index had 5 to 6 cores and up to 4.8 GB. It took 225 s for its last 56 s of backlog, which is a quarter of real time.
+**It was published 249 s after the failure, and `--from failure` had timed out at 240 s.**
 
 ## What stands in the way
 
