@@ -66,3 +66,14 @@ The burst then ran for 81 s after its launches, with no gap. The pack kept up, a
 | A failure's period waits for all earlier ones | 92.5 s of 95.5 | Index the last seconds first, or let the scripts run and show their output once the order has come |
 | A state stops the index | 240 MB, and 7.6 s to encode | Flat tables that need no reflection |
 | The heap is mostly pointers | 2.2 to 4.1 GB live | The same |
+
+## The typical run on this follower
+
+Build `a1af9f2b`, with [the earlier method](time-typical-run-2.md), 10 s after each failure. The hypervisor took about as much of the stores' time as they used, so this is no fair comparison.
+
+| Failure at | `--from failure` | `why` | Two scripts | Ten scripts | `races` | `history` |
+|---|---|---|---|---|---|---|
+| 5 minutes | 3.8 | 5.1 | 2.4 | 4.4 | 8.8 | 1.2 |
+| 20 minutes | **13.5** | 3.4 | 3.2 | 4.3 | 6.5 | 1.6 |
+
+Of the 13.5 s, 10.8 were a wait for the index. Two scripts had failed 7 s apart, and the follower ended and published the index for each in turn, in 11 to 12 s. The command needed the second.

@@ -4,6 +4,9 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#if __has_include(<sys/rseq.h>)
+#include <sys/rseq.h>
+#endif
 
 enum { PAGE = 4096, LARGE_SIZE = 2 << 20, READ_WRITE = PROT_READ | PROT_WRITE, MAP_TYPE_DROPPABLE = 8, ADVICE_DONTNEED_LOCKED = 24 };
 
@@ -169,16 +172,27 @@ CASE(library_of_hooked_function) {
   puts(info.dli_fname ?: "none");
 }
 
+// The kernel reads the thread's rseq area at each preemption, and sends SIGSEGV if that is invalid.
+static char *find_rseq_area(void) {
+#ifdef RSEQ_SIG
+  return (char *)__builtin_thread_pointer() + __rseq_offset;
+#else
+  return NULL;
+#endif
+}
+
 // As the crash report of redis-server does, inverts every word of each readable and writable anonymous mapping twice.
 static void test_anonymous_memory(void) {
   unsigned long ranges[256][2], count = 0;
-  char line[4096];
+  enum { RSEQ_AREA_SIZE = 32 };
+  char line[4096], *rseq_area = find_rseq_area();
   for (FILE *list = fopen("/proc/self/maps", "r"); fgets(line, sizeof line, list) && count < 256;)
     if (strstr(line, " rw") && strstr(line, " 00:00 ") && !strstr(line, "[stack]"))
       sscanf(line, "%lx-%lx", &ranges[count][0], &ranges[count][1]), count++;
   for (unsigned long index = 0; index < count; index++)
     for (int pass = 0; pass < 2; pass++)
-      for (volatile long *word = (long *)ranges[index][0]; word < (long *)ranges[index][1]; word++) *word = ~*word;
+      for (volatile long *word = (long *)ranges[index][0]; word < (long *)ranges[index][1]; word++)
+        if ((size_t)((char *)word - rseq_area) >= RSEQ_AREA_SIZE) *word = ~*word;
 }
 
 static void *return_at_once(void *unused) { return NULL; }
