@@ -77,3 +77,10 @@ Build `a1af9f2b`, with [the earlier method](time-typical-run-2.md), 10 s after e
 | 20 minutes | **13.5** | 3.4 | 3.2 | 4.3 | 6.5 | 1.6 |
 
 Of the 13.5 s, 10.8 were a wait for the index. Two scripts had failed 7 s apart, and the follower ended and published the index for each in turn, in 11 to 12 s. The command needed the second.
+
+The follower's store was killed at 24 minutes. Its successor continued from a state that was six minutes old, and had caught up 135 s after the kill.
+At 40 minutes the six commands took 2.8, 3.2, 3.7, 10.2, 3.3 and 2.3 s. A store held 7.4 to 7.7 GB.
+**All 400 scripts, with 122 million accesses, took 32 s on 16 workers of 8 cores,** of which 15 had just started. Every output equalled the original.
+
+`verify`, the exit statuses and the sampled counters were right. **The trace of 126 scripts from a cut had 4 violations** among 380,498 compared edges.
+The first was that line 1,633,157 of 1,644,336 did not precede line 1,543,890, which is `lock_holder3:253758`. The recording was not kept, and the cause is unknown.

@@ -1,5 +1,6 @@
 # programs: python3.14t
 # Threads without the interpreter's lock lose updates, and replay must lose the same ones.
+date +%N # on a busy machine two executions may both lose no update
 exec python3.14t -c '
 from concurrent.futures import ThreadPoolExecutor
 next_vlan = 0
