@@ -14,13 +14,13 @@ trap 'kill "${proxy_pids[@]}"' EXIT
 for site in 1 2 3; do
     ip netns add "site$site"
     ip link add "port$site" up master switch type veth peer name eth0 netns "site$site"
-    ip -n "site$site" address add "10.77.0.$site/24" dev eth0
+    ip -n "site$site" address add "10.89.0.$site/24" dev eth0
     ip -n "site$site" link set eth0 up
     ip -n "site$site" link set lo up
     for other in $((site % 3 + 1)) $(((site + 1) % 3 + 1)); do
         routes=()
         for port in $(seq $((17400 + other)) 3 17412); do
-            routes+=("127.0.0.1:$port=10.77.0.$other:$port")
+            routes+=("127.0.0.1:$port=10.89.0.$other:$port")
         done
         nsenter --net="/run/netns/site$site" delayproxy -round-trip "${round_trips[site + other]}ms" "${routes[@]}" &
         proxy_pids+=($!)

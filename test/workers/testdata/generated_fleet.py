@@ -11,7 +11,7 @@ import sys
 import generated_relay as relay
 
 seed, own_index, script_count, step_count = map(int, sys.argv[1:])
-relay.own_address = f"10.77.0.{1 + own_index % 2}"
+relay.own_address = f"10.89.0.{1 + own_index % 2}"
 libc, children = ctypes.CDLL(None), []
 
 
