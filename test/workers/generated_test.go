@@ -27,7 +27,8 @@ const (
 	firstHostAddress  = "10.89.0.1"
 	// secondHostScript takes the binary and the PID of a process of the first host.
 	secondHostScript = `cat /proc/sys/kernel/random/uuid >boot_id; mount --bind boot_id /proc/sys/kernel/random/boot_id; hostname second
-ip link add eth1 type veth peer name eth0 netns $1; ip address add 10.89.0.2/24 dev eth1; ip link set eth1 up; ip link set lo up
+ip link add eth1 type veth peer name eth0 netns $1
+ip address add 10.89.0.2/24 dev eth1; ip link set eth1 up; ip link set lo up
 read -r line; exec "$0" agent`
 )
 
