@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/startindex"
@@ -27,7 +28,8 @@ import (
 
 // triageFlag makes `reprise store` the child process that reads failed scripts. Its value is a URL query, since a name
 // may have any byte. That has a parameter "run" for each run, and "cache" with a subdirectory of getTriageDirectory.
-// With a parameter "script", the child writes the cause of that script's failure to its standard output instead.
+// With the parameters "script", "process" and "access" of a triage.Failure, the child writes its cause to the standard
+// output instead.
 const triageFlag = "triage"
 
 func getTriageDirectory(catalog *recording.Catalog) string {
@@ -59,7 +61,10 @@ func newFailureMonitor(
 	reporter := triage.NewReporter(running.Logger, running.Registerer, configuration.Store.FailureWebhook)
 	reporter.FindCause = func(ctx context.Context, failure *triage.Failure) (string, error) {
 		var cause bytes.Buffer
-		err := runChild(ctx, url.Values{"run": {failure.Run}, "script": {failure.ScriptID}}, &cause)
+		err := runChild(ctx, url.Values{
+			"run": {failure.Run}, "script": {failure.ScriptID},
+			"process": {failure.Process}, "access": {strconv.FormatUint(failure.Access, 10)},
+		}, &cause)
 		return cause.String(), err
 	}
 	return triage.NewMonitor(ctx, triage.MonitorOptions{
@@ -84,15 +89,21 @@ func runTriageChild(ctx context.Context, catalog *recording.Catalog, query strin
 		return err
 	}
 	if catalog = recording.NewCatalog(options); parameters.Has("script") {
-		return writeCause(ctx, catalog, parameters.Get("run"), parameters.Get("script"))
+		failure := triage.Failure{
+			Run: parameters.Get("run"), ScriptID: parameters.Get("script"), Process: parameters.Get("process"),
+		}
+		if failure.Access, err = strconv.ParseUint(parameters.Get("access"), 10, 64); err != nil {
+			return err
+		}
+		return writeCause(ctx, catalog, &failure)
 	}
 	return triage.DescribeRuns(ctx, catalog, convertFailureRules(configuration), parameters["run"])
 }
 
 // writeCause writes the masked cause that `why --experiments=false` names, if any. A store runs no recorded code.
-func writeCause(ctx context.Context, catalog *recording.Catalog, runName, scriptID string) error {
+func writeCause(ctx context.Context, catalog *recording.Catalog, failure *triage.Failure) error {
 	opening := recording.WithSharedSeal(ctx, recording.SealRequirements{EndsAtFailure: true})
-	opened, err := catalog.OpenListedRun(opening, &recording.RunStatus{Name: runName})
+	opened, err := catalog.OpenListedRun(opening, &recording.RunStatus{Name: failure.Run})
 	if err != nil {
 		return err
 	}
@@ -113,8 +124,11 @@ func writeCause(ctx context.Context, catalog *recording.Catalog, runName, script
 	explainer := player.NewExplainer(analyzer)
 	explainer.Tools.NewTrialRunner = nil
 	failures := explainer.ListFailures()
-	failureIndex := slices.IndexFunc(failures, func(failure causal.AccessID) bool {
-		return getScriptID(&engine.Processes[failure.Process]) == scriptID
+	if line, isMatch := failure.FindMatchedLine(engine.Processes); isMatch {
+		failures = []causal.AccessID{line}
+	}
+	failureIndex := slices.IndexFunc(failures, func(id causal.AccessID) bool {
+		return getScriptID(&engine.Processes[id.Process]) == failure.ScriptID
 	})
 	if failureIndex < 0 {
 		return nil

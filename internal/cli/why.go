@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"reprise/internal/debug/explain"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/player"
+	"reprise/internal/debug/triage"
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
 )
@@ -23,6 +25,7 @@ func newWhyCommand() *cobra.Command {
 		Use:   "why RUN [ACCESS]",
 		Short: "Explain a failure",
 		Long: `Explain the script that failed first, or how a process came to ACCESS: PROCESS:NUMBER, or PROCESS for its end.
+If no script failed, it explains the first line that matched a failure rule.
 
 The explanation names the cause and lists the requests behind it with their lines of code. It tests each
 suspect by replaying the script with the reply that the other order would have given, and labels the cause
@@ -100,11 +103,41 @@ func describeNoFailure(run *inspectedRun) string {
 // explainRun explains the access in arguments, or the failure if there is none.
 func explainRun(ctx context.Context, run *inspectedRun, explainer *explain.Explainer, arguments []string) (*explain.Explanation, error) {
 	if len(arguments) == 0 {
-		return explainer.ExplainFailure(ctx)
+		explanation, err := explainer.ExplainFailure(ctx)
+		if errors.Is(err, explain.ErrNoFailure) {
+			return explainMatchedLine(ctx, run, explainer)
+		}
+		return explanation, err
 	}
 	processIndex, access, err := recording.ParseAccessOrEnd(run.Processes, arguments[0])
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
 	return explainer.ExplainAccess(ctx, causal.AccessID{Process: processIndex, Number: access})
+}
+
+// explainMatchedLine explains the first line that has matched a failure rule, or returns explain.ErrNoFailure.
+func explainMatchedLine(
+	ctx context.Context, run *inspectedRun, explainer *explain.Explainer,
+) (*explain.Explanation, error) {
+	if run.opened.IsInFile() {
+		return nil, explain.ErrNoFailure
+	}
+	lines, err := triage.ListMatchedLines(ctx, run.opened.GetCatalog().GetOptions().Client, run.Processes)
+	if err != nil {
+		printNotice(fmt.Sprintf("the matches of failure rules could not be read: %v", err))
+	}
+	if len(lines) == 0 {
+		return nil, cmp.Or(ctx.Err(), explain.ErrNoFailure)
+	}
+	explanation, err := explainer.ExplainAccess(ctx, lines[0])
+	if err != nil {
+		return nil, err
+	}
+	note := "No script failed by its exit status. This is the first message that matched a failure rule."
+	for _, id := range lines[1:] {
+		note += fmt.Sprintf(" %s:%d has another message.", run.Processes[id.Process].Name, id.Number)
+	}
+	explanation.Caveats = append(explanation.Caveats, note)
+	return explanation, nil
 }

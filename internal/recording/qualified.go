@@ -262,7 +262,10 @@ func (r *Recording) GetContent() *Content {
 func (r *Recording) GetCatalog() *Catalog { return r.catalog }
 
 // IsInFile reports whether the recording is read from an export file or an import.
-func (t *Content) IsInFile() bool { return t.found.runs == nil }
+func (t *Content) IsInFile() bool { return t.found.IsInFile() }
+
+// IsInFile reports whether the recording is read from an export file or an import.
+func (r *resolved) IsInFile() bool { return r.runs == nil }
 
 // FlushAgent waits until this host's agent has saved all that its scripts have done.
 func (c *Catalog) FlushAgent(ctx context.Context) {

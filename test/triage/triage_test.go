@@ -199,19 +199,31 @@ func TestRuleMarksATracebackInAPipelineAndInAWorker(t *testing.T) {
 	startScript("clean", "job-pipeline", "echo done | tee /dev/null")()
 	startScript("pipeline", "job-pipeline", failing+" 2>&1 | tee /dev/null")()
 	defer startScript("worker", "job-worker", failing+"; cat")()
+	const catching = "/usr/bin/python3 -uc 'import sys, traceback\ntry: raise ValueError(\"bad ***\")\n" +
+		"except ValueError: traceback.print_exc()\nsys.stdin.read()'"
+	defer startScript("loop", "job-loop", catching)()
 	var runs []string
-	testcluster.WaitUntil(t, "two groups with a message", func() bool {
+	testcluster.WaitUntil(t, "three groups with a message", func() bool {
 		runs = nil
 		for _, group := range listGroups(t, fleet) {
 			if group.Message == "ValueError: bad ***" && group.Count == 1 {
 				runs = append(runs, group.ExampleRun)
 			}
 		}
-		return len(runs) >= 2
+		return len(runs) >= 3
 	})
 	slices.Sort(runs)
 	listing := fleet.RequireSuccess("ls", "--failed", "--json")
-	if !slices.Equal(runs, []string{"pipeline", "worker"}) || strings.Count(listing, "\n") != 2 {
-		t.Errorf("the groups have the runs %q, expected pipeline and worker. The failed runs are:\n%s", runs, listing)
+	if !slices.Equal(runs, []string{"loop", "pipeline", "worker"}) || strings.Count(listing, "\n") != 3 {
+		t.Errorf("the groups have the runs %q, expected loop, pipeline and worker. ls --failed:\n%s", runs, listing)
+	}
+	for _, run := range runs {
+		explanation := fleet.RequireSuccess("why", run)
+		if !strings.Contains(explanation, "| ValueError: bad ***") || !strings.Contains(explanation, "a failure rule") {
+			t.Errorf("why %s does not explain the matched line:\n%s", run, explanation)
+		}
+	}
+	if explanation := fleet.RequireSuccess("why", "other"); explanation != "" {
+		t.Errorf("why explains a script that has no rule:\n%s", explanation)
 	}
 }

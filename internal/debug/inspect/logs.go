@@ -21,6 +21,8 @@ type OutputLine struct {
 	// Access wrote the first byte of the line.
 	Access uint64    `json:"access"`
 	Time   time.Time `json:"time"`
+	// LastAccess wrote the last byte that an OutputCollector has added to the line.
+	LastAccess uint64 `json:"-"`
 	// Monotonic is Time on the monotonic clock of the process's host.
 	Monotonic int64 `json:"-"`
 	// Stream is "stdout", "stderr" or StreamGap.
@@ -170,7 +172,7 @@ func (c *OutputCollector) AddWrite(ctx context.Context, record *Record, stream s
 			index, c.Lines = len(c.Lines), append(c.Lines, line)
 		}
 		c.Lines[index].Payload = append(c.Lines[index].Payload, text...)
-		c.unterminated[stream] = index
+		c.Lines[index].LastAccess, c.unterminated[stream] = record.AccessNumber, index
 		if text[len(text)-1] == '\n' {
 			delete(c.unterminated, stream)
 		}

@@ -37,6 +37,9 @@ type Failure struct {
 	Status   string `json:"status"`
 	Message  string `json:"message"`
 	Location string `json:"location"`
+	// Process and Access wrote the line that has matched a Rule.
+	Process string `json:"process,omitempty"`
+	Access  uint64 `json:"access,omitempty"`
 	// IsRelayed says that the start is an ssh which has passed on the failure of the recorded script Script.
 	IsRelayed bool `json:"relayed,omitempty"`
 	// isProvisional says that later events may change the message, so the failure is not saved.

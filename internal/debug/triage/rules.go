@@ -84,6 +84,7 @@ func (r Rules) describeMatches(
 				return nil, err
 			}
 			failure := newFailure(root.Script, statusMatched, match.Line.Time)
+			failure.Process, failure.Access = engine.Processes[index].Name, match.Line.LastAccess
 			failure.setMessages(masking, root.Script, []message.Message{match})
 			groups := groupsByScript[failure.ScriptID]
 			if !slices.Contains(groups, failure.Group) && len(groups) < maxMatchCount {
