@@ -77,9 +77,9 @@ func checkGroup(name string, probes []storeProbe) (findings []Finding) {
 	status, consequence := StatusOK, ""
 	switch {
 	case writableCount == config.GroupSize-1:
-		status, consequence = StatusWarning, "; one more failure stops recording"
+		status, consequence = StatusWarning, "; after one more failure it cannot"
 	case writableCount < config.GroupSize-1:
-		status, consequence = StatusFailed, "; new scripts run unrecorded"
+		status, consequence = StatusFailed, "; scripts go to another group, or to the spools of their hosts"
 	}
 	if writableCount < len(writable) {
 		consequence += "; stores that answer have not reached each other: check their addresses, and restart those with a stale file"
