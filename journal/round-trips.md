@@ -98,3 +98,16 @@ Five readers of a small mixed run at 40 ms, started at once, shared one recordin
 - A fresh seal uploads its manifest 1 MiB per round trip, on a connection that it opens only then: about 0.5 s at 40 ms.
 - The first listing takes six round trips, for TCP, TLS and the check of revocations.
 - A stream is read 2 MiB per round trip, and `export -p` rewrites one stream at a time.
+
+## The search for a recorded order
+
+`races` took 21 s at 40 ms from the stores, and 3.7 s at 2 ms, after a failure at five minutes of the typical run. Stack dumps showed one goroutine that waited for one chunk of the index after another.
+Each row has two executions with an empty cache on separate machines, and all printed the same.
+
+| Change | Seconds at 40 ms |
+|---|---|
+| None | 19.9, 20.3 |
+| A search across periods fetches the edges of all queued processes at once | 15.7, 16.3 |
+| Also, a search within a period fetches 4 MiB of the order log on either side | 10.0, 10.2 |
+
+The first guess was that the first change would remove it all, since two of two dumps were in that search. The rest is spread over five phases of a few round trips each. Other distances were not tried.

@@ -96,11 +96,17 @@ func (p *Period) GetOrderLog() OrderLog {
 }
 
 // Prefetch starts to fetch the order log of the period, if the index is read from the stores.
-func (p *Period) Prefetch() {
+func (p *Period) Prefetch() { p.PrefetchAround(0, math.MaxInt64) }
+
+// PrefetchAround is Prefetch for the blocks whose offsets are within maxDistance bytes of that of block blockIndex.
+func (p *Period) PrefetchAround(blockIndex int, maxDistance int64) {
 	start, end := int64(math.MaxInt64), int64(0)
 	log := p.GetOrderLog()
-	for _, block := range p.index.metadata.Order[log.firstBlock:][:log.blockCount] {
-		start, end = min(start, block.Offset), max(end, block.Offset+block.Size)
+	blocks := p.index.metadata.Order[log.firstBlock:][:log.blockCount]
+	for _, block := range blocks {
+		if distance := block.Offset - blocks[blockIndex].Offset; max(distance, -distance) <= maxDistance {
+			start, end = min(start, block.Offset), max(end, block.Offset+block.Size)
+		}
 	}
 	if start < end {
 		p.index.prefetchRange(start, end-start)

@@ -212,17 +212,26 @@ func searchBackward(ctx context.Context, index *causal.Index, first *causal.Peri
 	// that have been, and whose Exit follows the last reached Entry, as that of a blocked thread does.
 	reached, unread, deferred := map[int]uint64{after.Process: after.Number}, map[int]uint64{}, map[int][]causal.RecordedWait{}
 	isQueued := map[int]bool{}
+	getStart := func(process int) uint64 {
+		if start, isKnown := unread[process]; isKnown {
+			return start
+		}
+		return index.FindFirstAccess(first, process)
+	}
+	prefetchedCount := 0 // of the processes in queue, so that the round trips grow only with the depth of the search
 	for queue := []int{after.Process}; len(queue) > 0 && reached[before.Process] < before.Number && err == nil; queue = queue[1:] {
+		for ; prefetchedCount < len(queue); prefetchedCount++ {
+			if process := queue[prefetchedCount]; index.HasRecordedEdgesTo(process) {
+				index.PrefetchRecordedWaits(process, getStart(process), reached[process])
+			}
+		}
+		prefetchedCount--
 		process := queue[0]
 		last := reached[process]
 		if !index.HasRecordedEdgesTo(process) {
 			continue
 		}
-		start, isKnown := unread[process]
-		if !isKnown {
-			start = index.FindFirstAccess(first, process)
-		}
-		waits := deferred[process]
+		start, waits := getStart(process), deferred[process]
 		unread[process], deferred[process] = max(start, last+1), nil
 		delete(isQueued, process)
 		followWait := func(wait causal.RecordedWait) {

@@ -73,6 +73,9 @@ func (o *RecordedOrder) IsOrdered(ctx context.Context, before, after causal.Acce
 	return period.searchBlocks(ctx, localBefore, localAfter)
 }
 
+// orderPrefetchSize is in bytes of the order log. See journal/round-trips.md.
+const orderPrefetchSize = 4 << 20
+
 func (o *periodOrder) searchBlocks(ctx context.Context, before, after causal.AccessID) (bool, error) {
 	firstBlock, endBlock, err := o.period.FindBlocks(before, after)
 	if firstBlock >= endBlock {
@@ -83,6 +86,8 @@ func (o *periodOrder) searchBlocks(ctx context.Context, before, after causal.Acc
 	pass := o.selectPass(before.Process/columnCount, firstBlock)
 	var content []byte
 	for !pass.isKnownOrdered(before, after) && pass.endBlock < min(endBlock, o.log.GetBlockCount()) {
+		// The next searches are mostly near this one, on either side.
+		o.period.PrefetchAround(pass.endBlock, orderPrefetchSize)
 		var err error
 		if content, err = o.log.ReadBlock(pass.endBlock, content); cmp.Or(err, ctx.Err()) != nil {
 			return false, cmp.Or(err, ctx.Err())
