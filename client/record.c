@@ -38,8 +38,6 @@ static bool record_call(struct record_thread *thread) {
   bool is_access = spec->flags & FLAG_ACCESS;
   // A child can undo the script's stores before the fork has returned.
   bool is_synchronizing = spec->flags & (FLAG_MEMORY | FLAG_ACCESS | FLAG_BLOCKING);
-  if (mapping_count)
-    open_traps_for_call(thread, &call);
   if (mapping_count && is_synchronizing)
     record_changes(thread, &call, false);
   if (thread->process->shares_descriptors)
@@ -93,8 +91,6 @@ static bool record_call(struct record_thread *thread) {
     record_added_pages(thread, &call);
   if (mapping_count && spec->flags & FLAG_SEND && call.result > 0)
     record_file_write(thread, &call);
-  if (mapping_count || thread->has_pin)
-    close_traps(thread, &call);
   if (call.number == CALL_UNSUPPORTED && call.arguments[0] == SYS_ptrace &&
       call.arguments[1] == TRACE_ME && !call.result)
     stop_recording(thread);

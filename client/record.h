@@ -103,17 +103,15 @@ struct record_thread {
   volatile int pending_signal; // deferred until the next call boundary
   volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
   volatile bool has_caught_signal, is_in_script_call;
-  uint64_t postponed_signals, exposed_signals;           // see postpone_signal
-  bool has_dropped_record;                               // of the call in progress
-  bool has_released_run_lock;                            // for that call
-  bool has_pin;                                          // see pin_count
-  uint64_t stepped_address, stepped_flags, stepped_mask; // of the trapped load in progress
-  bool is_at_barrier;                                    // see observe_mutex
-  bool has_overrun;              // it has had a PREEMPT_SIGNAL since its last call
-  bool was_preemption_requested; // at any time
-  bool is_parallel;              // it executes the script without the run lock
-  bool is_strict;                // in seccomp's strict mode
-  int preempt_timer;             // its ID plus 1 while a signal is deferred or a view is polled
+  uint64_t postponed_signals, exposed_signals; // see postpone_signal
+  bool has_dropped_record;                     // of the call in progress
+  bool has_released_run_lock;                  // for that call
+  bool is_at_barrier;                          // see observe_mutex
+  bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call
+  bool was_preemption_requested;               // at any time
+  bool is_parallel;                            // it executes the script without the run lock
+  bool is_strict;                              // in seccomp's strict mode
+  int preempt_timer; // its ID plus 1 while a signal is deferred or a view is polled
   uint64_t
       interrupting_signals; // if deferred, they interrupt the current call and do not precede it
   volatile bool was_call_interrupted; // by the deferred signal, in the kernel
@@ -244,11 +242,7 @@ void protect_shadows(int protection);
 void count_wal_open(const char *path);
 bool request_view_refresh(void);
 void refresh_polled_views(struct record_thread *thread, const struct call *call);
-struct mapping *find_shared_mapping(uint64_t address);
-void open_traps(bool is_end);
-void open_traps_for_call(struct record_thread *thread, const struct call *call);
-void close_traps(struct record_thread *thread, const struct call *call);
-bool handle_trap(struct record_thread *thread, struct signal_frame *context);
+bool is_in_shared_mapping(uint64_t address);
 bool watch_mapping(struct thread *thread, const struct call *call, const struct stat *status,
                    size_t size, int actions);
 void record_file_write(struct record_thread *thread, const struct call *call);

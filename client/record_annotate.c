@@ -118,10 +118,9 @@ static int decide_mapping(const struct process *process, const struct call *call
       [FACT_IS_HIDDEN] =
           has_hidden_files || (process->kept_descriptor && !is_on_root_mount(call->arguments[4])),
       [FACT_IS_RECENT] = age < NEW_FILE_AGE_SECONDS,
-      [FACT_IS_UPDATED_IN_PLACE] =
-          age < CACHE_AGE_SECONDS && last_status.st_mtime == last_status.st_ctime,
-      [FACT_MAY_HAVE_TRAPS] = HAS_FEATURE(FEATURE_TRAPPED_MAPPINGS),
-      [FACT_IS_IN_MEMORY] = IS_MEMORY_PATH(last_path),
+      [FACT_IS_UPDATED_IN_PLACE] = HAS_FEATURE(FEATURE_MAPPED_CACHES) && age < CACHE_AGE_SECONDS &&
+                                   last_status.st_mtime == last_status.st_ctime &&
+                                   has_ring_room(process, size, CACHE_RING_PERCENT),
       [FACT_IS_INSTALLED] = has_prefix(last_path, INSTALLED_FILE_PREFIX)};
   int branch = FIRST_DECISION;
   while (branch >= LEAF_LIMIT) {

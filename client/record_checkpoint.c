@@ -80,7 +80,6 @@ OUT_OF_LINE void serve_checkpoint_request(struct record_thread *thread) {
                                           .stub_count = stub_count,
                                           .thread_count = process->thread_count,
                                           .last_thread_number = process->last_thread_number};
-  open_traps(false);
   run_helper(CLONE_FILES, &(struct thread){0}, start_intermediate);
   for (int descriptor = CHECKPOINT_FILE_COUNT; descriptor < CACHED_DESCRIPTOR_COUNT; descriptor++)
     if (get_descriptor_flags(process, descriptor) & DESCRIPTOR_STREAM)

@@ -23,7 +23,7 @@ static long wait_for_owner(struct record_thread *thread, uint32_t *futex, uint32
 static OUT_OF_LINE long execute_inheritance_futex(struct record_thread *thread,
                                                   const uint64_t *arguments) {
   uint32_t *futex = (uint32_t *)arguments[0], value, command = arguments[1] & FUTEX_CMD_MASK;
-  if (find_shared_mapping(arguments[0])) { // the other process may use the kernel's
+  if (is_in_shared_mapping(arguments[0])) { // the other process may use the kernel's
     write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_futex, futex, command), 0);
     release_run_lock(thread->process);
     long result = invoke_for_script(thread, SYS_futex, arguments);

@@ -5,14 +5,12 @@
 // call through which the script can learn of a change, and each difference is a
 // CALL_MAPPED_CHANGE. Of a large mapping, what the process writes to the file is recorded, and a
 // shared one of up to SHARED_FILE_MAX_SIZE is compared when the process has waited for a child.
+// One that may be a daemon's cache is also compared after each receive or wait.
 //
-// That misses a change between two calls. So read-only shared memory has traps instead: its pages
-// are inaccessible after each call, and each is recorded as it faults. Or only that instruction is
-// executed, and becomes a call boundary; see traps.go in the header package. Where the protocol on
-// the memory is known to tolerate a delay, the script gets a private view instead, which changes
-// only at calls: its stores reach the shared memory before a call, and those of others reach the
-// view after it. These are the first region of SQLite's WAL index and a packet ring;
-// journal/mappings.md has the argument.
+// That misses a change between two calls. Where the protocol on the memory is known to tolerate a
+// delay, the script gets a private view instead, which changes only at calls: its stores reach the
+// shared memory before a call, and those of others reach the view after it. These are the first
+// region of SQLite's WAL index and a packet ring; journal/mappings.md has the argument.
 //
 // A view is polled if its user may read it without a synchronizing call: a packet ring, and the WAL
 // index of a process with several connections, which share their file locks.
@@ -30,17 +28,15 @@ struct mapping {
   uint8_t *connection_count;    // of a WAL index
   const struct thread *creator; // of a WAL index, until its next call
   bool has_barriers;            // see observe_mutex
-  bool is_shared, is_writable, has_changed;
-  bool is_stale;            // what replay holds is unknown
-  bool is_settled;          // its file is old and not open for writing, and it has not changed
-  bool is_trapped, is_open; // the latter says that some of its pages are accessible
+  bool is_shared, is_writable;
+  bool is_stale;   // what replay holds is unknown
+  bool is_settled; // its file is old and not open for writing, and it has not changed
+  bool is_cache, has_changed;
 };
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
 int mapping_count;
-static bool is_refresh_requested, needs_barriers, have_traps_ended;
-static int pin_count; // of the threads whose system call or parallel function needs trapped pages
-static int idle_count, recent_count, new_count; // traps since a change, a call and any boundary
+static bool is_refresh_requested, needs_barriers;
 bool has_polled_view, has_sqlite_lock;
 
 // Returns how often the log of a database was opened since its index was last unmapped, up to 2.
@@ -62,11 +58,11 @@ static bool is_polled(const struct mapping *mapping) {
   return mapping->source && (mapping->socket || *mapping->connection_count > 1);
 }
 
-struct mapping *find_shared_mapping(uint64_t address) {
+bool is_in_shared_mapping(uint64_t address) {
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
     if (mapping->is_shared && address - mapping->address < mapping->size)
-      return mapping;
-  return NULL;
+      return true;
+  return false;
 }
 
 // SQLite and glibc's client of nscd make ordinary calls if they cannot map their file. Those are
@@ -160,24 +156,24 @@ OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status,
 // empty, and follows as changes.
 OUT_OF_LINE bool watch_mapping(struct thread *thread, const struct call *call,
                                const struct stat *status, size_t content_size, int actions) {
+  bool is_cache = actions & ACTION_WATCH_CACHE && content_size > MAX_WATCHED_SIZE;
   struct mapping model = {.is_settled = actions & ACTION_WATCH_SETTLED,
-                          .is_trapped = actions & ACTION_TRAP && !have_traps_ended,
-                          .is_open = true,
+                          .is_cache = is_cache,
                           .device = status->st_dev,
                           .inode = status->st_ino,
                           .file_start = call->result - call->arguments[5],
                           .is_shared = call->arguments[3] & MAP_SHARED,
                           .is_writable = call->arguments[2] & PROT_WRITE,
-                          .is_stale = actions && content_size > MAX_WATCHED_SIZE};
+                          .is_stale = actions && !is_cache && content_size > MAX_WATCHED_SIZE};
   if (content_size <= (model.is_shared ? SHARED_FILE_MAX_SIZE : MAX_WATCHED_SIZE))
     model.shadow_size = MAX(ROUND_UP(content_size, PAGE_SIZE), MAX_WATCHED_SIZE);
-  if (model.is_trapped)
-    write_buffer(thread, ROLE_TRAPPED_MAPPING, NULL, 0);
   if (!HAS_FEATURE(FEATURE_MAPPED_CHANGES) ||
       !add_mapping(model, call->result, call->result + call->arguments[1]) || !actions ||
       model.is_stale)
     return false;
-  write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
+  char *shadow = mappings[mapping_count - 1].shadow;
+  copy_checked(shadow, (void *)call->result, is_cache ? content_size : 0);
+  write_buffer(thread, ROLE_FILE_CONTENT, shadow, is_cache ? content_size : 0);
   return true;
 }
 
@@ -216,8 +212,6 @@ OUT_OF_LINE void update_mappings(const struct call *call) {
   for (struct mapping *mapping = mappings + mapping_count; mapping-- > mappings;) {
     if (end <= mapping->address || start >= mapping->address + mapping->size)
       continue;
-    if (call->number != SYS_madvise && call->number != SYS_msync)
-      mapping->is_stale |= EXCHANGE(mapping->is_trapped, false);
     if (call->number == SYS_mprotect)
       mapping->is_writable |= call->arguments[2] & PROT_WRITE && !mapping->source;
     else if (call->number == SYS_madvise)
@@ -268,8 +262,9 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
   while (!mapping->is_stale && page[end - 1] == shadow[end - 1])
     end--;
   // The script may already have seen a change that did not happen during this call.
-  bool is_late = mapping->comparison_count && !mapping->is_stale && !mapping->is_writable &&
-                 (mapping->is_settled || !is_after_call);
+  bool is_late =
+      mapping->is_cache || (mapping->comparison_count && !mapping->is_stale &&
+                            !mapping->is_writable && (mapping->is_settled || !is_after_call));
   mapping->is_settled &= !mapping->comparison_count;
   memcpy(shadow, page, PAGE_SIZE);
   if (mapping->source)
@@ -369,101 +364,6 @@ OUT_OF_LINE void refresh_polled_views(struct record_thread *thread, const struct
   record_changes(thread, call, true);
 }
 
-static bool has_traps(const struct mapping *mapping) {
-  return mapping && mapping->is_trapped && !have_traps_ended;
-}
-
-// Comparisons take over once the traps have ended.
-void open_traps(bool is_end) {
-  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
-    if (has_traps(mapping)) {
-      mapping->is_open = !INVOKE(SYS_mprotect, mapping->address, mapping->size, PROT_READ);
-      mapping->is_stale |= is_end && is_small(mapping);
-      idle_count++;
-    }
-  have_traps_ended |= is_end;
-}
-
-static void record_piece(struct thread *thread, UNUSED int role, UNUSED size_t buffer_size,
-                         uint64_t address, size_t size) {
-  if (has_traps(find_shared_mapping(address)))
-    write_change((struct record_thread *)thread, address, (void *)address, size, true, false);
-}
-
-// The kernel fails a call that reaches an inaccessible page.
-OUT_OF_LINE void open_traps_for_call(struct record_thread *thread, const struct call *call) {
-  bool is_needed = call->spec->flags & FLAG_MEMORY || HAS_INDIRECT_BUFFERS(call->number);
-  for (int index = 0; index < call->spec->argument_count; index++)
-    is_needed |= has_traps(find_shared_mapping(call->arguments[index]));
-  bool has_pin = is_needed && thread->process->thread_count > 1;
-  pin_count += has_pin - EXCHANGE(thread->has_pin, has_pin);
-  if (is_needed) {
-    open_traps(call->number == CALL_UNSUPPORTED);
-    visit_buffers(&thread->base, call, DIRECTION_IN, record_piece);
-  }
-}
-
-OUT_OF_LINE void close_traps(struct record_thread *thread, const struct call *call) {
-  static int64_t budget_time;
-  int64_t now = new_count ? read_agent_clock() : 0;
-  budget_time = MAX(budget_time, now) + EXCHANGE(new_count, 0) * TRAP_INTERVAL;
-  recent_count *= call->number == CALL_RESUME;
-  if (idle_count > MAX_IDLE_TRAP_COUNT || (now && budget_time > now + TRAP_BURST_TIME))
-    open_traps(true);
-  pin_count -= (call->number != CALL_PARALLEL || !call->result) && EXCHANGE(thread->has_pin, false);
-  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
-    if (has_traps(mapping) && !pin_count && EXCHANGE(mapping->is_open, false))
-      INVOKE(SYS_mprotect, mapping->address, mapping->size, PROT_NONE);
-}
-
-// The operand may have changed since it was recorded, so replay gets the registers too. Returns
-// only if the instruction has raised another signal.
-static bool end_single_step(struct record_thread *thread, struct signal_frame *context) {
-  uint64_t address = EXCHANGE(thread->stepped_address, 0), *registers = context->registers;
-  context->mask = thread->stepped_mask;
-  registers[REG_EFL] &= ~TRAP_FLAG;
-  if (context->info.si_signo != SIGTRAP || context->info.si_code != TRAP_TRACE)
-    return false;
-  registers = suspend_script(context, thread->base.instruction_top, CALL_RESUME)->registers;
-  begin_record(thread, KIND_INPUT, CALL_SHARED_ACCESS, 2, ARGUMENTS(address, thread->stepped_flags),
-               0, false);
-  write_buffer(&thread->base, ROLE_STRUCT, registers, (REG_EFL + 1) * sizeof *registers);
-  end_record(thread);
-  handle_frame();
-}
-
-// Returns whether a signal belongs to a trap.
-bool handle_trap(struct record_thread *thread, struct signal_frame *context) {
-  static uint64_t known_bytes[KNOWN_BYTE_COUNT] SPARSE;
-  uint64_t address = (uint64_t)context->info.si_addr, page = ROUND_DOWN(address, PAGE_SIZE),
-           *registers = context->registers;
-  struct mapping *mapping = IS_DENIED_LOAD(context) ? find_shared_mapping(address) : NULL;
-  if (!mapping || !mapping->is_trapped)
-    return thread->stepped_address && end_single_step(thread, context);
-  mapping->is_open = ++new_count;
-  if (INVOKE(SYS_mprotect, page, PAGE_SIZE, PROT_READ) || ++idle_count > MAX_IDLE_TRAP_COUNT)
-    open_traps(true);
-  if (!EXCHANGE(thread->base.is_in_script, false))
-    return true; // the shim may be writing a record
-  set_kernel_mask(~FAULT_SIGNALS, NULL);
-  size_t size = PAGE_SIZE;
-  if (!thread->stepped_address && !is_shim_address(registers[REG_RIP]) &&
-      thread->process->actions[SIGTRAP].handler != IGNORE_ACTION &&
-      IS_SINGLE_STEPPED(address - mapping->file_start, recent_count++,
-                        read_integer(registers[REG_RIP], 3))) {
-    uint64_t byte = (address ^ mapping->inode << 16) << 8 | read_integer(address, 1);
-    if ((EXCHANGE(known_bytes[address % KNOWN_BYTE_COUNT], byte) ^ byte) - 1 < UINT8_MAX)
-      idle_count = 0; // this address had another value
-    thread->stepped_flags = EXCHANGE(registers[REG_EFL], registers[REG_EFL] | TRAP_FLAG);
-    thread->stepped_mask = EXCHANGE(context->mask, ~FAULT_SIGNALS);
-    size = MIN(MAX_OPERAND_SIZE, page + PAGE_SIZE - address);
-    page = thread->stepped_address = address;
-  }
-  write_change(thread, page, (void *)page, size, true, false);
-  thread->base.is_in_script = true;
-  return true;
-}
-
 // The comparison before a call takes in the script's own stores, which another process may undo
 // during the call. In read-only memory it finds the changes that are a gap. Other threads may have
 // stored to a view meanwhile.
@@ -471,6 +371,9 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
                                 bool is_after_call) {
   bool has_child_ended = is_after_call && call->number == SYS_wait4 && call->result > 0;
   bool may_wait = call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
+  bool may_have_reply = call->spec->flags & (FLAG_RECEIVE | FLAG_DAEMON) &&
+                        !(thread->descriptor_flags & DESCRIPTOR_LOCAL) &&
+                        has_ring_room(thread->process, 0, CACHE_RING_PERCENT);
   has_polled_view = false;
   needs_barriers &= !is_after_call;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
@@ -485,15 +388,24 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
       continue;
     if (mapping->source && (!is_after_call || thread->process->last_thread_number))
       publish_stores(mapping);
+    if (!(mapping->source || is_small(mapping) || has_child_ended ||
+          (mapping->is_cache && may_have_reply)) ||
+        (!is_after_call &&
+         (mapping->is_writable ? !may_wait
+                               : mapping->source || mapping->is_cache || mapping->is_settled)))
+      continue;
     uint64_t ticks = __builtin_ia32_rdtsc();
-    if (!IS_COMPARED(mapping, is_after_call, has_child_ended, may_wait, ticks))
+    if ((mapping->is_settled || mapping->is_cache) && !mapping->is_stale && !has_child_ended &&
+        ticks < mapping->next_ticks)
       continue;
     for (size_t offset = 0; offset < MIN(mapping->size, mapping->shadow_size); offset += PAGE_SIZE)
       if (!record_page(thread, mapping, offset, is_after_call))
         break;
+    uint64_t start =
+        mapping->is_cache ? MAX(mapping->next_ticks, ticks - CACHE_CREDIT_TICKS) : ticks;
     if (mapping->comparison_count++) // the first one also copies
       mapping->next_ticks =
-          ticks + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
+          start + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
     mapping->is_stale = false;
   }
   is_refresh_requested &= !is_after_call;

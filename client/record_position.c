@@ -29,7 +29,7 @@ static bool is_repeatable(uint64_t address) {
   for (const struct record_thread *thread = allocated_threads; thread; thread = thread->next)
     if (address - ((uint64_t)thread - STACK_SIZE) < STACK_SIZE + sizeof *thread)
       return false; // the frame of an earlier preemption points there
-  return address >= MIN_POINTER && address < MAX_POINTER && !find_shared_mapping(address) &&
+  return address >= MIN_POINTER && address < MAX_POINTER && !is_in_shared_mapping(address) &&
          (address < (uint64_t)__ehdr_start || address >= (uint64_t)_end) &&
          address - (uint64_t)ring >= RING_MAPPING_SIZE;
 }

@@ -44,7 +44,6 @@ OUT_OF_LINE long install_filter(struct record_thread *thread, struct call *call)
   program.filter = memcpy(thread->scratch, prefix, sizeof prefix);
   if (IS_PERMITTED(LIMITS) && !get_shim_path()) // the filter may keep an exec from copying the shim
     keep_descriptors(thread->process);
-  open_traps(true);
   stub_count = MAX_STUB_COUNT; // patching needs mprotect
   denials = FILTERED_CAPABILITIES;
   persistent_denials |= PERSISTENTLY_FILTERED_CAPABILITIES;

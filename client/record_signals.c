@@ -256,8 +256,6 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   if (number == SIGSYS)
     set_kernel_mask(~0ul, NULL);
   struct record_thread *thread = (struct record_thread *)get_thread();
-  if (handle_trap(thread, context))
-    return;
   const struct action *actions = thread->process->actions;
   uint64_t bit = SIGNAL_BIT(number), handler = actions[number].handler;
   uint64_t stack_pointer = context->registers[REG_RSP];

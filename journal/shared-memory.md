@@ -2,13 +2,15 @@
 
 [Comparing a mapping around each call](mappings.md) misses what another process stores in between. `journalctl`, a sampler of a daemon's counters and LMDB with two users all diverged.
 
+**Traps were built, and then [removed](#why-the-traps-lost).** Commit b4ac1fa2 has their last form, and a8581219 the one for writable memory. The sections before the last describe them as they were.
+
 ## Options
 
 | Option | Result |
 |---|---|
 | A private copy of each page from its first use after a call | Rejected on paper. It changes the script: a loop that waits for a flag never ends, and a sequence lock on one page accepts torn data from another |
-| The real memory, and each page recorded at its first use | Kept for bulk data. Alone it is not exact: a counter that changes every 100 µs is hit between the copy and the load in an estimated 1 or 2% of the reads |
-| **The real memory, and single instructions executed with the trap flag** | Kept for a file's first 8 KiB and the first 16 accesses after a call |
+| The real memory, and each page recorded at its first use | Chosen for bulk data. Alone it is not exact: a counter that changes every 100 µs is hit between the copy and the load in an estimated 1 or 2% of the reads |
+| **The real memory, and single instructions executed with the trap flag** | Chosen for a file's first 8 KiB and the first 16 accesses after a call |
 
 The page was inaccessible since the last event, so replay can write its content before it resumes the script. It needs the fault only to find the instruction, and Go drives that without new C.
 The registers after the instruction are recorded too, which makes a load exact even if its operand changed after the copy.
@@ -48,3 +50,22 @@ The budget allowed one instruction in 20 µs, about what a trap took on that mac
 
 That commit took the client to about 7,600 lines, against a limit of 7,500, so the next one keeps only read-only mappings, and LMDB with two users still diverges.
 Removing the views of SQLite and libpcap would make room, by an estimated 165 lines, and was not tried: SQLite's reader has such a loop too, gives up after 100 attempts, and takes the write lock when the two copies of the header differ.
+
+## Why the traps lost
+
+Recording must not change what a script does, and an inaccessible page does. A comparison of native and recorded runs found these differences:
+
+| Use of a mapping with traps | Recorded behaviour |
+|---|---|
+| The signal mask of `pselect` or `epoll_pwait`, or the timeout of a private futex, lies in it | `EFAULT` |
+| A buffer starts before it | The call ends at the mapping. Exempting `MAP_FIXED` left the mappings that are adjacent by chance |
+| An `mprotect` fails halfway | It stays read-only, and a later store crashes |
+| An AVX2 gather reads several of its pages | Replay halts |
+| `/proc/PID/maps`, `process_vm_readv` or a debugger inspects it | It is inaccessible |
+
+The shim opened the pages for the calls that it knew to reach them. That list cannot be complete: any call may follow a pointer in a structure, and a buffer's end is not among its arguments.
+Opening them for every call would cost two `mprotect` calls for each, and fix only the first two rows. Repeating a call after `EFAULT` is wrong once it has had a partial effect.
+
+The gain was short reads of an active journal, at five to twenty times their native duration. LMDB with two users and a whole journal did not replay either way.
+So the shim again compares mappings around calls, with the special case for daemons' caches, and a replay that depends on a missed change halts at a gap.
+The tables that moved from C to Go to make room have stayed, and so have the comparisons of native and recorded runs.

@@ -15,9 +15,7 @@ func TestEveryFieldOfAProcessIsCopiedOrExempt(t *testing.T) {
 		answer hasAbandonedVfork`)
 	exempt := strings.Fields(`session poller index summary children output emulation doorbell counter channel
 		hostID firstIndex skippedCount isDiscarded holdTime holdIndex suspended commits gates position core stopCount
-		events batch isForking isExitSent isQueueFull editor alignment checks polledRound record
-		hasProgress stall barrierEvent isPausedAtExec hasFinishedOutput
-		faultFrameSize`)
+		events batch isForking isExitSent isQueueFull editor alignment checks polledRound record hasProgress stall barrierEvent isPausedAtExec hasFinishedOutput`)
 	for field := range reflect.TypeFor[process]().Fields() {
 		if !slices.Contains(copied, field.Name) && !slices.Contains(exempt, field.Name) {
 			t.Errorf("process.%s is new: copy it in copyState, unless a settled process does not depend on it, and list it here", field.Name)

@@ -210,7 +210,7 @@ func (p *process) rememberNextQuery(query *event.Event) (isDone bool) {
 		switch e := &p.batch[index]; {
 		case e.Thread != query.Thread:
 			return true
-		case e.Kind == event.KindExit || describesMemory(e):
+		case e.Kind == event.KindExit || e.Call == event.CallMappedChange:
 		case e.Kind == event.KindInput && e.Index > p.alignment.answeredIndexes[key] && isEqualCall(e, query, true):
 			p.alignment.answeredIndexes[key] = e.Index
 			p.editor.Remember(e)
@@ -299,8 +299,7 @@ func (p *process) hasRecordedFailure(actual *event.Event) bool {
 			return false
 		case isFailureOf(e, actual):
 			return true
-		case !describesMemory(e) && e.Kind != event.KindExit && (e.Kind != event.KindEntry && e.Kind != event.KindInput ||
-			p.classifyCall(e) == edit.Required):
+		case e.Call != event.CallMappedChange && e.Kind != event.KindExit && (e.Kind != event.KindEntry && e.Kind != event.KindInput || p.classifyCall(e) == edit.Required):
 			return false
 		}
 	}

@@ -65,17 +65,15 @@ for _ in range(2):
 	if strings.Count(recorded.Stdout, "255 ") != 2 {
 		t.Fatalf("recorded %+v, expected 2 entries", recorded)
 	}
-	if gaps := log.ListProcesses()[0].Gaps; len(gaps) != 0 {
-		t.Errorf("the gaps are %+v, expected none", gaps)
+	if gaps := log.ListProcesses()[0].Gaps; len(gaps) != 1 || !strings.Contains(gaps[0].Detail, "is being modified") {
+		t.Errorf("the gaps are %+v, expected one for the changing file", gaps)
 	}
 	requireReproduced(t, log, recorded)
 }
 
 func TestSmallCacheThatChangesBetweenCallsIsListedAsGap(t *testing.T) {
 	t.Parallel()
-	options := shimtest.Options{Ring: ring.DefaultParameters}
-	options.Ring.Features &^= event.FeatureTrappedMappings // as after the traps have ended
-	log, _ := shimtest.RecordWith(t, options, python, "-c", `
+	log, _ := shimtest.Record(t, python, "-c", `
 import mmap, os, sys, time
 file = os.open(sys.argv[1], os.O_RDWR)
 cache = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)

@@ -6,7 +6,7 @@ const mapFileScript = `/usr/bin/python3 -Sc 'import mmap, os, signal, sys
 shared = mmap.mmap(os.open("small", os.O_RDONLY), 0, prot=mmap.PROT_READ)
 `
 
-// mappingScripts use a new file through a mapping that has traps.
+// mappingScripts use a new file through a shared read-only mapping.
 var mappingScripts = map[string]string{
 	"write":       mapFileScript + `print(shared[9], os.write(1, shared), file=sys.stderr)'; exit`,
 	"writev":      mapFileScript + `os.writev(1, [b"start", memoryview(shared)[5000:], shared])'; exit`,
@@ -24,6 +24,6 @@ ctypes.CDLL(None).mmap(address, 4096, mmap.PROT_READ, mmap.MAP_SHARED | map_fixe
 print(os.write(os.open("copy", os.O_WRONLY | os.O_CREAT), region), file=sys.stderr)'; exit`,
 }
 
-func TestTrappedMappingChangesNoStatusOutputOrFile(t *testing.T) {
+func TestSharedMappingChangesNoStatusOutputOrFile(t *testing.T) {
 	compareScripts(t, outputs, mappingScripts)
 }

@@ -83,17 +83,10 @@ const (
 	// CallAESKey is an input: the thread expands an AES key in a library without hooks. Arguments: the key and its size.
 	// RoleStruct is the key, which decrypts TLS and is never displayed.
 	CallAESKey
-	// CallSharedAccess is an input: the thread's first access to a page since its last event was executed alone, and read
-	// what a preceding CallMappedChange has. Arguments: the address, and the flags before the instruction.
-	// RoleStruct is the registers after it, as in a signal frame and up to the flags. CallResume follows.
-	CallSharedAccess
 
 	// CallCount bounds the call numbers.
 	CallCount
 )
-
-// TrapFlag makes the processor raise SIGTRAP after one instruction.
-const TrapFlag = 1 << 8
 
 // ParallelScope says for how long a thread gives up the run lock while it executes the script.
 type ParallelScope uint64

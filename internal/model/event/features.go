@@ -45,7 +45,7 @@ const (
 	FeatureCopyCalls
 	// FeatureSerialBLAS says that OpenBLAS gets one thread, also if OPENBLAS_NUM_THREADS is set.
 	FeatureSerialBLAS
-	// FeatureMappedCaches says that SSSD's client library does not map its cache.
+	// FeatureMappedCaches says that SSSD's client library does not map its cache, and that the shim compares other large caches.
 	FeatureMappedCaches
 	// FeatureProbedCalls says that the shim records RoleProbedWrite, and an unknown command of SIOCETHTOOL as CallUnsupported.
 	FeatureProbedCalls
@@ -69,8 +69,6 @@ const (
 	FeatureErasedFrames
 	// FeatureAllocatingFunctions says that the shim hooks the allocator, and the functions with ParallelAllocating.
 	FeatureAllocatingFunctions
-	// FeatureTrappedMappings says that the shim records CallSharedAccess.
-	FeatureTrappedMappings
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

@@ -263,7 +263,7 @@ func IsGapApproximated(e *Event) bool {
 	case CallPreempt, CallParallel, CallMappedChange:
 		return true
 	case unix.SYS_MMAP: // shared memory becomes private
-		return (!lacksMappedContent(e) || e.Buffers.Find(RoleTrappedMapping) != nil) && !isReservedMapping(e)
+		return !lacksMappedContent(e) && !isReservedMapping(e)
 	case CallUnrecordedExec: // the program is a hidden component, as a setuid one is
 		return e.Arguments[0] == uint64(unix.EACCES) || e.Arguments[0] == SourcedExcludedScript ||
 			e.Arguments[0] == ReadExcludedPipe

@@ -144,7 +144,6 @@ func defineMemory() {
 	setSelector(unix.SYS_MADVISE, adviceArgument, ^uint32(0))
 	disableVariants(unix.SYS_MADVISE, []uint32{unix.MADV_HWPOISON, softOffline, installGuard, removeGuard}, "ali", unix.EINVAL)
 	defineInput(CallMappedChange, "mapped_change", "ai")
-	defineInput(CallSharedAccess, "shared_access", "al")
 	defineInput(unix.SYS_BRK, "brk", "a")
 	defineInput(unix.SYS_MSYNC, "msync", "ali")
 	defineInput(unix.SYS_MLOCK, "mlock", "al")

@@ -45,11 +45,6 @@ func (c *Channel) HasEmulatedTimestamp() bool {
 	return atomic.LoadUint64((*uint64)(unsafe.Add(unsafe.Pointer(c.control), ThreadOffset+TimestampOffset)))&1 != 0
 }
 
-// ReadStackPointer returns that of the current Frame. The shim must be waiting for a command.
-func (c *Channel) ReadStackPointer() uint64 {
-	return (*Thread)(unsafe.Add(unsafe.Pointer(c.control), ThreadOffset)).Frame.StackPointer
-}
-
 // ReadThreadState returns the fields of the Thread from HasDataRaces on, which CommandClone does not copy. The shim must be waiting for a command.
 func (c *Channel) ReadThreadState() []byte {
 	return slices.Clone(unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(c.control), ThreadOffset)), unsafe.Sizeof(Thread{}))[HasDataRacesOffset:])

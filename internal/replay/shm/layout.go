@@ -163,7 +163,6 @@ type Thread struct {
 
 // Offsets in a Thread, and so from its Frame.
 const (
-	AccumulatorOffset  = uint64(unsafe.Offsetof(Frame{}.Accumulator))
 	StepCountOffset    = uint64(unsafe.Offsetof(Thread{}.StepCount))
 	HasDataRacesOffset = uint64(unsafe.Offsetof(Thread{}.HasDataRaces))
 	TimestampOffset    = uint64(unsafe.Offsetof(Thread{}.Timestamp))

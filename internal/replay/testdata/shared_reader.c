@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/select.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -55,7 +56,9 @@ static void *pass_to_kernel(void *unused) {
   for (int count = 0; count < 20; count++) {
     long size = write(1, text, 5) + writev(1, &(struct iovec){text, 5}, 1);
     long waited = syscall(SYS_futex, text, FUTEX_WAIT, *(int *)text, &(struct timespec){0, 100000});
-    printf("%ld %ld %m\n", size, waited);
+    // The argument only points to the signal mask, which is an empty set in the mapping.
+    int selected = pselect(0, NULL, NULL, NULL, &(struct timespec){0}, (sigset_t *)(text + 8));
+    printf("%ld %ld %d %m\n", size, waited, selected);
   }
   return unused;
 }
@@ -72,13 +75,6 @@ static void raise_faults(void) {
     words[FIRST] = 0;
   else if (number == SIGSEGV)
     printf("%ld\n", words[MAPPED_SIZE / sizeof *words - 1]);
-}
-
-static void scan_without_change(void) {
-  long sum = 0;
-  for (int count = 0; count < 100000000; count++)
-    sum += words[FIRST + 1];
-  printf("%ld\n", sum);
 }
 
 static void run_twice(void *(*function)(void *)) {
@@ -105,8 +101,6 @@ int main(int argument_count, char **arguments) {
     run_twice(pass_to_kernel);
   else if (!strcmp(mode, "faults"))
     raise_faults();
-  else if (!strcmp(mode, "idle"))
-    scan_without_change();
   else if (!strcmp(mode, "threads"))
     run_twice(read_consistently);
   else if (!strcmp(mode, "fork") && fork())

@@ -77,8 +77,6 @@ func Generate() []byte {
 	writeCallTable(output)
 	writeSignalDecisions(output)
 	writeUserChangers(output)
-	writeTrapDecisions(output)
-	writeComparisonDecisions(output)
 	writeStubCode(output)
 	writeCallClasses(output)
 	writeTurnDecisions(output)

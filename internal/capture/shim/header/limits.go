@@ -59,8 +59,8 @@ var limits = []constant{
 	{"NEW_FILE_AGE_SECONDS", 10},
 	{"SHARED_FILE_MAX_SIZE", sharedFileMaxSize},
 	{"CACHE_AGE_SECONDS", 24 * 60 * 60},
-	{"CACHE_RING_PERCENT", 50},
-	// beyond this usage of the ring, a file is sent to the agent instead of being copied
+	{"CACHE_RING_PERCENT", 50},                     // beyond this usage of the ring, caches are neither copied nor compared
+	{"CACHE_CREDIT_TICKS", 1 << 32},                // the comparisons of a cache may use their share of this much idle time at once
 	{"STALL_SLEEP", uint64(50 * time.Microsecond)}, // timer slack makes it about twice as long
 
 	// Comparing a mapping with its shadow copy takes about 90 µs per MiB, up to twice for each access.

@@ -23,10 +23,8 @@ type mappingFacts struct {
 	IsUnpacked          bool // its modification time is older than its change time by more than NEW_FILE_AGE_SECONDS
 	IsRecent            bool // changed within NEW_FILE_AGE_SECONDS
 	IsInstalled         bool // under INSTALLED_FILE_PREFIX
-	// IsUpdatedInPlace says that its last change was a write, within CACHE_AGE_SECONDS.
+	// IsUpdatedInPlace says that its last change was a write, within CACHE_AGE_SECONDS, and that the ring has room for a copy.
 	IsUpdatedInPlace bool
-	MayHaveTraps     bool // the agent knows their events
-	IsInMemory       bool // by its path; see memoryPrefixes
 	IsOpenForWriting bool
 }
 
@@ -36,7 +34,7 @@ type mappingActions struct {
 	Watch         bool // record its changes
 	InlineContent bool // write it to the ring, because the agent might not find it
 	WatchSettled  bool // within a time budget
-	Trap          bool // record each page as it is used
+	WatchCache    bool // after each receive or wait, within a time budget, also if it exceeds MAX_WATCHED_SIZE
 	SendFile      bool // to the agent; if that succeeds, it replaces InlineContent
 	AddSites      bool
 }
@@ -54,15 +52,11 @@ func decideMapping(f mappingFacts) (actions mappingActions) {
 		isSharedWritable && f.IsReadable && !f.IsExecutable && !f.IsFixed && f.IsAtStart
 	actions.Watch = isData && (!isSettled || f.IsShared && !f.IsInstalled)
 	actions.WatchSettled = actions.Watch && isSettled
-	// A store to a file in memory leaves its times unchanged.
-	mayChange := !isSettled || f.IsUpdatedInPlace || f.IsInMemory
-	// The kernel must be able to mark a robust mutex of a killed process, so writable memory has no traps.
-	// A buffer may start before a MAP_FIXED mapping and extend into it, and the kernel would then stop at the trap.
-	actions.Trap = actions.Watch && f.IsShared && f.IsReadable && !f.IsWritable && mayChange &&
-		f.MayHaveViews && f.MayHaveTraps && !f.IsFixed
+	// A daemon may store to such a file when the script asks it for an entry.
+	actions.WatchCache = actions.Watch && f.IsShared && f.IsReadable && !f.IsWritable && f.IsMedium && f.IsAtStart && f.IsUpdatedInPlace
 	isTransient := isNew || actions.Watch && f.IsSmall || f.IsDeleted || !f.IsRegular
 	actions.InlineContent = f.IsReadable && f.IsInlinable && (isTransient || f.IsHidden)
-	actions.SendFile = f.IsHidden && !isTransient && !f.IsOpenForWriting && !actions.CreateView
+	actions.SendFile = f.IsHidden && !isTransient && !f.IsOpenForWriting && !actions.CreateView && !actions.WatchCache
 	// Writable segments have sites too, for their pointers to the vsyscall page.
 	actions.AddSites = f.IsRegular && !f.IsShared && (f.IsExecutable || f.IsFixed && f.IsWritable)
 	return actions
