@@ -27,6 +27,14 @@ Designs that were not built:
 - **A private heap for each function.** Blocks outlive the call, and are freed by other threads.
 - **Java, Go and Node.** Their threads share a heap through generated code and the collector's barriers. Six computing threads still run as on one core, and nothing exact is known that would change it.
 
+## Long calls
+
+Replay runs a parallel function in one piece at its start. Its stall timeout came from the time of the next event, which is another thread's, so a call of over 20 s was reported as a divergence.
+The timeout is now 100 times as long inside such a function. A process may also exit during the call, which replay still finishes, so PBKDF2 keeps the run lock above 5 million iterations and is preempted at its allocations.
+Running the function at its end instead would skip an unfinished one, but adds a state to threads that copies and checkpoints must carry, and was not built.
+
+A thread that changes the input during the call still makes replay diverge. Hashing and `deflate` have always had that limit, and the script's own result is then undefined, so the compressors stay parallel.
+
 ## Results
 
 Six computing threads beside a 5 ms timer, natively and with the builds before and after, alternately, three times each.

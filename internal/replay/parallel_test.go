@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"reprise/internal/capture/shim"
 	"reprise/internal/capture/shim/shimtest"
@@ -140,6 +141,18 @@ print(results)`
 			}
 			requireReproduced(t, log, recorded)
 		})
+	}
+}
+
+// The first function outlasts the stall timeout in replay. The second is too long to run in parallel.
+func TestExitDuringLongFunctionReplays(t *testing.T) {
+	for _, iterationCount := range []string{"4000000", "2000000000"} {
+		log, _ := shimtest.Record(t, python, "-c", `
+import hashlib, os, sys, threading, time
+threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"password", b"salt", int(sys.argv[1]), 96)).start()
+for _ in range(20): time.sleep(0.002)
+os._exit(0)`, iterationCount)
+		startReplay(t, log, replay.Options{StallTimeout: time.Second}).requireStatus(t, replay.StatusReproduced)
 	}
 }
 

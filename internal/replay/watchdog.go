@@ -140,8 +140,12 @@ func (p *process) findHostID() int {
 
 // checkStallTime reports whether the process has taken too long to make its next recorded call.
 func (p *process) checkStallTime(timer *stallTimer) (timeout time.Duration, isExceeded bool) {
-	const recordedTimeFactor = 10
-	if timeout = p.session.options.StallTimeout; timer.stallTime <= timeout {
+	const recordedTimeFactor, parallelFunctionFactor = 10, 100
+	// The next event may be another thread's, so its time says nothing about the duration of a parallel function.
+	if timeout = p.session.options.StallTimeout; p.isInParallelFunction() {
+		timeout *= parallelFunctionFactor
+	}
+	if timer.stallTime <= timeout {
 		return timeout, false
 	}
 	if timer.nextTime == 0 {
@@ -149,6 +153,15 @@ func (p *process) checkStallTime(timer *stallTimer) (timeout time.Duration, isEx
 	}
 	timeout += recordedTimeFactor * time.Duration(max(0, timer.nextTime-p.recordedTime))
 	return timeout, timer.stallTime > timeout
+}
+
+// isInParallelFunction reports whether the last call of the executing thread started a parallel library function.
+func (p *process) isInParallelFunction() bool {
+	if p.checks.isEmpty() || p.checks.getFirst().kind != checkCall {
+		return false
+	}
+	call := &p.checks.getFirst().thread.call
+	return call.Call == event.CallParallel && event.ParallelScope(call.Arguments[0]) != event.ParallelNone
 }
 
 // findNextTime returns the time of the first unverified event that has one, or 0. That event may lie beyond the loaded block.

@@ -29,6 +29,10 @@ var allocatingFunctions = []hookedFunction{
 // zstdCondition subtracts pos from size of a ZSTD_inBuffer.
 const zstdCondition = "c && ((size_t *)c)[1] - ((size_t *)c)[2] >= MIN_PARALLEL_SIZE"
 
+// pbkdf2Condition bounds e, the iteration count, to a few seconds of work. Replay runs a parallel function to its end,
+// also if the process exited during it.
+const pbkdf2Condition = "(int)e >= 4096 && (int)e <= 5000000"
+
 // pbkdf2SetupAllocationCount exceeds the allocations with which OpenSSL 3 fetches its algorithms from shared tables.
 // Each iteration then allocates two blocks, and frees them.
 const pbkdf2SetupAllocationCount = 4096

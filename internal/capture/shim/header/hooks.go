@@ -62,7 +62,7 @@ var copiedLibraries = [][]hookedFunction{{
 	{"CIPHER", "EVP_DecryptInit_ex", "d, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
 	// The size of the input, and that of the secret at its start, or 0.
 	{"PARALLEL", "EVP_DigestUpdate", "c, " + sharedSecretSize, event.FeatureParallelCalls},
-	newAllocatingHook("PKCS5_PBKDF2_HMAC", "(int)e >= 4096", pbkdf2SetupAllocationCount), // e counts the iterations
+	newAllocatingHook("PKCS5_PBKDF2_HMAC", pbkdf2Condition, pbkdf2SetupAllocationCount),
 	// The buffer and its size.
 	newRandomHook("RAND_bytes_ex", "b", "c"),
 	newRandomHook("RAND_priv_bytes_ex", "b", "c"),
