@@ -14,7 +14,7 @@ import (
 	"sync"
 	"syscall"
 
-	"reprise/internal/fleet/cluster"
+	"reprise/internal/admin/cluster"
 	"reprise/internal/fleet/config"
 )
 

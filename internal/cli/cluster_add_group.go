@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/admin/cluster"
 	"reprise/internal/base/retry"
 	"reprise/internal/base/tomlfile"
-	"reprise/internal/fleet/cluster"
 	"reprise/internal/fleet/config"
 	"reprise/internal/storage/quorum"
 )

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/fleet/cluster"
+	"reprise/internal/admin/cluster"
 	"reprise/internal/model/display"
 	"reprise/internal/storage/audit"
 )

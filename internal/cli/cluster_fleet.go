@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/admin/cluster"
 	"reprise/internal/base/tomlfile"
-	"reprise/internal/fleet/cluster"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/quorum"

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/fleet/cluster"
+	"reprise/internal/admin/cluster"
 )
 
 func newClusterRotateCommand() *cobra.Command {

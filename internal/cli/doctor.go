@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/admin/doctor"
 	"reprise/internal/base/cmdline"
 	"reprise/internal/cli/record"
 	"reprise/internal/fleet/config"
-	"reprise/internal/fleet/doctor"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/display"
 )

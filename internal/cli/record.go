@@ -3,9 +3,9 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"reprise/internal/admin/cluster"
 	"reprise/internal/capture/launch"
 	"reprise/internal/cli/record"
-	"reprise/internal/fleet/cluster"
 	"reprise/internal/fleet/config"
 )
 

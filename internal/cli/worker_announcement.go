@@ -7,10 +7,10 @@ import (
 	"net"
 	"time"
 
+	"reprise/internal/admin/doctor"
 	"reprise/internal/base/retry"
 	"reprise/internal/base/version"
 	"reprise/internal/fleet/config"
-	"reprise/internal/fleet/doctor"
 	"reprise/internal/model/display"
 	"reprise/internal/replay"
 	"reprise/internal/storage/quorum"

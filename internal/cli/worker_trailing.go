@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"reprise/internal/admin/doctor"
 	"reprise/internal/fleet/config"
-	"reprise/internal/fleet/doctor"
 	"reprise/internal/fleet/node"
 	"reprise/internal/model/display"
 	"reprise/internal/recording"

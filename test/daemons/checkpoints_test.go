@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/fleet/cluster"
+	"reprise/internal/admin/cluster"
 	"reprise/internal/fleet/testcluster"
 )
 

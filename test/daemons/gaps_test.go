@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/fleet/cluster"
+	"reprise/internal/admin/cluster"
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/knownissue"
 )

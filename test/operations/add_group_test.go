@@ -10,9 +10,9 @@ import (
 	"sync"
 	"testing"
 
+	"reprise/internal/admin/doctor"
 	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/config"
-	"reprise/internal/fleet/doctor"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/testcluster"
 	"reprise/internal/storage/quorum"

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"testing"
 
+	"reprise/internal/admin/doctor"
 	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/config"
-	"reprise/internal/fleet/doctor"
 	"reprise/internal/fleet/testcluster"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/fleet/cluster"
+	"reprise/internal/admin/cluster"
 	"reprise/internal/fleet/testcluster"
 )
 

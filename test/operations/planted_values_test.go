@@ -16,7 +16,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"reprise/internal/fleet/cluster"
+	"reprise/internal/admin/cluster"
 	"reprise/internal/fleet/testcluster"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/fleet/doctor"
+	"reprise/internal/admin/doctor"
 	"reprise/internal/fleet/testcluster"
 )
 

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"reprise/internal/admin/doctor"
 	"reprise/internal/fleet/config"
-	"reprise/internal/fleet/doctor"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/testcluster"
 )

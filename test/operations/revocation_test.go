@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"reprise/internal/admin/doctor"
 	"reprise/internal/fleet/config"
-	"reprise/internal/fleet/doctor"
 	"reprise/internal/fleet/testcluster"
 )
 

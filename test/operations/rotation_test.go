@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/admin/doctor"
 	"reprise/internal/capture/admission"
-	"reprise/internal/fleet/doctor"
 	"reprise/internal/fleet/testcluster"
 )
 

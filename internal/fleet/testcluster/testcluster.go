@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/admin/cluster"
 	"reprise/internal/base/atomicfile"
-	"reprise/internal/fleet/cluster"
 	"reprise/internal/fleet/config"
 	"reprise/testbed/slots"
 )
