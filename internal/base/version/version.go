@@ -4,7 +4,7 @@ package version
 import "runtime/debug"
 
 // Release is the version of the product. The Makefile reads it for package names.
-const Release = "0.4.0"
+const Release = "0.5.0"
 
 // GetVersion returns Release, followed by the commit if the build knows it.
 func GetVersion() string {
