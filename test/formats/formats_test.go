@@ -47,13 +47,33 @@ func requireWholeRecording(t *testing.T, cluster *testcluster.Cluster, directory
 	}
 }
 
+// listFixtures returns the directories that have a file called name.
+func listFixtures(t *testing.T, name string) (directories []string) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(testcluster.GetRepositoryRoot(t), "test/formats/testdata/version*", name))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found the fixtures %v for %s, error %v", paths, name, err)
+	}
+	for _, path := range paths {
+		directories = append(directories, filepath.Dir(path))
+	}
+	return directories
+}
+
+// testEachFixture calls test in parallel for each directory that has a file called name.
+func testEachFixture(t *testing.T, name string, test func(t *testing.T, directory string)) {
+	t.Parallel()
+	for _, directory := range listFixtures(t, name) {
+		t.Run(filepath.Base(directory), func(t *testing.T) {
+			t.Parallel()
+			test(t, directory)
+		})
+	}
+}
+
 func TestStoredFormatsOpen(t *testing.T) {
 	t.Setenv("TZ", "UTC") // as when the fixtures were made
-	directories, err := filepath.Glob(filepath.Join(testcluster.GetRepositoryRoot(t), "test/formats/testdata/version*"))
-	if err != nil || len(directories) == 0 {
-		t.Fatalf("found the fixtures %v, error %v", directories, err)
-	}
-	for _, directory := range directories {
+	for _, directory := range listFixtures(t, "export.reprise") {
 		t.Run(filepath.Base(directory)+"/export", func(t *testing.T) {
 			cluster := testcluster.New(t)
 			cluster.RequireSuccess("import", filepath.Join(directory, "export.reprise"))
@@ -78,43 +98,44 @@ func startWithStores(t *testing.T, archivePath string, tables ...string) *testcl
 	return cluster
 }
 
+// runRow is a line of 'ls --json'.
+type runRow struct {
+	Run, State, Recording string
+	Pinned                bool
+	GapCount              int `json:"gap_count"`
+}
+
 func TestPinsMarksAndCombinationsOutlastAnUpgrade(t *testing.T) {
-	type row struct {
-		Run, State, Recording string
-		Pinned                bool
-	}
-	for _, version := range []string{"version1", "version2", "version3"} {
-		t.Run(version, func(t *testing.T) {
-			t.Parallel()
-			directory := filepath.Join(testcluster.GetRepositoryRoot(t), "test/formats/testdata", version)
-			cluster := startWithStores(t, filepath.Join(directory, "kept.tar.gz"), "[store]\nretention = '3s'")
-			expected := testcluster.DecodeJSONLines[row](t, readFixture(t, directory, "kept.json"))
-			requireExpiry := func(names ...string) {
-				var actual []row
-				isExpired := func(listed row) bool { return slices.Contains(names, listed.Run) }
-				testcluster.WaitUntil(t, fmt.Sprint(names, " have expired"), func() bool {
-					actual = testcluster.DecodeJSONLines[row](t, cluster.RequireSuccess("ls", "--json"))
-					return !slices.ContainsFunc(actual, isExpired)
-				})
-				if expected = slices.DeleteFunc(expected, isExpired); !slices.Equal(actual, expected) {
-					t.Fatalf("the runs are %v, expected %v", actual, expected)
-				}
+	testEachFixture(t, "kept.tar.gz", func(t *testing.T, directory string) {
+		cluster := startWithStores(t, filepath.Join(directory, "kept.tar.gz"), "[store]\nretention = '3s'")
+		expected := testcluster.DecodeJSONLines[runRow](t, readFixture(t, directory, "kept.json"))
+		requireExpiry := func(names ...string) {
+			var actual []runRow
+			isExpired := func(listed runRow) bool { return slices.Contains(names, listed.Run) }
+			testcluster.WaitUntil(t, fmt.Sprint(names, " have expired"), func() bool {
+				actual = testcluster.DecodeJSONLines[runRow](t, cluster.RequireSuccess("ls", "--json"))
+				return !slices.ContainsFunc(actual, isExpired)
+			})
+			if expected = slices.DeleteFunc(expected, isExpired); !slices.Equal(actual, expected) {
+				t.Fatalf("the runs are %v, expected %v", actual, expected)
 			}
-			requireExpiry("unkept")
-			for _, kept := range expected {
-				cluster.RequireSuccess("verify", kept.Recording)
-				cluster.RequireSuccess("replay", kept.Run)
-			}
-			cluster.RequireSuccess("unpin", "held")
-			cluster.RequireSuccess("rm", "incident")
-			requireExpiry("held", "held-a", "held-b", "incident", "incident-good")
-		})
-	}
+		}
+		requireExpiry("unkept")
+		for _, kept := range expected {
+			cluster.RequireSuccess("verify", kept.Recording)
+			cluster.RequireSuccess("replay", kept.Run)
+		}
+		cluster.RequireSuccess("unpin", "held")
+		cluster.RequireSuccess("rm", "incident")
+		requireExpiry("held", "held-a", "held-b", "incident", "incident-good")
+	})
 }
 
 func TestArchiveAndSpoolOutlastAnUpgrade(t *testing.T) {
-	t.Parallel()
-	directory := filepath.Join(testcluster.GetRepositoryRoot(t), "test/formats/testdata/version3")
+	testEachFixture(t, "spool.tar.gz", checkArchiveAndSpool)
+}
+
+func checkArchiveAndSpool(t *testing.T, directory string) {
 	cluster := startWithStores(t, filepath.Join(directory, "spool.tar.gz"))
 	testcluster.WaitUntil(t, "the spool is saved", func() bool {
 		paths, _ := filepath.Glob(filepath.Join(cluster.LoadConfig().Agent.SpoolDirectory, "*.segments"))

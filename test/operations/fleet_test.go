@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 
 	"reprise/internal/admin/doctor"
@@ -15,28 +14,7 @@ import (
 )
 
 // issueHome returns a new home with one identity, as a separate machine would have.
-func issueHome(t *testing.T, admin *testcluster.Cluster, role, name string) *testcluster.Cluster {
-	t.Helper()
-	home := testcluster.New(t)
-	admin.RequireSuccess("cluster", "issue", role, name, "-o", home.Home)
-	return home
-}
-
-func startForegroundNode(t *testing.T, home *testcluster.Cluster, arguments ...string) (stop func()) {
-	t.Helper()
-	command := home.NewCommand(arguments...)
-	var log strings.Builder
-	command.Stderr = &log
-	requireNoError(t, command.Start())
-	stop = sync.OnceFunc(func() {
-		requireNoError(t, command.Process.Signal(os.Interrupt))
-		if err := command.Wait(); err != nil || t.Failed() {
-			t.Errorf("%v ended with %v:\n%s", arguments, command.ProcessState, log.String())
-		}
-	})
-	t.Cleanup(stop)
-	return stop
-}
+var issueHome, startForegroundNode = testcluster.IssueHome, testcluster.StartForegroundNode
 
 // getFindings runs doctor and returns the statuses by check, joined by spaces.
 func getFindings(t *testing.T, home *testcluster.Cluster) map[string]string {

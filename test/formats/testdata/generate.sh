@@ -58,5 +58,33 @@ exec 3>&-
 sleep 4
 ./reprise cluster down
 tar --create --gzip --file spool.tar.gz --directory home/data --exclude reserve store1 store2 store3 agent
+
+# With two groups, each has the pins and marks, and witnesses of the other's streams.
+export REPRISE_HOME=$PWD/fleet
+./reprise cluster init $(for index in {1..6}; do echo "store$index=127.0.0.1:740$index"; done)
+for name in store{1..6}; do
+  ./reprise cluster issue store "$name" -o "$name"
+  REPRISE_HOME=$PWD/$name ./reprise store --name "$name" 2>/dev/null &
+done
+./reprise cluster issue agent host-1 -o host-1
+REPRISE_HOME=$PWD/host-1 ./reprise agent 2>/dev/null &
+until REPRISE_HOME=$PWD/host-1 ./reprise doctor >/dev/null; do sleep 1; done
+for run in {pinned,marked,held}-{1..6}; do
+  REPRISE_HOME=$PWD/host-1 ./reprise record --required --run "$run" -- ./succeed </dev/null >/dev/null
+done
+REPRISE_HOME=$PWD/host-1 ./reprise record --required --run failed -- ./program </dev/null >failed.stdout 2>/dev/null || true
+sleep 3
+./reprise checkpoint failed --interval 2
+./reprise seal held --runs 'held-*'
+./reprise pin pinned-{1..6} held
+./reprise mark --failed marked-{1..6}
+./reprise ls --json >groups.json
+sleep 3
+kill $(jobs -p)
+wait
+mkdir groups
+mv store?/data/store? groups
+tar --create --gzip --mtime 2024-01-01 --file groups.tar.gz --directory groups --exclude reserve store{1..6}
 END
-cp stdout seal.json dump.json export.reprise stores.tar.gz kept.json kept.tar.gz spool.tar.gz {archived,spooled}.stdout "$output_directory"
+cp stdout export.reprise {seal,dump,kept,groups}.json {stores,kept,spool,groups}.tar.gz {archived,spooled,failed}.stdout \
+  "$output_directory"
