@@ -34,7 +34,8 @@ type Verdict struct {
 	// OutsideCount counts the edges that were not compared, since the second trace is partial and lacks an end.
 	OutsideCount   int
 	ViolationCount int
-	FirstViolation string
+	// Violations describes the first maxViolationCount.
+	Violations []Violation
 }
 
 // missingLine is the line number of an event that the trace lacks.
@@ -114,6 +115,8 @@ type edge struct {
 	holdsEntry bool
 	// ordersEffects is false for a recorded edge, and for one of accessRules.
 	ordersEffects bool
+	// label indexes checker.labels.
+	label uint16
 }
 
 // gatedEdge has a gateAccess of 0 if it names no gate.
@@ -149,6 +152,10 @@ type checker struct {
 	pages     map[accessID][]listedAccess
 	listError error
 
+	// labels has the distinct labels of internLabel, and labelIndexes is its inverse.
+	labels       []string
+	labelIndexes map[string]uint16
+
 	orderLineCount uint32
 	// isOrderPartial says that the second trace is of `replay --from` too.
 	isPartial, isOrderPartial bool
@@ -177,7 +184,7 @@ func CheckPartialTrace(listAccesses AccessLister, trace, edges io.Reader, orderT
 }
 
 func (c *checker) checkTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
-	c.indexes = map[string]uint32{}
+	c.indexes, c.labelIndexes = map[string]uint32{}, map[string]uint16{}
 	if err := forEachLine(io.MultiReader(orderTraces...), c.addOrderLine); err != nil {
 		return Verdict{}, fmt.Errorf("trace of threaded processes: %w", err)
 	}
@@ -231,12 +238,6 @@ func (c *checker) parseAccess(text []byte) (processIndex, access uint32, err err
 	separator := bytes.LastIndexByte(text, ':')
 	number, err := strconv.ParseUint(string(text[separator+1:]), 10, 32)
 	return c.findProcess(text[:max(0, separator)]), uint32(number), err
-}
-
-func (c *checker) addViolation(format string, arguments ...any) {
-	if c.ViolationCount++; c.ViolationCount == 1 {
-		c.FirstViolation = fmt.Sprintf(format, arguments...)
-	}
 }
 
 func (c *checker) parseTraceLine(line []byte) (owner *process, access uint32, isExit bool, err error) {
@@ -298,9 +299,11 @@ func (c *checker) checkProcessOrder(current *process) {
 	}
 }
 
-func (c *checker) requireOrder(earlierLine uint32, later *process, access uint32, isExit bool) {
-	if laterLine := later.lineNumbers.findLine(access, isExit); laterLine == missingLine && !c.isPartial || earlierLine > laterLine {
-		c.addViolation("line %d does not precede line %d, of %s:%d", earlierLine, laterLine, later.name, access)
+// requireOrder takes the last edge of the path from earlierLine, which ends in later.
+func (c *checker) requireOrder(earlierLine uint32, last edge, later *process, access uint32, isExit bool) {
+	laterLine := later.lineNumbers.findLine(access, isExit)
+	if laterLine == missingLine && !c.isPartial || earlierLine > laterLine {
+		c.addPathViolation(earlierLine, last, later, describeEvent(later, access, isExit))
 	}
 }
 
@@ -319,6 +322,7 @@ func (c *checker) addEdge(line []byte) error {
 	}
 	isInferred := string(findField(line, `"origin":"`)) != "recorded"
 	added.ordersEffects = isInferred && !slices.Contains(accessRules, string(findField(line, `"rule":"`)))
+	added.label = c.internLabel(line, added)
 	if c.isOutsideOrder(added) {
 		c.OutsideCount++
 	} else if added.gateAccess > toAccess && isInferred {
@@ -342,9 +346,9 @@ func (c *checker) checkEdge(checked gatedEdge) {
 	c.DirectCount++
 	to.directEdges = append(to.directEdges, checked.edge)
 	fromLine := from.lineNumbers.findLine(checked.fromAccess, false)
-	c.requireOrder(fromLine, to, checked.toAccess, c.needsExit(to, checked.edge))
+	c.requireOrder(fromLine, checked.edge, to, checked.toAccess, c.needsExit(to, checked.edge))
 	if checked.gateAccess != 0 {
-		c.requireOrder(fromLine, to, checked.gateAccess, checked.isExitGate)
+		c.requireOrder(fromLine, checked.edge, to, checked.gateAccess, checked.isExitGate)
 	}
 }
 
@@ -405,13 +409,13 @@ func (c *checker) evaluateEdges(current *process) (hasProgress bool) {
 		if !isKnown {
 			break
 		}
-		if len(current.lineNumbers) > 0 && line > 0 {
+		if last := current.edges[count]; len(current.lineNumbers) > 0 && line > 0 {
 			c.IndirectCount++
-			if current.isUntraced(current.edges[count].toAccess, true) && line > current.firstLine {
-				c.addViolation("line %d does not precede line %d, which follows %s:%d",
-					line, current.firstLine, current.name, current.edges[count].toAccess)
+			if current.isUntraced(last.toAccess, true) && line > current.firstLine {
+				c.addPathViolation(line, last, current,
+					fmt.Sprintf("the first traced event of %s (line %d)", current.name, current.firstLine))
 			}
-			c.requireOrder(line, current, current.edges[count].toAccess, c.needsExit(current, current.edges[count]))
+			c.requireOrder(line, last, current, last.toAccess, c.needsExit(current, last))
 		}
 		if count > 0 {
 			line = max(line, current.latestLines[count-1])

@@ -20,6 +20,8 @@ from .report import Report
 AUDITED_KEYS = {"counter:1": 20000, "counter:40": 500}
 # A sample of the traces starts this long before the last failure.
 SAMPLED_TRACE_DURATION = "1m"
+# The verdict of checktrace has the path and the accesses of each violation, and may outlast the recording.
+MAX_VERDICT_SIZE = 100000
 THREADED_SCRIPTS = ["relay_*", "console_*", "poller_*"]
 TRACED_SCRIPTS = ["inventory_?_0", "*_1_?"]
 CHECKS = ("processes", "logs", "counters", "replay", "traces", "verify")
@@ -117,7 +119,7 @@ class Observer:
                        f" checktrace {check_flags} -run {self.run} -order threaded.trace {label}.trace 2>&1")
             result = subprocess.run(["bash", "-o", "pipefail", "-c", command], env=self.machine.get_environment(),
                                     cwd=self.machine.directory, capture_output=True, text=True)
-            verdict = (result.stdout + result.stderr).strip()[:500]
+            verdict = (result.stdout + result.stderr).strip()[:MAX_VERDICT_SIZE]
             replays.append({**replay, "is_trace_valid": result.returncode == 0, "verdict": verdict})
         if all(replay["is_trace_valid"] for replay in replays):
             self.machine.run_shell("rm -f threaded.trace subset.trace")

@@ -6,6 +6,7 @@
 package main
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"io"
@@ -42,6 +43,21 @@ func checkFiles(tracePath, orderPath, run string, isPartial bool) (tracecheck.Ve
 	return tracecheck.CheckTraceWithReplies(listAccesses, trace, os.Stdin, orderTraces...)
 }
 
+// printVerdict follows the counts with each violation, and with the rows of `dump` for its accesses unless run is empty.
+func printVerdict(verdict tracecheck.Verdict, run string) {
+	fmt.Printf("%d lines, %d edges (%d direct, %d indirect, %d outside), %d violations\n", verdict.LineCount,
+		verdict.EdgeCount, verdict.DirectCount, verdict.IndirectCount, verdict.OutsideCount, verdict.ViolationCount)
+	for _, violation := range verdict.Violations {
+		fmt.Println(violation.Description)
+		for _, access := range violation.Accesses {
+			if run != "" {
+				rows, _ := exec.Command("reprise", "dump", run, "--json", access).CombinedOutput() // it prints its error
+				fmt.Printf("  %.600s\n", bytes.TrimSpace(rows))
+			}
+		}
+	}
+}
+
 func main() {
 	orderPath := flag.String("order", "", "the `trace` of a replay of all scripts with threads")
 	run := flag.String("run", "", "the `run`, in which reprise from PATH looks up the replies to overtaken requests")
@@ -56,7 +72,7 @@ func main() {
 		fmt.Fprintln(os.Stderr, "checktrace:", err)
 		os.Exit(2)
 	}
-	fmt.Printf("%+v\n", verdict)
+	printVerdict(verdict, *run)
 	isVacuous := verdict.OutsideCount > 0 && verdict.DirectCount+verdict.IndirectCount == 0
 	if verdict.ViolationCount > 0 || isVacuous {
 		os.Exit(1)
