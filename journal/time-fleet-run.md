@@ -83,4 +83,4 @@ At 40 minutes the six commands took 2.8, 3.2, 3.7, 10.2, 3.3 and 2.3 s. A store 
 **All 400 scripts, with 122 million accesses, took 32 s on 16 workers of 8 cores,** of which 15 had just started. Every output equalled the original.
 
 `verify`, the exit statuses and the sampled counters were right. **The trace of 126 scripts from a cut had 4 violations** among 380,498 compared edges.
-The first was that line 1,633,157 of 1,644,336 did not precede line 1,543,890, which is `lock_holder3:253758`. The recording was not kept, and the cause is unknown.
+The first was that line 1,633,157 of 1,644,336 did not precede line 1,543,890, which is `lock_holder3:253758`. The recording was not kept. A smaller run showed the same, and there [the checker lacked a rule](bugs/trace-check-fails-at-a-boundary.md).

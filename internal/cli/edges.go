@@ -33,6 +33,9 @@ type edgeLine struct {
 	Gate      string     `json:"gate,omitempty"`
 	GatePhase string     `json:"gate_phase,omitempty"`
 	Cycle     []edgeLine `json:"cycle,omitempty"`
+	// ToPeriod and SpansBoundary are the results of causal.EdgeLocator.
+	ToPeriod      int  `json:"to_period,omitempty"`
+	SpansBoundary bool `json:"spans_boundary,omitempty"`
 }
 
 func newEdgesCommand() *cobra.Command {
@@ -65,9 +68,14 @@ need not follow it.`,
 				options.FirstPeriod, _ = analyzer.Index.LocateEntry(causal.AccessID{Process: processIndex, Number: access})
 			}
 			visitLines := func(visit func(edgeLine) error) error {
-				return analyzer.VisitEdges(command.Context(), options, func(edge causal.Edge) error {
+				locator := analyzer.Index.NewEdgeLocator()
+				return analyzer.VisitEdges(command.Context(), options, func(edge causal.Edge) (err error) {
 					edge.Key = run.Formatter.MaskText(edge.Key)
-					return visit(newEdgeLine(&edge, run.Processes))
+					line := newEdgeLine(&edge, run.Processes)
+					if line.ToPeriod, line.SpansBoundary, err = locator.LocateEdge(&edge); err != nil {
+						return err
+					}
+					return visit(line)
 				})
 			}
 			if flags.isJSON {

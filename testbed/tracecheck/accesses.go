@@ -18,13 +18,16 @@ const (
 
 // listedAccess is a row of an AccessLister. It is zero for an access that has none.
 type listedAccess struct {
-	thread, peer              string
-	hasReceived, neverReturns bool
+	thread, peer                       string
+	hasReceived, hasSent, neverReturns bool
 }
 
 type accessID struct{ process, access uint32 }
 
-var receiveCalls = []string{"read", "readv", "recvfrom", "recvmsg", "recvmmsg"}
+var (
+	receiveCalls = []string{"read", "readv", "recvfrom", "recvmsg", "recvmmsg"}
+	sendCalls    = []string{"write", "writev", "sendto", "sendmsg", "sendmmsg", "sendfile"}
+)
 
 // findAccess sets listError if the AccessLister fails.
 func (c *checker) findAccess(id accessID) listedAccess {
@@ -51,9 +54,13 @@ func (c *checker) readPage(first accessID) ([]listedAccess, error) {
 		number, _ := strconv.ParseUint(string(findField(row, `"access":`)), 10, 32) // 0 for a gap
 		resultText := string(findField(row, `"result":`))
 		result, _ := strconv.Atoi(resultText)
-		hasReceived := result > 0 && slices.Contains(receiveCalls, string(findField(row, `"call":"`)))
+		call := string(findField(row, `"call":"`))
 		if number != 0 {
-			page[number%pageSize] = listedAccess{string(findField(row, `"thread":`)), string(findField(row, `"peer":"`)), hasReceived, resultText == "null"}
+			page[number%pageSize] = listedAccess{
+				thread: string(findField(row, `"thread":`)), peer: string(findField(row, `"peer":"`)),
+				hasReceived: result > 0 && slices.Contains(receiveCalls, call), neverReturns: resultText == "null",
+				hasSent: result > 0 && slices.Contains(sendCalls, call),
+			}
 		}
 	}
 	return page, nil
@@ -65,11 +72,28 @@ func (c *checker) findReply(send accessID, lastAccess uint32) uint32 {
 	if !c.usesReplies || expected.peer == "" || expected.hasReceived {
 		return 0
 	}
-	expected.hasReceived = true
+	expected.hasReceived, expected.hasSent = true, false
 	for access := send.access + 1; access <= lastAccess; access++ {
 		if c.findAccess(accessID{send.process, access}) == expected {
 			return access
 		}
 	}
 	return 0
+}
+
+// isPartOfReply reports whether access is the result of findReply, or a later receive of the same thread from the same
+// peer with no send to that peer between them. A long reply takes several receives.
+func (c *checker) isPartOfReply(send accessID, access uint32) bool {
+	first := c.findReply(send, access)
+	if first == 0 {
+		return false
+	}
+	receive := c.findAccess(accessID{send.process, first})
+	for between := first + 1; between < access; between++ {
+		listed := c.findAccess(accessID{send.process, between})
+		if listed.hasSent && listed.thread == receive.thread && listed.peer == receive.peer {
+			return false
+		}
+	}
+	return c.findAccess(accessID{send.process, access}) == receive
 }

@@ -59,10 +59,15 @@ func (c *checker) addLateEdges() {
 	for _, late := range c.lateEdges {
 		isAtReply := late.fromProcess == late.toProcess || c.findReply(accessID{late.toProcess, late.toAccess}, late.gateAccess) == late.gateAccess
 		// Most paths have only gates, and those need no list of accesses.
-		if isAtReply && (c.followsTarget(late, incoming, false) || c.followsTarget(late, incoming, true)) {
+		if late.spansBoundary && c.isPartOfReply(accessID{late.toProcess, late.toAccess}, late.gateAccess) ||
+			isAtReply && (c.followsTarget(late, incoming, false) || c.followsTarget(late, incoming, true)) {
 			late = late.moveToGate()
 		}
-		c.checkEdge(late)
+		if c.isOutsideOrder(late) { // the trace may end before the reply
+			c.OutsideCount++
+		} else {
+			c.checkEdge(late)
+		}
 	}
 }
 

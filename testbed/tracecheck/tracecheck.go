@@ -4,6 +4,7 @@
 // Every edge that is not rejected, and every path of edges whose inner processes are not in
 // the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
 // it names, which alone counts if the source was entered only because the target had exited; see overtaking.go.
+// It also does if the target was sent before a boundary of the periods, and answered after it; see periods.go.
 // An access that never returns, such as exit_group, must be gated at its entry, and `dump` must list it without a result.
 // Scripts must be replayed from their start to their end, except for CheckPartialTrace.
 //
@@ -124,6 +125,8 @@ type gatedEdge struct {
 	edge
 	toProcess, gateAccess uint32
 	isExitGate            bool
+	// spansBoundary says that toAccess was entered before the period that has found the edge; see periods.go.
+	spansBoundary bool
 }
 
 // getPosition returns a number that orders the entries and exits of the process.
@@ -155,6 +158,8 @@ type checker struct {
 	// labels has the distinct labels of internLabel, and labelIndexes is its inverse.
 	labels       []string
 	labelIndexes map[string]uint16
+
+	periods []periodLines
 
 	orderLineCount uint32
 	// isOrderPartial says that the second trace is of `replay --from` too.
@@ -197,6 +202,7 @@ func (c *checker) checkTrace(trace, edges io.Reader, orderTraces ...io.Reader) (
 	if err := forEachLine(edges, c.addEdge); err != nil {
 		return Verdict{}, fmt.Errorf("edges: %w", err)
 	}
+	c.checkPeriods()
 	c.addLateEdges()
 	err := c.checkPaths()
 	return c.Verdict, cmp.Or(c.listError, err)
@@ -323,6 +329,7 @@ func (c *checker) addEdge(line []byte) error {
 	isInferred := string(findField(line, `"origin":"`)) != "recorded"
 	added.ordersEffects = isInferred && !slices.Contains(accessRules, string(findField(line, `"rule":"`)))
 	added.label = c.internLabel(line, added)
+	periodErr := c.addPeriods(line, &added)
 	if c.isOutsideOrder(added) {
 		c.OutsideCount++
 	} else if added.gateAccess > toAccess && isInferred {
@@ -330,7 +337,7 @@ func (c *checker) addEdge(line []byte) error {
 	} else {
 		c.checkEdge(added)
 	}
-	return cmp.Or(fromErr, toErr, gateErr)
+	return cmp.Or(fromErr, toErr, gateErr, periodErr)
 }
 
 // checkEdge compares an edge between two traced processes, and keeps any other for checkPaths.

@@ -43,7 +43,7 @@ func checkFiles(tracePath, orderPath, run string, isPartial bool) (tracecheck.Ve
 	return tracecheck.CheckTraceWithReplies(listAccesses, trace, os.Stdin, orderTraces...)
 }
 
-// printVerdict follows the counts with each violation, and with the rows of `dump` for its accesses unless run is empty.
+// printVerdict follows the counts with each violation, and with `dump` of its accesses unless run is empty.
 func printVerdict(verdict tracecheck.Verdict, run string) {
 	fmt.Printf("%d lines, %d edges (%d direct, %d indirect, %d outside), %d violations\n", verdict.LineCount,
 		verdict.EdgeCount, verdict.DirectCount, verdict.IndirectCount, verdict.OutsideCount, verdict.ViolationCount)
@@ -51,8 +51,8 @@ func printVerdict(verdict tracecheck.Verdict, run string) {
 		fmt.Println(violation.Description)
 		for _, access := range violation.Accesses {
 			if run != "" {
-				rows, _ := exec.Command("reprise", "dump", run, "--json", access).CombinedOutput() // it prints its error
-				fmt.Printf("  %.600s\n", bytes.TrimSpace(rows))
+				rows, _ := exec.Command("reprise", "dump", run, access).CombinedOutput() // it prints its error
+				fmt.Printf("  %.400s\n", bytes.TrimSpace(rows))
 			}
 		}
 	}
