@@ -7,7 +7,7 @@ import (
 
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/pki"
-	"reprise/internal/model/display"
+	"reprise/internal/model/masking"
 	"reprise/internal/storage/quorum"
 )
 
@@ -17,7 +17,7 @@ func loadConfig() (*config.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return configuration, display.SetCustomPatterns(configuration.Secrets.Patterns)
+	return configuration, masking.SetCustomPatterns(configuration.Secrets.Patterns)
 }
 
 // loadIdentity reads the identity of a store, config.AgentName, config.WorkerName or config.ClientName.

@@ -8,6 +8,7 @@ import (
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // bundleScript renames the libraries as auditwheel does. The padding stands for debug information,
@@ -81,7 +82,8 @@ for index in range(100):
 		t.Fatalf("recorded the key %d times with outcome %+v, expected once", len(inputs), outcome)
 	}
 	formatter := display.Formatter{Reveal: true}
-	if text, expected := formatter.FormatEvent(&inputs[0]), "cipher_key("+display.Mask+", 16, "+display.Mask+", 12) = 12"; text != expected {
+	expected := "cipher_key(" + masking.Mask + ", 16, " + masking.Mask + ", 12) = 12"
+	if text := formatter.FormatEvent(&inputs[0]); text != expected {
 		t.Errorf("the key is displayed as %s, expected %s", text, expected)
 	}
 	requireReproduced(t, log, outcome)

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/model/display"
+	"reprise/internal/model/masking"
 )
 
 // notePrompt takes each request of the connection, and returns its Request.FollowsPrompt.
@@ -15,11 +15,12 @@ func (c *Connection) notePrompt(request *protocol.Request) (followsPrompt bool) 
 
 // findPromptEnd returns the time until which a send answers a password prompt in reply, or 0. A decoder may continue the reply past the prompt.
 func findPromptEnd(reply *protocol.Message) int64 {
-	if display.IsSecretPrompt(reply.Bytes) {
+	if masking.IsSecretPrompt(reply.Bytes) {
 		return math.MaxInt64
 	}
 	for _, chunk := range reply.Chunks {
-		if size := chunk.End - reply.Start; size > 0 && size < int64(len(reply.Bytes)) && display.IsSecretPrompt(reply.Bytes[:size]) {
+		if size := chunk.End - reply.Start; size > 0 && size < int64(len(reply.Bytes)) &&
+			masking.IsSecretPrompt(reply.Bytes[:size]) {
 			return reply.Last.Time
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 
 	"reprise/internal/base/version"
-	"reprise/internal/model/display"
+	"reprise/internal/model/masking"
 	"reprise/internal/recording/cache"
 )
 
@@ -36,6 +36,6 @@ func loadCached[T any](engine *Engine, name string, compute func() (T, error)) (
 	if err != nil {
 		return compute()
 	}
-	fileName := fmt.Sprintf("debugger-%s-%08x-%s", version.GetBuildID(), display.HashSecretPatterns(), name)
+	fileName := fmt.Sprintf("debugger-%s-%08x-%s", version.GetBuildID(), masking.HashSecretPatterns(), name)
 	return cache.LoadValue(filepath.Join(directory, fileName), compute)
 }

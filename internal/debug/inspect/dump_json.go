@@ -7,6 +7,7 @@ import (
 
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // AccessJSON is an access in the output of `dump --json`.
@@ -142,7 +143,7 @@ func (e *Engine) maskAccess(record *Record, exact AccessJSON) AccessJSON {
 // maskPayload takes the whole payload of record.
 func (e *Engine) maskPayload(record *Record, payload []byte) []byte {
 	if !e.Formatter.Reveal && record.isSecret() {
-		return []byte(display.Mask)
+		return []byte(masking.Mask)
 	}
 	return e.Formatter.MaskPart(record.preceding, payload)
 }

@@ -8,7 +8,7 @@ import (
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/http1"
-	"reprise/internal/model/display"
+	"reprise/internal/model/masking"
 )
 
 // httpSecretScanner finds the secrets of one connection that no payload spells in their context, because HTTP has
@@ -68,7 +68,7 @@ func (s *httpSecretScanner) noteRequestPath(sent []byte) {
 	if http1.IsMessageStart(sent) {
 		_, target, _ := bytes.Cut(sent, []byte(" "))
 		s.path = strings.TrimSuffix(string(target[:max(bytes.IndexAny(target, "? "), 0)]), "/")
-		s.hasSecretPath = display.IsSecretName(s.path)
+		s.hasSecretPath = masking.IsSecretName(s.path)
 	}
 }
 
@@ -78,7 +78,8 @@ func (s *httpSecretScanner) addMultiplexedRequest(request *protocol.Request) {
 	}
 	appendMessageSecrets := func(values []string, message []byte) []string {
 		var scanner http1.BodyScanner
-		return s.appendBodySecrets(append(values, display.ListPayloadSecrets(message, false)...), scanner.ScanBytes(message, s.hasSecretPath))
+		return s.appendBodySecrets(append(values, masking.ListPayloadSecrets(message, false)...),
+			scanner.ScanBytes(message, s.hasSecretPath))
 	}
 	sent, reply := request.FormatStandalone()
 	s.noteRequestPath(sent)
@@ -97,7 +98,7 @@ func (s *httpSecretScanner) addKeyValues(request *protocol.Request) {
 }
 
 func (s *httpSecretScanner) addColumnValue(column, value string) (isSecret bool) {
-	if isSecret = display.IsSecretName(column); isSecret {
+	if isSecret = masking.IsSecretName(column); isSecret {
 		var content string
 		if s.addStoredValue(value); strings.HasPrefix(value, `"`) && json.Unmarshal([]byte(value), &content) == nil {
 			s.addStoredValue(content)
@@ -107,7 +108,7 @@ func (s *httpSecretScanner) addColumnValue(column, value string) (isSecret bool)
 }
 
 func (s *httpSecretScanner) addStoredValue(value string) {
-	if display.IsPlausibleSecret(value) {
+	if masking.IsPlausibleSecret(value) {
 		s.storedValues = append(s.storedValues, value)
 	}
 }
@@ -140,14 +141,15 @@ func (s *httpSecretScanner) closeConnection() {
 func (s *httpSecretScanner) appendBodySecrets(values []string, bodies []http1.Body) []string {
 	for _, body := range bodies {
 		if s.hasSecretPath && body.IsValue && !bytes.ContainsAny(body.Content[:min(len(body.Content), 1)], "{[<") {
-			if answers := listAnswerValues(bytes.Trim(body.Content, "\"\r\n"), false); len(answers) > 0 && !display.IsFlag(s.path, answers[0]) {
+			if answers := listAnswerValues(bytes.Trim(body.Content, "\"\r\n"), false); len(answers) > 0 &&
+				!masking.IsFlag(s.path, answers[0]) {
 				values = append(values, answers[0])
 			}
 		}
-		values = append(values, display.ListChunkedSecrets(body.Content, body.ChunkEnds)...)
-		values = append(values, display.ListFormSecrets(body.Query)...)
+		values = append(values, masking.ListChunkedSecrets(body.Content, body.ChunkEnds)...)
+		values = append(values, masking.ListFormSecrets(body.Query)...)
 		if strings.Contains(body.Header.Get("Content-Type"), "urlencoded") {
-			values = append(values, display.ListFormSecrets(string(body.Content))...)
+			values = append(values, masking.ListFormSecrets(string(body.Content))...)
 		}
 	}
 	return values

@@ -4,8 +4,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/descriptor"
-	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // exchange is the end of the last payload in each direction of one description, and the end of each whole direction.
@@ -16,7 +16,7 @@ type exchange struct {
 
 // extendStream appends tail to the end of a stream, and returns what preceded it.
 func extendStream(stream *[]byte, tail []byte) (preceding []byte) {
-	size := copy(*stream, display.GetTail(*stream))
+	size := copy(*stream, masking.GetTail(*stream))
 	*stream = append((*stream)[:size], tail...)
 	return (*stream)[:size]
 }
@@ -82,7 +82,7 @@ func (t *exchangeTable) addRecord(record *Record) {
 	if len(payload) == 0 {
 		return
 	}
-	if last, tail := t.getExchange(key), display.GetTail(payload); record.isSend() {
+	if last, tail := t.getExchange(key), masking.GetTail(payload); record.isSend() {
 		record.answered, last.sent = last.received, append(last.sent[:0], tail...)
 		record.preceding, record.continuesMessage, last.isSending = extendStream(&last.sentStream, tail), last.isSending, true
 	} else {
@@ -101,7 +101,7 @@ func (r *Record) isSend() bool {
 // isSecret reports whether the payload answers a password prompt, or a query for a secret.
 func (r *Record) isSecret() bool {
 	if r.isSend() {
-		return display.IsSecretPrompt(r.answered)
+		return masking.IsSecretPrompt(r.answered)
 	}
-	return display.IsSecretQuery(r.answered)
+	return masking.IsSecretQuery(r.answered)
 }

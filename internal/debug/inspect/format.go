@@ -8,6 +8,7 @@ import (
 
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // FormatLocation returns PROCESS:NUMBER for an access, and otherwise PROCESS.
@@ -26,7 +27,7 @@ func (e *Engine) FormatRecord(record *Record) string {
 	case record.Gap != nil:
 		return "!!! " + display.FormatGap(*record.Gap)
 	case record.GetPlaintext() != nil:
-		payload := display.Mask
+		payload := masking.Mask
 		if e.Formatter.Reveal || !record.isSecret() {
 			payload = e.Formatter.FormatPart(record.preceding, record.GetPlaintext())
 		}

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // mappedFileSearch applies a search to the data files that processes mapped, and reads each blob once. It is safe for concurrent use.
@@ -22,7 +22,7 @@ type mappedFileSearch[Result any] struct {
 // listMappedSecrets reads only the start of content, since a script may map a large log to read one line of it.
 func listMappedSecrets(content []byte) []string {
 	const maxSearchedSize = 256 << 10
-	return display.ListPayloadSecrets(content[:min(len(content), maxSearchedSize)], false)
+	return masking.ListPayloadSecrets(content[:min(len(content), maxSearchedSize)], false)
 }
 
 // searchRecord returns the zero Result unless record maps a data file, or has the content of a mapping that can change.

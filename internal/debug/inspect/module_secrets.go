@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"reprise/internal/model/display"
+	"reprise/internal/model/masking"
 )
 
 // addModuleSource searches the source of the bytecode that record reads, as it would be searched if Python had compiled it.
@@ -18,7 +18,7 @@ func (c *secretCollector) addModuleSource(ctx context.Context, record *Record) e
 		return nil
 	}
 	content, err := record.reader.mappedSecrets.log.ReadBlob(ctx, *hash)
-	if values := display.ListPayloadSecrets(content, true); len(values) > 0 {
+	if values := masking.ListPayloadSecrets(content, true); len(values) > 0 {
 		c.addValues(record.AccessNumber, "read from "+sourcePath, values)
 	}
 	return err

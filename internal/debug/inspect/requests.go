@@ -14,6 +14,7 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // MaxValueSize bounds the bytes that are kept of a value or a line of output.
@@ -144,7 +145,7 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 	})
 }
 
-func isSecretKey(key string) bool { return display.IsSecretName(strings.TrimSuffix(key, "]")) }
+func isSecretKey(key string) bool { return masking.IsSecretName(strings.TrimSuffix(key, "]")) }
 
 // SummarizeRequest returns one line, such as `GET vlan/12 -> "7"`.
 func (a *Analyzer) SummarizeRequest(decoded *DecodedRequest) string {
@@ -154,23 +155,24 @@ func (a *Analyzer) SummarizeRequest(decoded *DecodedRequest) string {
 // DescribeRequest returns the masked, shortened and escaped text of a request and of its reply.
 func (a *Analyzer) DescribeRequest(decoded *DecodedRequest) protocol.Summary {
 	if secret := decoded.FindOperation(isSecretKey); secret != nil && !a.Formatter.Reveal {
-		return protocol.Summary{Sent: secret.Kind.String() + " " + a.Formatter.FormatText(secret.FormatTarget()) + " " + display.Mask}
+		return protocol.Summary{Sent: secret.Kind.String() + " " + a.Formatter.FormatText(secret.FormatTarget()) + " " +
+			masking.Mask}
 	}
 	if decoded.IsOpaque && !decoded.IsParsed {
 		formatMessage := func(content []byte) string { return string(bytes.TrimSpace(a.Formatter.MaskBytes(content))) }
 		sent, received := formatMessage(decoded.Send.Bytes), formatMessage(decoded.Reply.Bytes)
 		if !a.Formatter.Reveal && decoded.followsPrompt {
-			sent = display.Mask
+			sent = masking.Mask
 		}
-		if !a.Formatter.Reveal && display.IsSecretQuery(decoded.Send.Bytes) {
-			received = display.Mask
+		if !a.Formatter.Reveal && masking.IsSecretQuery(decoded.Send.Bytes) {
+			received = masking.Mask
 		}
 		return protocol.NewSummary(decoded.Request.Request, sent, received).ShortenParts().MapParts(display.Escape)
 	}
 	summary := decoded.GetRawSummary()
 	hasMessage := summary.Form != protocol.FormCall && summary.Form != protocol.FormNotification
 	if decoded.followsPrompt && hasMessage && !a.Formatter.Reveal && !strings.HasPrefix(summary.Sent, "(") { // a decoder's own label
-		summary.Sent = display.Mask
+		summary.Sent = masking.Mask
 	} else if hasMessage && !strings.Contains(summary.Sent, " ") { // such as COMMIT, which does not say what it writes
 		summary.Sent += describeWrites(decoded.Operations)
 	}

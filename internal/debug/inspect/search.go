@@ -16,6 +16,7 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // maxMatchCount bounds the memory of a search, which sorts its matches.
@@ -160,7 +161,7 @@ func (e *Engine) FindExcerpt(ctx context.Context, id causal.AccessID, pattern *P
 // formatExcerpt masks all of content first, so that the excerpt cannot start inside a secret.
 func (e *Engine) formatExcerpt(record *Record, content []byte, pattern *Pattern) string {
 	if !e.Formatter.Reveal && record.isSecret() {
-		return display.Mask
+		return masking.Mask
 	}
 	masked, limit := e.Formatter.MaskPart(record.preceding, content), e.Formatter.PayloadLimit
 	if span := pattern.FindIndex(masked); span != nil && limit > 0 && span[1] > limit && span[0] > limit/3 {

@@ -18,6 +18,7 @@ import (
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // A pattern recognizes a secret only in its context, such as "AUTH" or "password=". To mask it also
@@ -44,7 +45,7 @@ type publishedFileOwner interface {
 
 // GetSecretsFileName returns the name under which the stores publish what WriteSecrets writes.
 func GetSecretsFileName() string {
-	return fmt.Sprintf("secrets-%d-%08x", secretRulesVersion, display.HashSecretPatterns())
+	return fmt.Sprintf("secrets-%d-%08x", secretRulesVersion, masking.HashSecretPatterns())
 }
 
 // WriteSecrets reads all of log, and writes its secrets to output.
@@ -165,7 +166,7 @@ type secretCollector struct {
 
 func newSecretCollector(processIndex int, process *event.Process) *secretCollector {
 	collector := &secretCollector{processIndex: processIndex, isSeen: map[string]bool{}, scanners: map[exchangeKey]*httpSecretScanner{}}
-	collector.addValues(0, "command line", display.ListArgvSecrets(process.Argv))
+	collector.addValues(0, "command line", masking.ListArgvSecrets(process.Argv))
 	return collector
 }
 
@@ -209,17 +210,17 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 		return err
 	}
 	isCode = isCode || record.GetStreamName() != "" || bytes.HasPrefix(payload, []byte("#!"))
-	values := display.ListPayloadSecrets(payload, isCode)
+	values := masking.ListPayloadSecrets(payload, isCode)
 	if isCode && c.isShell && record.GetStreamName() == "" {
-		values = append(values, display.ListShellSecrets(payload)...)
+		values = append(values, masking.ListShellSecrets(payload)...)
 	}
 	if password := proxy.FindPassword(record.answered, payload); password != "" {
 		values = append(values, password)
 	}
 	if record.continuesMessage {
-		values = append(values, display.ListContinuedSecrets(record.preceding, payload, isCode)...)
+		values = append(values, masking.ListContinuedSecrets(record.preceding, payload, isCode)...)
 	}
-	if values = append(values, display.ListReplySecrets(record.answered, payload)...); record.isSecret() {
+	if values = append(values, masking.ListReplySecrets(record.answered, payload)...); record.isSecret() {
 		values = append(values, listAnswerValues(payload, record.isSend() && !record.continuesMessage)...)
 	}
 	if len(values) > 0 {
@@ -235,18 +236,18 @@ func (c *secretCollector) addExec(record *Record) {
 		switch role {
 		case event.RoleArgument:
 			argv = append(argv, string(content))
-			c.addValues(record.AccessNumber, "command line", display.ListPayloadSecrets(content, true))
+			c.addValues(record.AccessNumber, "command line", masking.ListPayloadSecrets(content, true))
 			if cmdline.IsShell(argv[0]) {
-				c.addValues(record.AccessNumber, "command line", display.ListShellSecrets(content))
+				c.addValues(record.AccessNumber, "command line", masking.ListShellSecrets(content))
 			}
 		case event.RoleEnvironment:
 			name, _, _ := bytes.Cut(content, []byte("="))
-			if values := display.ListVariableSecrets(string(content)); len(values) > 0 {
+			if values := masking.ListVariableSecrets(string(content)); len(values) > 0 {
 				c.addValues(record.AccessNumber, "environment variable "+string(name), values)
 			}
 		}
 	}
-	c.addValues(record.AccessNumber, "command line", display.ListArgvSecrets(argv))
+	c.addValues(record.AccessNumber, "command line", masking.ListArgvSecrets(argv))
 }
 
 // listAnswerValues returns the secret in the answer to a password prompt or to a query for a secret.
@@ -255,7 +256,8 @@ func (c *secretCollector) addExec(record *Record) {
 func listAnswerValues(answer []byte, followsPrompt bool) []string {
 	answer = bytes.TrimRight(answer, "\r\n\x00")
 	value := string(answer[bytes.LastIndexByte(answer, '\n')+1:])
-	if !display.IsPlausibleSecret(value) || !followsPrompt && (strings.ContainsAny(value, " \t") || strings.HasSuffix(value, ":")) {
+	if !masking.IsPlausibleSecret(value) || !followsPrompt &&
+		(strings.ContainsAny(value, " \t") || strings.HasSuffix(value, ":")) {
 		return nil
 	}
 	return []string{value}

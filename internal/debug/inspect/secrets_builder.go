@@ -14,9 +14,9 @@ import (
 
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/base/parallel"
-	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/model/growing"
+	"reprise/internal/model/masking"
 	"reprise/internal/model/task"
 )
 
@@ -230,7 +230,7 @@ func (b *SecretsBuilder) hasPlainArgv(number int, argv []string) bool {
 	for _, argument := range argv {
 		hash = maphash.Comparable(argvSeed, [2]uint64{hash, maphash.String(argvSeed, argument)})
 	}
-	if b.plainArgvHashes[number] != hash && len(display.ListArgvSecrets(argv)) == 0 {
+	if b.plainArgvHashes[number] != hash && len(masking.ListArgvSecrets(argv)) == 0 {
 		b.plainArgvHashes[number] = hash
 	}
 	return b.plainArgvHashes[number] == hash

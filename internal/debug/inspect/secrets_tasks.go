@@ -16,9 +16,9 @@ import (
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/base/parallel"
 	"reprise/internal/base/snapshot"
-	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/model/growing"
+	"reprise/internal/model/masking"
 	"reprise/internal/model/task"
 )
 
@@ -145,7 +145,7 @@ func (b *SecretsBuilder) describeProcesses(numbers []int) (processes []taskProce
 
 // runTask changes only the state of numbers, so it may run beside other calls for other scripts.
 func (b *SecretsBuilder) runTask(ctx context.Context, numbers []int) (declined []int, err error) {
-	input := secretsTask{patternHash: display.HashSecretPatterns()}
+	input := secretsTask{patternHash: masking.HashSecretPatterns()}
 	input.processes, declined = b.describeProcesses(numbers)
 	sent := &task.Task{Kind: secretsTaskKind, Log: b.log.Log}
 	for _, process := range input.processes {
@@ -211,7 +211,7 @@ func runSecretsTask(ctx context.Context, log event.Log, content []byte) ([]byte,
 	var input secretsTask
 	if err := new(snapshot.Codec).Decode(content, &input); err != nil {
 		return nil, err
-	} else if input.patternHash != display.HashSecretPatterns() {
+	} else if input.patternHash != masking.HashSecretPatterns() {
 		return nil, errors.New("this machine has other patterns of secrets than the follower")
 	}
 	b := NewSecretsBuilder(nil)

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"reprise/internal/model/display"
+	"reprise/internal/model/masking"
 )
 
 // maxValueLength is applied after masking, since a secret that is cut is not recognized. python_helper.py sends more.
@@ -18,7 +18,7 @@ const maxValueLength = 2000
 var (
 	// representationSuffix is the end of a name such as secret_bytes.
 	representationSuffix = regexp.MustCompile(`(?i)(?:_(?:bytes|str|raw|plain|b64|hex|list)|_?\d+)$`)
-	// secretVariableName has the names that are secret for a variable or a key, besides those of display.IsSecretName.
+	// secretVariableName has the names that are secret for a variable or a key, besides those of masking.IsSecretName.
 	secretVariableName = regexp.MustCompile(`(?i)(?:passwords|secrets|api_?keys|(?:\b|_)pw|authorization|cookie|(?-i:\bpwd|\bpass))$`)
 	// emptyValues reveal no secret, and are often the bug.
 	emptyValues = []string{"None", "True", "False", "", "''", `""`, "b''", "[]", "{}"}
@@ -27,7 +27,7 @@ var (
 // isSecretVariable takes a name, the repr of a key, or an expression that ends in one of those.
 func isSecretVariable(name string) bool {
 	name = representationSuffix.ReplaceAllString(strings.TrimRight(name, `'"])}`), "")
-	return display.IsSecretName(name) || secretVariableName.MatchString(name)
+	return masking.IsSecretName(name) || secretVariableName.MatchString(name)
 }
 
 // listSecretIndexes returns the indexes of the names for which isSecretVariable is true, separated by spaces.
@@ -41,7 +41,7 @@ func listSecretIndexes(names []string) (indexes []byte) {
 }
 
 func (c *probeCall) addSecrets(values []string) {
-	values = slices.DeleteFunc(values, func(value string) bool { return !display.IsPlausibleSecret(value) })
+	values = slices.DeleteFunc(values, func(value string) bool { return !masking.IsPlausibleSecret(value) })
 	if len(values) > 0 {
 		c.formatter.AddSecrets(values)
 	}
@@ -49,7 +49,7 @@ func (c *probeCall) addSecrets(values []string) {
 
 // addContext learns the secrets in the repr of a value, which its members would show without their context.
 func (c *probeCall) addContext(text string) {
-	c.addSecrets(display.ListPayloadSecrets([]byte(text), true))
+	c.addSecrets(masking.ListPayloadSecrets([]byte(text), true))
 }
 
 // formatValue masks, escapes and shortens raw text.
@@ -69,7 +69,7 @@ func (c *probeCall) formatVariables() {
 	for index, raw := range c.variables {
 		variable := Variable{c.formatValue(raw.Name), c.formatValue(raw.Value), c.formatValue(raw.Type), raw.HasMembers}
 		if !c.formatter.Reveal && isSecretVariable(raw.Name) && !slices.Contains(emptyValues, raw.Value) {
-			variable.Value, variable.HasMembers = display.Mask, false
+			variable.Value, variable.HasMembers = masking.Mask, false
 		}
 		c.variables[index] = variable
 	}

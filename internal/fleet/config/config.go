@@ -144,7 +144,7 @@ type Replay struct {
 
 // Secrets holds the settings of masking.
 type Secrets struct {
-	// Patterns are regular expressions for further secrets; see display.SetCustomPatterns.
+	// Patterns are regular expressions for further secrets; see masking.SetCustomPatterns.
 	Patterns []string `toml:"patterns"`
 }
 

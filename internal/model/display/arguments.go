@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // constantName names a value, or one bit of a set of flags.
@@ -95,7 +96,7 @@ func formatStruct(call event.Call, spec event.BufferSpec, content []byte) string
 	hasTimespec := call.GetEffects().Timeout.Unit == time.Nanosecond || call == unix.SYS_CLOCK_GETTIME
 	switch {
 	case call == event.CallCipherKey, call == event.CallAESKey:
-		return Mask
+		return masking.Mask
 	case spec.Shape == event.ShapeDescriptorSet:
 		return formatDescriptorSet(content)
 	case call.GetEffects().Wait == event.WaitPoll && spec.Argument == 0:

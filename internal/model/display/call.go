@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // Call is one call to format in the style of strace.
@@ -223,11 +224,11 @@ func (f *Formatter) formatBuffer(call Call, buffer argumentBuffer) string {
 		return "[" + strings.Join(texts, ", ") + "]"
 	case event.RolePayload:
 		if call.IsSecret && !f.Reveal {
-			return Mask
+			return masking.Mask
 		}
 		preceding := call.Preceding
 		for index, payload := range buffer.contents {
-			texts[index], preceding = f.FormatPart(preceding, payload), GetTail(payload)
+			texts[index], preceding = f.FormatPart(preceding, payload), masking.GetTail(payload)
 		}
 		return strings.Join(texts, ", ")
 	default:

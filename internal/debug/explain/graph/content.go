@@ -8,6 +8,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
+	"reprise/internal/model/masking"
 )
 
 // The content of a message is what is compared and searched without a decoder: its bytes, less the header fields of
@@ -105,7 +106,7 @@ func findFirstSize(header []byte, totalSize int) int {
 
 func (r *Reader) formatMessage(subject *Request, message []byte, summary string) string {
 	const maxTextLength = 200
-	if !subject.IsUndecoded || IsText(message) || summary == "" || summary == display.Mask ||
+	if !subject.IsUndecoded || IsText(message) || summary == "" || summary == masking.Mask ||
 		subject.Text.Form == protocol.FormCall {
 		return summary
 	}
@@ -118,7 +119,7 @@ func (r *Reader) formatMessage(subject *Request, message []byte, summary string)
 }
 
 // HasSecret reports whether a part of the summary is masked. No other form of such a request may be shown.
-func (r *Request) HasSecret() bool { return strings.Contains(r.Summary, display.Mask) }
+func (r *Request) HasSecret() bool { return strings.Contains(r.Summary, masking.Mask) }
 
 // HasReply reports whether anything arrived. A call on a file always has a result.
 func (r *Request) HasReply() bool { return r.IsFile || r.ReplyAccess != 0 }

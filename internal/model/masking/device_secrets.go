@@ -1,4 +1,4 @@
-package display
+package masking
 
 // listDevicePatterns returns the secrets of device configurations. Vendors differ in their keywords
 // but share one form: a keyword, any number of words that say how the secret is encoded, and the

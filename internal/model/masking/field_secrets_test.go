@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"fmt"
@@ -11,7 +11,7 @@ import (
 func requireMaskedAndLearned(t *testing.T, template, secret string) {
 	t.Helper()
 	text, expected := strings.ReplaceAll(template, "§", secret), strings.ReplaceAll(template, "§", Mask)
-	if actual := string(new(Formatter).MaskBytes([]byte(text))); actual != expected {
+	if actual := string(new(Masker).MaskBytes([]byte(text))); actual != expected {
 		t.Errorf("MaskBytes(%q) = %q, expected %q", text, actual, expected)
 	}
 	if learned := ListPayloadSecrets([]byte(text), false); slices.Contains(learned, secret) != (text != template) {

@@ -1,11 +1,11 @@
-package display
+package masking
 
 import (
 	"regexp"
 	"sync/atomic"
 )
 
-// customPatterns are those of the configuration, which is the same for every Formatter of a process.
+// customPatterns are those of the configuration, which is the same for every Masker of a process.
 var customPatterns atomic.Pointer[[]*regexp.Regexp]
 
 // SetCustomPatterns makes each group of these regular expressions a secret, or the whole match of one without groups.

@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"strings"
@@ -26,11 +26,11 @@ func TestSecretsOfOperationsToolsAreMasked(t *testing.T) {
 		`define('DB_PASSWORD', '@@');`, `ENV DB_PASSWORD @@`, `setenv PGPASSWORD @@`, `sshpass -p @@ ssh r1`, `mysql -u root -p@@ db`,
 		`ipmitool -H bmc -U admin -P '@@' power on`,
 	} {
-		var formatter Formatter
+		var masker Masker
 		text := strings.Replace(form, "@@", secret, 1)
-		masked := formatter.FormatText(text)
-		formatter.AddSecrets(ListPayloadSecrets([]byte(text), false))
-		if strings.Contains(masked, secret) || !formatter.HasKnownSecret([]byte(secret)) {
+		masked := masker.MaskText(text)
+		masker.AddSecrets(ListPayloadSecrets([]byte(text), false))
+		if strings.Contains(masked, secret) || !masker.HasKnownSecret([]byte(secret)) {
 			t.Errorf("%q is masked as %q, and its secrets are %q", form, masked, ListPayloadSecrets([]byte(text), false))
 		}
 	}
@@ -46,7 +46,7 @@ func TestOutputOfOperationsToolsStaysReadable(t *testing.T) {
 		"sshpass -e ssh -p 2222 r1", "mysql -p inventory", "docker run -p 8080:80 nginx", `curl -u "$CREDENTIALS" host`,
 		"curl host | sort -u names", `("password", "username")`, `["--password", "--verbose"]`, "snmpwalk -c $COMMUNITY r1",
 	} {
-		if masked := new(Formatter).FormatText(text); masked != text {
+		if masked := new(Masker).MaskText(text); masked != text {
 			t.Errorf("%q is masked as %q", text, masked)
 		}
 	}

@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"encoding/binary"
@@ -33,7 +33,7 @@ func hashSecretPrefix(content []byte) uint32 {
 }
 
 // AddSecrets masks the values wherever they appear, also escaped or in base64. It must not run concurrently with formatting.
-func (f *Formatter) AddSecrets(values []string) {
+func (m *Masker) AddSecrets(values []string) {
 	var added, reduced []string
 	for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
 		if len(value) < minSecretLength {
@@ -59,18 +59,19 @@ func (f *Formatter) AddSecrets(values []string) {
 			}
 		}
 	}
-	f.known, f.escaped = f.known.addValues(added), f.escaped.addValues(reduced)
+	m.known, m.escaped = m.known.addValues(added), m.escaped.addValues(reduced)
 }
 
-// ShareSecrets makes each of two formatters also mask the values that the other knows.
-func (f *Formatter) ShareSecrets(other *Formatter) {
-	f.known, f.escaped = f.known.addValues(slices.Clone(other.known.listValues())), f.escaped.addValues(slices.Clone(other.escaped.listValues()))
-	other.known, other.escaped = f.known, f.escaped
+// ShareSecrets makes each of two maskers also mask the values that the other knows.
+func (m *Masker) ShareSecrets(other *Masker) {
+	m.known = m.known.addValues(slices.Clone(other.known.listValues()))
+	m.escaped = m.escaped.addValues(slices.Clone(other.escaped.listValues()))
+	other.known, other.escaped = m.known, m.escaped
 }
 
 // HasKnownSecret reports whether content holds a value that AddSecrets has received.
-func (f *Formatter) HasKnownSecret(content []byte) bool {
-	return len(f.known.findSpans(content))+len(f.escaped.findEscapedSpans(content)) > 0
+func (m *Masker) HasKnownSecret(content []byte) bool {
+	return len(m.known.findSpans(content))+len(m.escaped.findEscapedSpans(content)) > 0
 }
 
 // addValues returns a new set, or nil if that is empty. s may be nil.

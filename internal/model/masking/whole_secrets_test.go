@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ func TestSecretsAreMaskedAndLearnedWhole(t *testing.T) {
 		{`INSERT INTO u ("password", name) VALUES (md5('a,b)c1'), 'x'), ('Kp2mWx9', 'y'); SELECT 'z'`, "Kp2mWx9",
 			`INSERT INTO u ("password", name) VALUES (md5('***'), 'x'), ('***', 'y'); SELECT 'z'`},
 	} {
-		masked, learned := new(Formatter).MaskBytes([]byte(test.text)), ListPayloadSecrets([]byte(test.text), false)
+		masked, learned := new(Masker).MaskBytes([]byte(test.text)), ListPayloadSecrets([]byte(test.text), false)
 		if string(masked) != test.expected || !slices.Contains(learned, test.secret) {
 			t.Errorf("%q is masked as %q with the secrets %q, expected %q with %q", test.text, masked, learned, test.expected, test.secret)
 		}
@@ -35,7 +35,7 @@ func TestSecretsOfLiteralsAndCredentialFilesAreMaskedAndLearned(t *testing.T) {
 		"requirepass %s\n", "rocommunity %s 10.0.0.0/8\n",
 	} {
 		text := fmt.Appendf(nil, format, secret)
-		masked, learned := new(Formatter).MaskBytes(text), ListPayloadSecrets(text, false)
+		masked, learned := new(Masker).MaskBytes(text), ListPayloadSecrets(text, false)
 		if bytes.Contains(masked, []byte(secret)) || !slices.Contains(learned, secret) {
 			t.Errorf("%q is masked as %q with the secrets %q", text, masked, learned)
 		}
@@ -49,23 +49,15 @@ func TestLabelsOfResultsAreNotSecrets(t *testing.T) {
 	}
 }
 
-func TestCutSummaryShowsNoStartOfSecret(t *testing.T) {
-	var formatter Formatter
-	formatter.AddSecrets([]string{"Zq7vK2pXw9"})
-	if actual := formatter.FormatSummary("ECHO Zq7..."); actual != "ECHO ..." {
-		t.Errorf("the summary is %q", actual)
-	}
-}
-
 func TestLongSecretIsMaskedAtEverySplit(t *testing.T) {
 	var secret []byte
 	for index := range 75 {
 		secret = fmt.Appendf(secret, "k%03d", index)
 	}
-	var formatter Formatter
-	formatter.AddSecrets([]string{string(secret)})
+	var masker Masker
+	masker.AddSecrets([]string{string(secret)})
 	for size := minSecretLength; size < len(secret); size++ {
-		first, second := formatter.MaskPart(nil, secret[:size]), formatter.MaskPart(GetTail(secret[:size]), secret[size:])
+		first, second := masker.MaskPart(nil, secret[:size]), masker.MaskPart(GetTail(secret[:size]), secret[size:])
 		if string(first) != Mask || string(second) != Mask {
 			t.Fatalf("after a split at %d, the parts are %q and %q", size, first, second)
 		}

@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"path"
@@ -99,16 +99,13 @@ func ListArgvSecrets(argv []string) (secrets []string) {
 var positionalPrograms = []string{"docker", "podman", "smbclient", "rpcclient", "htpasswd", "openssl", "nmcli"}
 
 // MaskArgv returns a copy of argv with the secrets masked and nothing escaped.
-func (f *Formatter) MaskArgv(argv []string) []string {
+func (m *Masker) MaskArgv(argv []string) []string {
 	masked := append([]string{}, argv...)
-	if f.Reveal {
-		return masked
-	}
 	for index, offset := range findArgvSecrets(argv) {
 		masked[index] = argv[index][:offset] + Mask
 	}
 	for index, argument := range masked {
-		masked[index] = string(f.MaskBytes([]byte(argument)))
+		masked[index] = string(m.MaskBytes([]byte(argument)))
 	}
 	return masked
 }
@@ -136,13 +133,4 @@ func findArgvSecrets(argv []string) map[int]int {
 		}
 	}
 	return offsets
-}
-
-// FormatArgv returns argv as a masked and escaped shell command.
-func (f *Formatter) FormatArgv(argv []string) string {
-	words := f.MaskArgv(argv)
-	for index, word := range words {
-		words[index] = QuoteShellWord(word)
-	}
-	return strings.Join(words, " ")
 }

@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"encoding/base64"
@@ -16,15 +16,16 @@ func TestSecretInWrappedBase64IsMasked(t *testing.T) {
 		for index := range secret {
 			secret[index] = byte('a' + random.IntN(26))
 		}
-		var formatter Formatter
-		formatter.AddSecrets([]string{string(secret)})
+		var masker Masker
+		masker.AddSecrets([]string{string(secret)})
 		for offset := range 2 * lineSize {
 			for _, suffix := range []string{"", strings.Repeat(".", 2*lineSize)} {
 				for part := range slices.Chunk([]byte(strings.Repeat(".", offset)+string(secret)+suffix), lineSize) {
 					line := base64.StdEncoding.EncodeToString(part) + "\n"
 					secretSize := len(strings.Trim(string(part), "."))
-					masked := string(formatter.MaskBytes([]byte(line)))
-					if secretSize >= minSecretLength && !strings.Contains(masked, Mask) || secretSize == 0 && masked != string((&Formatter{}).MaskBytes([]byte(line))) {
+					masked := string(masker.MaskBytes([]byte(line)))
+					if secretSize >= minSecretLength && !strings.Contains(masked, Mask) || secretSize == 0 &&
+						masked != string((&Masker{}).MaskBytes([]byte(line))) {
 						t.Fatalf("the line with %q of a secret of %d bytes is shown as %q", part, length, masked)
 					}
 				}
@@ -35,8 +36,8 @@ func TestSecretInWrappedBase64IsMasked(t *testing.T) {
 
 func TestSecretInEmbeddedWrappedBase64IsMasked(t *testing.T) {
 	const secret = "Zq7xK2mW9pLr4AbCdEfGhIjKlMnOpQrS"
-	var formatter Formatter
-	formatter.AddSecrets([]string{secret})
+	var masker Masker
+	masker.AddSecrets([]string{secret})
 	for offset := 30; offset < 54; offset++ {
 		encoded := base64.StdEncoding.EncodeToString([]byte(strings.Repeat(".", offset) + secret + "......"))
 		requireMasked := func(masked string, width int) {
@@ -45,20 +46,20 @@ func TestSecretInEmbeddedWrappedBase64IsMasked(t *testing.T) {
 			}
 		}
 		for _, lineBreak := range []string{`\n`, `\r\n`, `\\n`, "\r\n  ", "%0A"} {
-			requireMasked(formatter.MaskText(`{"file": "`+encoded[:76]+lineBreak+encoded[76:]+lineBreak+`"}`), 76)
+			requireMasked(masker.MaskText(`{"file": "`+encoded[:76]+lineBreak+encoded[76:]+lineBreak+`"}`), 76)
 		}
 		if offset < 44 {
-			requireMasked(formatter.MaskText("file:: "+encoded[:64]+"\n "+encoded[64:]), 64)
+			requireMasked(masker.MaskText("file:: "+encoded[:64]+"\n "+encoded[64:]), 64)
 		}
-		requireMasked(formatter.MaskText("file="+encoded[:76]+"\n")+formatter.MaskText("log: "+encoded[76:]+"\n"), 76)
+		requireMasked(masker.MaskText("file="+encoded[:76]+"\n")+masker.MaskText("log: "+encoded[76:]+"\n"), 76)
 	}
 }
 
 func FuzzFindWrappedValues(f *testing.F) {
-	var formatter Formatter
-	formatter.AddSecrets([]string{"Zq7xK2mW9pLr4AbC"})
+	var masker Masker
+	masker.AddSecrets([]string{"Zq7xK2mW9pLr4AbC"})
 	f.Add([]byte(`AAAAAAAAAAAAWnE3eEsy\r\nbVc5cExyNEFiQw==`))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		requireValidSpans(t, content, formatter.known.findWrappedValues(content))
+		requireValidSpans(t, content, masker.known.findWrappedValues(content))
 	})
 }

@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"fmt"
@@ -13,10 +13,10 @@ func TestPartOfARecognizedValueIsMaskedWhereItRecurs(t *testing.T) {
 		"Set-Cookie: id=SECRET; Domain=switch-17.example.net; Path=/api/v1/devices/17\r\n",
 		"-----BEGIN PRIVATE KEY-----\nMC4CAQAwBQYDK2Vw\nSECRET\n-----END PRIVATE KEY-----\n",
 	} {
-		var formatter Formatter
-		formatter.AddSecrets(ListPayloadSecrets([]byte(strings.Replace(text, "SECRET", secret, 1)), false))
+		var masker Masker
+		masker.AddSecrets(ListPayloadSecrets([]byte(strings.Replace(text, "SECRET", secret, 1)), false))
 		const public = "dark switch-17.example.net /api/v1/devices/17 rejected "
-		if actual := formatter.FormatText(public + secret); actual != public+Mask {
+		if actual := masker.MaskText(public + secret); actual != public+Mask {
 			t.Errorf("after %q, the line is %q", text, actual)
 		}
 	}
@@ -29,12 +29,12 @@ func TestPasswordOptionsOfRelatedPrograms(t *testing.T) {
 		"etcdctl --user=ops:SECRET get": "etcdctl --user=*** get", "snmpbulkget -v2c -c SECRET sw1": "snmpbulkget -v2c -c *** sw1",
 		"mysqldump -pSECRET config": "mysqldump -p*** config", "mariadb -p config": "mariadb -p config", "env TACACS_KEY=SECRET push": "env TACACS_KEY=*** push",
 	} {
-		var formatter Formatter
+		var masker Masker
 		argv := strings.Fields(strings.Replace(command, "SECRET", secret, 1))
-		if actual := strings.Join(formatter.MaskArgv(argv), " "); actual != expected {
+		if actual := strings.Join(masker.MaskArgv(argv), " "); actual != expected {
 			t.Errorf("%q is masked as %q, expected %q", command, actual, expected)
 		}
-		if formatter.AddSecrets(ListArgvSecrets(argv)); formatter.HasKnownSecret([]byte(secret)) != (command != expected) {
+		if masker.AddSecrets(ListArgvSecrets(argv)); masker.HasKnownSecret([]byte(secret)) != (command != expected) {
 			t.Errorf("the secrets of %q are %q", command, ListArgvSecrets(argv))
 		}
 	}
@@ -59,10 +59,11 @@ func TestNumberedVariableHoldsASecret(t *testing.T) {
 }
 
 func TestSecretInACutSummaryOfASentenceIsMasked(t *testing.T) {
-	var formatter Formatter
-	formatter.AddSecrets([]string{"Zq7xK2mW9pLr4AbCdEfGhIjKlMnOpQrS"})
+	var masker Masker
+	masker.AddSecrets([]string{"Zq7xK2mW9pLr4AbCdEfGhIjKlMnOpQrS"})
 	const expected = "SET a ***... and GET b... (from the scratch service)"
-	if masked := formatter.MaskSummaries("SET a Zq7xK2mW9pLr4AbCdE... and GET b... (from the scratch service)"); masked != expected {
+	if masked := masker.MaskSummaries("SET a Zq7xK2mW9pLr4AbCdE... and GET b... (from the scratch service)"); masked !=
+		expected {
 		t.Errorf("the sentence is shown as %q, expected %q", masked, expected)
 	}
 }
@@ -80,7 +81,7 @@ func TestPasswordOfMigrateIsMasked(t *testing.T) {
 	for _, command := range []string{"MIGRATE host 6379 key 0 100 AUTH %s KEYS first", "MIGRATE host 6379 key 0 100 COPY AUTH %s",
 		"MIGRATE host 6379 key 0 100 AUTH2 default %s KEYS first", "HELLO 3 AUTH default %s", "HELLO 3 SETNAME 4711 AUTH default %s", "AUTH default %s"} {
 		request := encodeCommand(fmt.Sprintf(command, password))
-		if masked := string((&Formatter{}).MaskBytes([]byte(request))); masked != strings.Replace(request, password, Mask, 1) {
+		if masked := string((&Masker{}).MaskBytes([]byte(request))); masked != strings.Replace(request, password, Mask, 1) {
 			t.Errorf("%q is shown as %q", command, masked)
 		}
 	}

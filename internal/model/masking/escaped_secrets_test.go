@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"encoding/base64"
@@ -7,8 +7,8 @@ import (
 )
 
 func TestSecretIsMaskedInEverySpelling(t *testing.T) {
-	var formatter Formatter
-	formatter.AddSecrets([]string{`LEAK "é<&'\ /😀%leak`, "P@ssw0rd!", "plain-token-1"})
+	var masker Masker
+	masker.AddSecrets([]string{`LEAK "é<&'\ /😀%leak`, "P@ssw0rd!", "plain-token-1"})
 	for spelling, expected := range map[string]string{
 		`{"a": "LEAK \"\u00e9<&'\\ /\ud83d\ude00%leak"}`:                   `{"a": "***"}`,
 		`"LEAK \"é\u003c\u0026'\\ \/😀%leak"`:                               `"***"`,
@@ -27,7 +27,7 @@ func TestSecretIsMaskedInEverySpelling(t *testing.T) {
 		base64.StdEncoding.EncodeToString([]byte("ops:plain-token-1a")):    "b3BzOn***Fh",
 		base64.StdEncoding.EncodeToString([]byte("user:plain-token-1abc")): "dXNlcjp***YWJj",
 	} {
-		if actual := string(formatter.MaskBytes([]byte(spelling))); actual != expected {
+		if actual := string(masker.MaskBytes([]byte(spelling))); actual != expected {
 			t.Errorf("%s is masked as %s, expected %s", spelling, actual, expected)
 		}
 	}

@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 )
 
 // ListPayloadSecrets returns the values in content that their context identifies as secrets, for
-// Formatter.AddSecrets. If isCode is true, content may be source code or a traceback, where the
+// Masker.AddSecrets. If isCode is true, content may be source code or a traceback, where the
 // right side of password=name is a variable, and so only quoted strings count.
 func ListPayloadSecrets(content []byte, isCode bool) []string {
 	secrets := listSpanSecrets(content, matchBuiltInPatterns(content), isCode)

@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"bytes"

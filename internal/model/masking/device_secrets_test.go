@@ -1,4 +1,4 @@
-package display
+package masking
 
 import (
 	"fmt"
@@ -78,7 +78,7 @@ func TestDeviceSecretsAreMaskedAndLearned(t *testing.T) {
 	const secret = "Zx9!qv-7"
 	for _, template := range append(strings.Split(deviceConfiguration, "\n"), deviceConfiguration, strings.ReplaceAll(deviceConfiguration, "\n", "\r\n")) {
 		text, expected := strings.ReplaceAll(template, "§", secret), strings.ReplaceAll(template, "§", Mask)
-		if actual := string(new(Formatter).MaskBytes([]byte(text))); actual != expected {
+		if actual := string(new(Masker).MaskBytes([]byte(text))); actual != expected {
 			t.Errorf("MaskBytes(%q) = %q, expected %q", text, actual, expected)
 		}
 		if learned := ListPayloadSecrets([]byte(text), false); slices.Contains(learned, secret) != (text != template) {
@@ -88,7 +88,8 @@ func TestDeviceSecretsAreMaskedAndLearned(t *testing.T) {
 }
 
 func TestPasswordHashIsMaskedWithoutContext(t *testing.T) {
-	if actual, expected := new(Formatter).FormatText("ops:$6$salt$0123456789abcdef:19000"), "ops:***:19000"; actual != expected {
+	if actual, expected := new(Masker).MaskText("ops:$6$salt$0123456789abcdef:19000"), "ops:***:19000"; actual !=
+		expected {
 		t.Errorf("formatted %q, expected %q", actual, expected)
 	}
 }
@@ -112,18 +113,18 @@ func TestListPayloadSecrets(t *testing.T) {
 }
 
 func TestKnownSecretsWithCommonPrefixes(t *testing.T) {
-	var formatter Formatter
+	var masker Masker
 	secrets := []string{"root", "eyJhbGci", "p@ss word"}
 	for index := range 1000 {
 		secrets = append(secrets, fmt.Sprintf("eyJhbGci.%03d.end", index))
 	}
-	formatter.AddSecrets(secrets)
+	masker.AddSecrets(secrets)
 	for text, expected := range map[string]string{
 		"a eyJhbGci.500.end b": "a *** b", "eyJhbGci.500.other": "***.500.other", "eyJhbGcX": "eyJhbGcX",
 		"chroot as root": "chroot as ***", `login\nroot`: `login\n***`, "q=p%40ss+word": "q=***",
 	} {
-		if actual := formatter.FormatText(text); actual != expected {
-			t.Errorf("FormatText(%q) = %q, expected %q", text, actual, expected)
+		if actual := masker.MaskText(text); actual != expected {
+			t.Errorf("MaskText(%q) = %q, expected %q", text, actual, expected)
 		}
 	}
 }
