@@ -293,7 +293,7 @@ func (x *Indexer) takeDueRuns(maxCount int, isSlow bool) []*queuedRun {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return x.queue.takeRuns(maxCount, func(run *queuedRun) bool {
-		if run.isSlow != isSlow {
+		if run.isSlow != isSlow || time.Now().Before(run.peerRetryTime) {
 			return false
 		}
 		quietTime := passInterval / 2

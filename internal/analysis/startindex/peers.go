@@ -20,7 +20,7 @@ const (
 	// peerDelay is how much longer a store leaves a run in its queue if another is first in line for it.
 	peerDelay   = 2 * passInterval
 	peerTimeout = 3 * time.Second
-	// maxPeerWait bounds the time for which postponeRunsOfPeers leaves a run to a peer.
+	// maxPeerWait is how far a peer may be behind this store before postponeRunsOfPeers takes over its runs.
 	maxPeerWait = maxDelay / 2
 	// peerRetryDelay keeps a store that does not answer from delaying each batch.
 	peerRetryDelay = 15 * time.Second
@@ -51,16 +51,22 @@ func (x *Indexer) askPeers(ctx context.Context, batch []*queuedRun) []*activity.
 }
 
 // postponeRunsOfPeers returns batch without the new runs that an answering peer has yet to decode, if they are many.
-// Otherwise a store that falls behind would make all three decode each run, and keep them behind.
+// It takes them over only from a peer that is maxPeerWait further behind than this store, and not for a waiting query.
+// Otherwise a backlog would make all three stores decode each run, and keep them behind.
 func (x *Indexer) postponeRunsOfPeers(batch []*queuedRun, results []*activity.Result) []*queuedRun {
 	const minPostponedCount = 32
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	indexedTime := time.Now() // of this store's own share
+	for _, run := range batch {
+		if x.getRank(run.name) == 0 && !run.since.IsZero() && hasNoError(run) && len(run.state.Groups) == 0 {
+			indexedTime = getEarlier(indexedTime, run.since)
+		}
+	}
 	var own, others []*queuedRun
 	for _, run := range batch {
 		first := slices.IndexFunc(x.GroupStoreNames, func(name string) bool { return x.getRankOfStore(name, run.name) == 0 })
-		if first >= 0 && results[first] != nil && results[first].RunStates[run.name] == "" &&
-			len(run.state.Groups) == 0 && time.Since(run.since) < maxPeerWait && !run.since.Before(x.runDemandTime) {
+		if first >= 0 && willDecodeRun(results[first], run) && indexedTime.Sub(run.since) < maxPeerWait {
 			others = append(others, run)
 		} else {
 			own = append(own, run)
@@ -70,10 +76,17 @@ func (x *Indexer) postponeRunsOfPeers(batch []*queuedRun, results []*activity.Re
 		return batch
 	}
 	for _, run := range others {
-		run.changeTime = time.Now()
+		run.peerRetryTime = time.Now().Add(passInterval / 2)
 		x.queue.returnRun(run)
 	}
 	return own
+}
+
+// willDecodeRun takes the answer of the peer that is first in line for run, or nil. That peer has no state of a run that
+// has expired either.
+func willDecodeRun(answer *activity.Result, run *queuedRun) bool {
+	return answer != nil && answer.RunStates[run.name] == "" && len(run.state.Groups) == 0 &&
+		(answer.IsQueued[run.name] || answer.ReadDelay > time.Since(run.changeTime)-passInterval/2)
 }
 
 // newRequest returns the request for batch, which includes the groups that other stores have, and the summaries of
@@ -146,8 +159,17 @@ func adoptGroups(
 // copyRuns answers activity.Query.Runs.
 func (x *Indexer) copyRuns(names []string) *activity.Result {
 	result, useCount := &activity.Result{Summaries: map[activity.StartID]*activity.Summary{},
-		RunStates: map[string]string{}}, 0
-	for _, name := range names[:min(len(names), maxTakenCount)] {
+		RunStates: map[string]string{}, IsQueued: map[string]bool{}}, 0
+	names = names[:min(len(names), maxTakenCount)]
+	x.mutex.Lock()
+	result.ReadDelay = time.Since(x.readTime)
+	for _, name := range names {
+		if x.queue.waiting[name] != nil || x.queue.active[name] != nil {
+			result.IsQueued[name] = true
+		}
+	}
+	x.mutex.Unlock()
+	for _, name := range names {
 		state := x.loadRunState(name) // before the summaries, which are written first
 		for _, id := range listStartIDs(slices.DeleteFunc(slices.Clone(state.Groups),
 			func(group Group) bool { return group.IsOpen })) {

@@ -22,6 +22,8 @@ type queuedRun struct {
 	// errorTime is that of its first failed attempt, and retryTime that of its next one.
 	errorTime, retryTime time.Time
 	crashCount           int
+	// peerRetryTime is when the store that is first in line for it is asked again.
+	peerRetryTime time.Time
 }
 
 // runQueue has each run at most once among those that wait, and once among those that are being examined.

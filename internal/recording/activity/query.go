@@ -147,6 +147,9 @@ type Result struct {
 	Omissions   Omissions
 	// RunStates has, by name, the runs of Query.Runs that the store has indexed, in its own encoding.
 	RunStates map[string]string
+	// IsQueued has those of Query.Runs that the store has yet to read. It knows of no change within the last ReadDelay.
+	IsQueued  map[string]bool
+	ReadDelay time.Duration
 	// IsLagging says that a store is still building its index, or is minutes behind.
 	IsLagging bool
 	// HoldDelay is the age of the oldest saved failure that may lack the holds of its causal set.
