@@ -15,11 +15,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/fleet/config"
 	"reprise/internal/storage/quorum"
 )
@@ -28,6 +30,8 @@ var (
 	binary     = flag.String("reprise", "bin/reprise", "path of the reprise binary")
 	home       = flag.String("home", "", "directory of the cluster, which must not exist")
 	groupCount = flag.Int("groups", 1, "number of groups")
+	agentCount = flag.Int("agents", 1, "number of agents that record a sample, each with its own template")
+	failureGap = flag.Int("failure-interval", 0, "one of so many starts fails, or none")
 	rate       = flag.Float64("rate", 100, "starts per second")
 	duration   = flag.Duration("duration", 20*time.Second, "length of the load")
 	retention  = flag.Duration("retention", 40*time.Second, "store.retention; with 10m or more, no expiry is awaited")
@@ -42,14 +46,13 @@ const job = "import redis, requests, psycopg2, argparse, json, logging, subproce
 type fleet struct {
 	client *quorum.Client
 	stores []*exec.Cmd
-	agent  *exec.Cmd
 }
 
 func main() {
 	flag.Parse()
 	var started fleet
 	err := started.measureLoad(context.Background())
-	for _, process := range append(started.stores, started.agent) {
+	for _, process := range started.stores {
 		stopProcess(process)
 	}
 	if err != nil {
@@ -64,6 +67,8 @@ func stopProcess(process *exec.Cmd) {
 }
 
 func getStoreName(index int) string { return fmt.Sprint("store", index+1) }
+
+func getHostName(index int) string { return fmt.Sprint("host", index+1) }
 
 func newCommand(node string, arguments ...string) *exec.Cmd {
 	command := exec.Command(*binary, arguments...)
@@ -100,7 +105,11 @@ func issueHomes() error {
 		name := getStoreName(index)
 		err = errors.Join(err, runCommand("admin", "cluster", "issue", "store", name, "-o", filepath.Join(*home, name)))
 	}
-	return errors.Join(err, runCommand("admin", "cluster", "issue", "agent", "host", "-o", filepath.Join(*home, "host")))
+	for index := range *agentCount {
+		name := getHostName(index)
+		err = errors.Join(err, runCommand("admin", "cluster", "issue", "agent", name, "-o", filepath.Join(*home, name)))
+	}
+	return err
 }
 
 func startDaemon(node string, command *exec.Cmd) error {
@@ -130,29 +139,53 @@ func (f *fleet) startDaemons(ctx context.Context) error {
 			return fmt.Errorf("%s is not ready; see its log", getStoreName(index))
 		}
 	}
-	f.agent = newCommand("host", "agent")
-	return startDaemon("host", f.agent)
+	return nil
 }
 
-// recordSample returns a real start that has followed some others, so that the agent has a template.
-func (f *fleet) recordSample(ctx context.Context) (*sample, error) {
+// recordSample returns a real start with exitStatus. It has followed some others, so that its agent has a template.
+func (f *fleet) recordSample(ctx context.Context, hostIndex, exitStatus int) (*sample, error) {
 	// An agent chains later segments, and their headers cannot be rewritten in place.
-	const warmUpCount, maxAttemptCount, maxSegmentCount = 4, 20, 8
+	const warmUpCount, maxAttemptCount, maxSegmentCount = 3, 20, 8
+	host, code := getHostName(hostIndex), fmt.Sprintf("%s; exit(%d)", job, exitStatus)
+	agent := newCommand(host, "agent")
+	if err := startDaemon(host, agent); err != nil {
+		return nil, err
+	}
+	defer stopProcess(agent)
 	time.Sleep(time.Second)
 	for index := range maxAttemptCount {
-		name := getRunName(-1 - index)
-		if err := runCommand("host", "record", "--required", "--run", name, "--", "/usr/bin/python3", "-c", job); err != nil {
+		name := getRunName(-1 - index - maxAttemptCount*(hostIndex+exitStatus**agentCount))
+		err := runCommand(host, "record", "--required", "--run", name, "--", "/usr/bin/python3", "-c", code)
+		if exit, isExit := errors.AsType[*exec.ExitError](err); err != nil && (!isExit || exit.ExitCode() != exitStatus) {
 			return nil, err
 		}
-		if time.Sleep(1500 * time.Millisecond); index < warmUpCount {
+		if time.Sleep(time.Second); index < warmUpCount {
 			continue
 		}
 		if recorded, err := readSample(ctx, f.client, name); err != nil || len(recorded.events) <= maxSegmentCount {
-			stopProcess(f.agent)
 			return recorded, errors.Join(err, runCommand("admin", "pin", name)) // it keeps the code
 		}
 	}
 	return nil, fmt.Errorf("each of %d starts has more than %d segments", maxAttemptCount, maxSegmentCount)
+}
+
+// recordSamples returns a function that selects the sample for the index of a start.
+func (f *fleet) recordSamples(ctx context.Context) (selectSample func(index int) *sample, err error) {
+	passed := make([]*sample, *agentCount)
+	var failed *sample
+	err = parallel.RunWithLimit(ctx, len(passed), runtime.NumCPU(), func(ctx context.Context, index int) (err error) {
+		passed[index], err = f.recordSample(ctx, index, 0)
+		return err
+	})
+	if err == nil && *failureGap > 0 {
+		failed, err = f.recordSample(ctx, 0, 1)
+	}
+	return func(index int) *sample {
+		if failed != nil && index%*failureGap == *failureGap-1 {
+			return failed
+		}
+		return passed[index%len(passed)]
+	}, err
 }
 
 func (f *fleet) measureLoad(ctx context.Context) (err error) {
@@ -172,11 +205,11 @@ func (f *fleet) measureLoad(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	recorded, err := f.recordSample(ctx)
+	selectSample, err := f.recordSamples(ctx)
 	if err != nil {
 		return err
 	}
-	if err = f.reportProgress(ctx, recorded); err == nil && *staysUp {
+	if err = f.reportProgress(ctx, selectSample); err == nil && *staysUp {
 		_, err = new(bytes.Buffer).ReadFrom(os.Stdin)
 	}
 	return err

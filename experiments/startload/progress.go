@@ -77,7 +77,7 @@ func (f *fleet) estimateSealedCount(ctx context.Context, count int) int {
 }
 
 // reportProgress saves the load, and prints a line every 5 s until the stores have nothing left to do.
-func (f *fleet) reportProgress(ctx context.Context, recorded *sample) error {
+func (f *fleet) reportProgress(ctx context.Context, selectSample func(index int) *sample) error {
 	var savedCount, maxDuration atomic.Int64
 	total, startTime, initial := int(*rate*duration.Seconds()), time.Now(), f.measureUsage()
 	loadTime = startTime
@@ -87,7 +87,7 @@ func (f *fleet) reportProgress(ctx context.Context, recorded *sample) error {
 			dueTime := startTime.Add(time.Duration(float64(index) / *rate * float64(time.Second)))
 			time.Sleep(time.Until(dueTime))
 			go func() {
-				if err := recorded.saveCopy(ctx, f.client, getRunName(index)); err != nil {
+				if err := selectSample(index).saveCopy(ctx, f.client, getRunName(index)); err != nil {
 					failures <- err
 				}
 				savedCount.Add(1)
