@@ -41,6 +41,8 @@ type Options struct {
 	Directory string
 	// FilteredPrefixes are the first bytes of the keys that Get is often called with in vain.
 	FilteredPrefixes string
+	// AddedPrefixes are further FilteredPrefixes, which the filters of existing tables may lack.
+	AddedPrefixes string
 	// GetGroup, if not nil, returns a prefix of key that ScanGroup may be called with, or "". It must never change.
 	GetGroup func(key string) string
 }
@@ -199,7 +201,7 @@ func (t *Tree) Commit(state []byte) error {
 func (t *Tree) writeTable(source *Snapshot, dropsDeletions bool, pace func(size int) error) (*table, error) {
 	number := t.takeNumber()
 	writer := tableWriter{table: &table{tableInfo: tableInfo{Number: number}, disk: t.options.Disk, path: t.getPath(tablePrefix, number)}, options: &t.options}
-	writer.HasGroups = t.options.GetGroup != nil
+	writer.HasGroups, writer.AddedPrefixes = t.options.GetGroup != nil, t.options.AddedPrefixes
 	_, err := t.options.Disk.ListDirectory(t.options.Directory) // creates it
 	var pacedSize int64
 	scanErr := source.scanWithDeletions("", "", func(key, value string) bool {

@@ -21,7 +21,7 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func newOptions(disk *storetest.MemoryDisk) lsm.Options {
-	return lsm.Options{Disk: disk, Directory: "index", FilteredPrefixes: "f", GetGroup: getGroup}
+	return lsm.Options{Disk: disk, Directory: "index", FilteredPrefixes: "f", AddedPrefixes: "a", GetGroup: getGroup}
 }
 
 func getGroup(key string) string {
@@ -98,6 +98,21 @@ func TestGroupIsFoundInATableWithoutGroups(t *testing.T) {
 	options.GetGroup = getGroup
 	tree, _, err := lsm.Open(options)
 	requireSuccess(t, errors.Join(err, checkGroup(t, tree.NewSnapshot(), "a123", model)))
+}
+
+func TestKeyIsFoundInATableWithoutItsAddedPrefix(t *testing.T) {
+	options := newOptions(storetest.NewMemoryDisk())
+	earlierOptions := options
+	earlierOptions.AddedPrefixes = ""
+	tree := lsm.New(earlierOptions)
+	tree.Set("a1", "value")
+	tree.Freeze()
+	requireSuccess(t, tree.Commit([]byte("state")))
+	tree, _, err := lsm.Open(options)
+	requireSuccess(t, err)
+	if value, err := tree.Get("a1"); value != "value" || err != nil {
+		t.Errorf("a1 is %q with the error %v, expected %q", value, err, "value")
+	}
 }
 
 func TestTreeMatchesAMapAcrossMergesAndPowerLosses(t *testing.T) {

@@ -1,8 +1,6 @@
 package lsm
 
 import (
-	"strings"
-
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 )
@@ -61,9 +59,9 @@ func (s *Snapshot) Get(key string) (string, error) {
 			return value, nil
 		}
 	}
-	isFiltered, hash := strings.IndexByte(s.tree.options.FilteredPrefixes, key[0]) >= 0, xxhash.Sum64String(key)
+	hash := xxhash.Sum64String(key)
 	for _, next := range s.tables {
-		if isFiltered && !next.mayHave(key, hash) {
+		if next.isFiltered(key, &s.tree.options) && !next.mayHave(key, hash) {
 			continue
 		}
 		if found, value, err := next.newCursor(key).readNext(); err != nil || found == key {

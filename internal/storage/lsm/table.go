@@ -46,6 +46,8 @@ type tableInfo struct {
 	IndexOffset int64  `json:"index_offset"`
 	// HasGroups says that the filters have the result of Options.GetGroup for each key.
 	HasGroups bool `json:"groups,omitempty"`
+	// AddedPrefixes are the Options.AddedPrefixes with which it was written.
+	AddedPrefixes string `json:"added_prefixes,omitempty"`
 }
 
 type table struct {
@@ -151,6 +153,11 @@ func visitFilterBits(hash uint64, filterSize int, visit func(index uint64, mask 
 	return true
 }
 
+// isFiltered reports whether the table's filters would have key.
+func (t *table) isFiltered(key string, options *Options) bool {
+	return strings.IndexByte(options.FilteredPrefixes, key[0]) >= 0 || strings.IndexByte(t.AddedPrefixes, key[0]) >= 0
+}
+
 // mayHave reports whether the table may have a filtered key, or a group from key on, with the given hash.
 func (t *table) mayHave(key string, hash uint64) bool {
 	index := t.findBlock(key)
@@ -234,7 +241,7 @@ type tableWriter struct {
 
 func (w *tableWriter) addEntry(key, value string) error {
 	w.block, w.lastKey = appendString(appendString(w.block, key), value), key
-	if strings.IndexByte(w.options.FilteredPrefixes, key[0]) >= 0 {
+	if w.isFiltered(key, w.options) {
 		w.hashes, w.hasFilteredKey = append(w.hashes, xxhash.Sum64String(key)), true
 	}
 	if w.HasGroups {

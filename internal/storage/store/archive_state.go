@@ -51,7 +51,7 @@ type bundleState struct {
 func (r *repository) getIndexOptions() lsm.Options {
 	return lsm.Options{
 		Disk: r.disk, Directory: indexDirectory, GetGroup: cutRunPrefix,
-		FilteredPrefixes: fingerprintPrefix + removalPrefix + linkPrefix + referencePrefix,
+		FilteredPrefixes: fingerprintPrefix + removalPrefix + linkPrefix + referencePrefix, AddedPrefixes: changePrefix,
 	}
 }
 
