@@ -103,7 +103,7 @@ func newFileUse(name string, flags Use) (use Use, isCounted bool) {
 	matches := func(test func(string, string) bool, patterns []string) bool {
 		return slices.ContainsFunc(patterns, func(pattern string) bool { return test(name, pattern) })
 	}
-	isSystem := matches(strings.HasPrefix, systemPrefixes) || isInstalledCode(name) || isPythonLibrary(name) ||
+	isSystem := matches(strings.HasPrefix, systemPrefixes) || isPythonLibrary(name) || isInstalledCode(name) ||
 		flags.isListing() && matches(strings.HasPrefix, systemListingPrefixes)
 	isCode := flags&flagWrite == 0 && (isSystem || matches(strings.HasSuffix, codeSuffixes) || matches(strings.Contains, codeParts))
 	if name == "" || name == "/dev/tty" || isCode || matches(strings.HasPrefix, privatePrefixes) || strings.Contains(name, "__pycache__") {
