@@ -21,6 +21,16 @@ type Entry struct {
 	SavedLifetime recording.Interval
 	// SkewedFailures are, by the stores' clocks, the lifetimes of the failed starts for which ClockOffset does not hold. Encode omits them.
 	SkewedFailures []recording.Interval
+
+	keys *summaryKeys // nil except in a result of WithKeys
+}
+
+// WithKeys returns the entry with its keys computed, so that many queries can match it. Its summary must not change.
+func (e Entry) WithKeys() Entry {
+	if e.keys == nil {
+		e.keys = newSummaryKeys(&e.Summary)
+	}
+	return e
 }
 
 // ListLifetimes returns the time in which the entry was active, by each clock that may be right.

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"reprise/internal/model/resource"
@@ -92,27 +93,53 @@ func listUses(summary *recording.Summary) []resource.Use {
 	return uses
 }
 
-// ListSharedKeys returns a key for each peer and resource through which the scripts of summary may have raced with those of f.
-func (f Footprint) ListSharedKeys(summary *recording.Summary) (keys []string) {
+// summaryKeys is what a Footprint is compared with.
+type summaryKeys struct {
+	peerKeys, socketNameKeys []string
+	uses                     []resource.Use
+	// useKeys has the key of each of uses.
+	useKeys []string
+}
+
+func newSummaryKeys(summary *recording.Summary) *summaryKeys {
+	keys := &summaryKeys{uses: listUses(summary)}
 	for _, peer := range summary.Peers {
-		if key := getPeerKey(peer); f.peerKeys[key] {
+		keys.peerKeys = append(keys.peerKeys, getPeerKey(peer))
+		if key := getSocketNameKey(peer); key != "" {
+			keys.socketNameKeys = append(keys.socketNameKeys, key)
+		}
+	}
+	for _, use := range keys.uses {
+		keys.useKeys = append(keys.useKeys, strconv.FormatUint(uint64(use.GetName()), 10))
+	}
+	return keys
+}
+
+// ListSharedKeys returns a key for each peer and resource through which the scripts of summary may have raced with those of f.
+func (f Footprint) ListSharedKeys(summary *recording.Summary) []string {
+	return f.selectSharedKeys(newSummaryKeys(summary))
+}
+
+func (f Footprint) selectSharedKeys(other *summaryKeys) (keys []string) {
+	hasPeerKey := func(key string) bool { return f.peerKeys[key] }
+	for _, key := range other.peerKeys {
+		if hasPeerKey(key) {
 			keys = append(keys, key)
 		}
 	}
-	uses := listUses(summary)
-	for _, use := range uses {
+	for index, use := range other.uses {
 		if f.resources.Conflicts(use) {
-			keys = append(keys, fmt.Sprint(use.GetName()))
+			keys = append(keys, other.useKeys[index])
 		}
 	}
 	if len(keys) > 0 {
 		return keys
 	}
-	hasSameSocketName := func(peer string) bool { return f.peerKeys[getSocketNameKey(peer)] }
-	if slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) || slices.ContainsFunc(summary.Peers, hasSameSocketName) {
+	if slices.ContainsFunc(other.uses, f.resources.ConflictsThroughParent) ||
+		slices.ContainsFunc(other.socketNameKeys, hasPeerKey) {
 		return []string{weakKey}
 	}
-	if slices.ContainsFunc(uses, f.resources.MayConflict) {
+	if slices.ContainsFunc(other.uses, f.resources.MayConflict) {
 		return []string{guessKey}
 	}
 	return keys

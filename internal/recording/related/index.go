@@ -43,9 +43,12 @@ func getLengthClass(lifetime recording.Interval) byte {
 	return byte(bits.Len64(end-min(start, end)) / 3)
 }
 
+// getMaxSeconds returns a bound of the length of the lifetimes in class.
+func getMaxSeconds(class byte) uint64 { return 1 << (3*class + 2) }
+
 // getEndRange returns the half-open range of the ends of the lifetimes in class that may overlap interval.
 func getEndRange(class byte, interval recording.Interval) (first, limit uint64) {
-	return GetSeconds(interval.Start), GetSeconds(interval.End) + 1<<(3*class+2) + 1
+	return GetSeconds(interval.Start), GetSeconds(interval.End) + getMaxSeconds(class) + 1
 }
 
 type memoryRow struct {
@@ -60,6 +63,7 @@ type MemoryIndex struct{ rowsByClass map[byte][]memoryRow }
 func NewMemoryIndex(entries []Entry) MemoryIndex {
 	rowsByClass := map[byte][]memoryRow{}
 	for _, entry := range entries {
+		entry = entry.WithKeys()
 		for _, lifetime := range entry.ListLifetimes() {
 			class := getLengthClass(lifetime)
 			rowsByClass[class] = append(rowsByClass[class], memoryRow{GetSeconds(lifetime.End), entry})
@@ -104,23 +108,32 @@ func (e Entry) ListTreeKeys(prefix string) (keys []string) {
 
 // ScanInterval implements Index.
 func (t TreeIndex) ScanInterval(interval recording.Interval, visit func(Entry)) error {
-	for class := byte(0); ; class++ {
-		hasClass := false // it skips the classes that are empty
-		err := t.Tree.Scan(t.Prefix+string([]byte{class}), lsm.GetPrefixEnd(t.Prefix), func(key, _ string) bool {
+	classes, err := t.listClasses()
+	for index := 0; index < len(classes) && err == nil; index++ {
+		first, limit := getEndRange(classes[index], interval)
+		err = t.scanEnds(classes[index], first, limit, visit)
+	}
+	return err
+}
+
+// listClasses returns the length classes that have an entry.
+func (t TreeIndex) listClasses() (classes []byte, err error) {
+	for class, hasClass := byte(0), true; hasClass && err == nil; class++ {
+		hasClass = false
+		err = t.Tree.Scan(t.Prefix+string([]byte{class}), lsm.GetPrefixEnd(t.Prefix), func(key, _ string) bool {
 			class, hasClass = key[len(t.Prefix)], true
+			classes = append(classes, class)
 			return false
 		})
-		if err != nil || !hasClass {
-			return err
-		}
-		classPrefix := t.Prefix + string([]byte{class})
-		first, limit := getEndRange(class, interval)
-		err = t.Tree.Scan(classPrefix+EncodeSeconds(first), classPrefix+EncodeSeconds(limit), func(_, value string) bool {
-			visit(decodeEntry(value))
-			return true
-		})
-		if err != nil {
-			return err
-		}
 	}
+	return classes, err
+}
+
+// scanEnds visits the entries with a lifetime of class that ends in the seconds [first, limit).
+func (t TreeIndex) scanEnds(class byte, first, limit uint64, visit func(Entry)) error {
+	classPrefix := t.Prefix + string([]byte{class})
+	return t.Tree.Scan(classPrefix+EncodeSeconds(first), classPrefix+EncodeSeconds(limit), func(_, value string) bool {
+		visit(decodeEntry(value))
+		return true
+	})
 }

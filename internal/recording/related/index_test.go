@@ -34,7 +34,7 @@ func TestEachIndexVisitsExactlyTheMatchesOfAQuery(t *testing.T) {
 			tree.Set(key, entry.Encode())
 		}
 	}
-	indexes := []Index{NewMemoryIndex(entries), TreeIndex{tree, "t"}}
+	indexes := []Index{NewMemoryIndex(entries), TreeIndex{tree, "t"}, NewCachedIndex(TreeIndex{tree, "t"})}
 	for _, failed := range entries {
 		query := Query{Footprint: NewFootprint(&recording.Summary{Peers: failed.Peers}), Intervals: failed.ListLifetimes(), Margin: time.Minute}
 		var expected []string

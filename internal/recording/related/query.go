@@ -40,7 +40,7 @@ func (q *Query) MatchEntry(entry Entry) []string {
 	if !HasOverlap(q.listLifetimes(entry), q.Intervals, q.Margin) {
 		return nil
 	}
-	return q.ListSharedKeys(&entry.Summary)
+	return q.selectSharedKeys(entry.WithKeys().keys)
 }
 
 // VisitMatches visits once each entry of index that the query selects and that is within Margin of one of intervals.

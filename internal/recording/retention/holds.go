@@ -40,10 +40,9 @@ func isRedundantHold(hold *recording.Hold, active []recording.Hold, run *recordi
 // saveRelatedHolds precedes the expiry of a run. It saves the selection of each failure for which that run was ranked.
 func (m *Maintainer) saveRelatedHolds(ctx context.Context, current *index, expiring *entry) error {
 	var unsaved []*rankedFailure
-	current.visitRelatedFailures(expiring, func(f *rankedFailure, _ []string) {
-		if !f.isProvisional() && !f.areHoldsSaved.Load() {
-			unsaved = append(unsaved, f)
-		}
+	isUnsaved := func(f *rankedFailure) bool { return !f.areHoldsSaved.Load() && !f.isProvisional() }
+	current.relations.runTask(func() {
+		current.visitRelatedFailures(expiring, isUnsaved, func(f *rankedFailure, _ []string) { unsaved = append(unsaved, f) })
 	})
 	if len(unsaved) == 0 {
 		return current.getError()

@@ -31,6 +31,10 @@ type index struct {
 	startedReadCount atomic.Uint64
 	successfulRead   uint64
 
+	// runCache and failureCache are of the keys with timePrefix and failurePrefix, or nil after a change of those.
+	runCache, failureCache atomic.Pointer[related.CachedIndex]
+	relations              relationBudget
+
 	// Only the running pass uses these.
 	savedState []byte // nil until the index is on disk
 	saveTime   time.Time
@@ -93,6 +97,9 @@ func (i *index) isUsable() bool {
 }
 
 func (i *index) finishPass(startTime time.Time, isComplete, hasUnreadableRun bool) {
+	hasDeferredRuns := i.relations.reset()
+	i.runCache.Store(nil)
+	i.failureCache.Store(nil)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if isComplete {
@@ -100,7 +107,9 @@ func (i *index) finishPass(startTime time.Time, isComplete, hasUnreadableRun boo
 	}
 	clear(i.members)
 	clear(i.memberNames)
-	maps.DeleteFunc(i.failures, func(_ string, loaded loadedFailures) bool { return time.Since(loaded.loadTime) > i.getStep() })
+	maps.DeleteFunc(i.failures, func(_ string, loaded loadedFailures) bool {
+		return !hasDeferredRuns && time.Since(loaded.loadTime) > i.getStep()
+	})
 }
 
 // entry is what a store knows of one run.

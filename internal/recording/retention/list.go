@@ -17,6 +17,9 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
+// minBoundedRunCount is the number of runs from which the ranking for a page takes at most maxRankingDuration.
+const minBoundedRunCount = 512
+
 // Status is one row of a listing.
 type Status struct {
 	recording.RunStatus
@@ -177,9 +180,13 @@ func (l *listing) findRelations(ctx context.Context, listed []recording.RunStatu
 	}
 	allRuns, unindexedRuns := related.NewMemoryIndex(expirable), related.NewMemoryIndex(unindexed)
 	hasClockOffsets := slices.ContainsFunc(l.subjects, func(run related.Entry) bool { return len(run.ListLifetimes()) > 1 })
+	deadline := time.Now().Add(maxRankingDuration)
 	for _, run := range l.subjects {
 		if !hasFailures(run.RunStatus) {
 			continue
+		} else if search.IsPaged && len(l.subjects) >= minBoundedRunCount && time.Now().After(deadline) {
+			search.LacksRelations = true
+			return
 		}
 		runs := allRuns
 		if search.IsRunIndexed(run.Name) {

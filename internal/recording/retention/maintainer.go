@@ -264,7 +264,12 @@ func (m *Maintainer) checkCode(ctx context.Context, look runLook, run *quorum.Ru
 func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook) (isExpired, isPending bool, err error) {
 	run, notes, now := look.run, look.notes, m.getTime()
 	deadline := now.Add(-m.getExpiryAge(run) - time.Duration(look.rank)*takeoverDelay)
-	if look.rank != 0 && look.rank != 1 || !m.mayExpire(current, look.next, run, deadline) {
+	deadline = getEarlier(deadline, m.computeDeadline(current, look.next, run))
+	if look.rank != 0 && look.rank != 1 || !m.isDue(current, look.next, deadline) {
+		return false, false, nil
+	}
+	var mayExpire bool
+	if !current.relations.runDeferrableTask(func() { mayExpire = m.mayExpire(current, look.next, run) }) || !mayExpire {
 		return false, false, nil
 	}
 	m.mutex.Lock()

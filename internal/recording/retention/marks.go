@@ -6,6 +6,7 @@ package retention
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/recording"
@@ -20,9 +21,19 @@ type loadedFailures struct {
 
 // ScanInterval implements related.Index. After an error the index is no longer usable.
 func (i *index) ScanInterval(interval recording.Interval, visit func(related.Entry)) error {
-	err := related.TreeIndex{Tree: i.tree, Prefix: timePrefix}.ScanInterval(interval, visit)
+	err := i.getCache(&i.runCache, timePrefix).ScanInterval(interval, visit)
 	i.noteError(err)
 	return err
+}
+
+// getCache returns the value of cache, which it creates for the keys with prefix if that is nil.
+func (i *index) getCache(cache *atomic.Pointer[related.CachedIndex], prefix string) *related.CachedIndex {
+	current := cache.Load()
+	if current == nil {
+		current = related.NewCachedIndex(related.TreeIndex{Tree: i.tree, Prefix: prefix})
+		cache.Store(current)
+	}
+	return current
 }
 
 func (i *index) listHeldRuns(ownerName string) map[string]bool {
@@ -54,32 +65,43 @@ func (i *index) loadFailures(name string, minTime time.Time) []*rankedFailure {
 	return loaded.failures
 }
 
-// listOverlappingFailures returns the sorted names of the failed and running runs that overlap intervals.
-func (i *index) listOverlappingFailures(intervals ...recording.Interval) (names []string) {
-	failedRuns, margin := related.TreeIndex{Tree: i.tree, Prefix: failurePrefix}, i.getOverlapMargin()+time.Second
+// visitOverlappingFailures visits the name of each failed or running run that overlaps intervals, perhaps repeatedly.
+func (i *index) visitOverlappingFailures(intervals []recording.Interval, visit func(name string)) {
+	failedRuns, margin := i.getCache(&i.failureCache, failurePrefix), i.getOverlapMargin()+time.Second
 	for _, interval := range intervals {
 		i.noteError(failedRuns.ScanInterval(interval.Widen(margin), func(run related.Entry) {
 			if related.HasOverlap(run.ListLifetimes(), intervals, margin) {
-				names = append(names, run.Name)
+				visit(run.Name)
 			}
 		}))
 	}
+}
+
+// listOverlappingFailures returns the sorted names of the failed and running runs that overlap interval.
+func (i *index) listOverlappingFailures(interval recording.Interval) (names []string) {
+	i.visitOverlappingFailures([]recording.Interval{interval}, func(name string) { names = append(names, name) })
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
-// visitRelatedFailures visits each failure of which a run is a candidate, with the keys that they share.
-func (i *index) visitRelatedFailures(known *entry, visit func(f *rankedFailure, keys []string)) {
-	run := known.getSubject()
+// visitRelatedFailures visits, perhaps repeatedly, each failure that isSelected accepts and of which the run known is a
+// candidate, with the keys that they share. The caller must be within a call of relationBudget.
+func (i *index) visitRelatedFailures(
+	known *entry, isSelected func(*rankedFailure) bool, visit func(f *rankedFailure, keys []string),
+) {
+	run := known.getSubject().WithKeys()
 	// Any failure keeps all starts of such a run, even later ones (see mayExpire), which a lost tail does not justify.
 	hasDatedNames := !known.Status.HasRepeatedScript && i.hasRepetitions(&known.Status.Summary)
-	for _, name := range i.listOverlappingFailures(run.ListLifetimes()...) {
+	i.visitOverlappingFailures(run.ListLifetimes(), func(name string) {
 		for _, f := range i.loadFailures(name, known.SubjectTime) {
-			if keys := f.MatchEntry(run); len(keys) > 0 && f.isCandidate(run) && (!f.isLostTail || !hasDatedNames) {
+			if !isSelected(f) || !f.isCandidate(run) || f.isLostTail && hasDatedNames {
+				continue
+			}
+			if keys := f.MatchEntry(run); len(keys) > 0 {
 				visit(f, keys)
 			}
 		}
-	}
+	})
 }
 
 // findRetainingFailures returns the failures that retain a run.
@@ -89,7 +111,8 @@ func (i *index) findRetainingFailures(known *entry) (failures []*failure) {
 			failures = append(failures, i.newHeldFailure(&hold))
 		}
 	}
-	i.visitRelatedFailures(known, func(f *rankedFailure, keys []string) {
+	maySelectRun := func(f *rankedFailure) bool { return f.maySelect(known.Status.Name) }
+	i.visitRelatedFailures(known, maySelectRun, func(f *rankedFailure, keys []string) {
 		if f.isNeighbor(known.getSubject(), keys) {
 			failures = append(failures, f.failure)
 		}
@@ -104,10 +127,9 @@ func (m *Maintainer) findSurplusFailures(current *index, known *entry) (failures
 	if m.isSpaceLow.Load() {
 		return nil
 	}
-	current.visitRelatedFailures(known, func(f *rankedFailure, _ []string) {
-		if f.IgnoresClockOffsets && !f.isLostTail && f.owner.IsFailed() {
-			failures = append(failures, f.failure)
-		}
+	keepsSurplus := func(f *rankedFailure) bool { return f.IgnoresClockOffsets && !f.isLostTail && f.owner.IsFailed() }
+	current.visitRelatedFailures(known, keepsSurplus, func(f *rankedFailure, _ []string) {
+		failures = append(failures, f.failure)
 	})
 	return failures
 }

@@ -145,7 +145,8 @@ type rankedFailure struct {
 	// getNeighbors maps the name of each neighbor to whether the failure holds it, or may do so within its limit.
 	getNeighbors func() map[string]bool
 
-	areHoldsSaved atomic.Bool
+	// isRanked says that getNeighbors returns at once.
+	isRanked, areHoldsSaved atomic.Bool
 }
 
 // rankFailures returns the failures of run. A source must record its own read errors.
@@ -153,11 +154,13 @@ func (p policy) rankFailures(source runSource, run related.Entry) (ranked []*ran
 	listHeldRuns := sync.OnceValue(func() map[string]bool { return source.listHeldRuns(run.Name) })
 	for _, corrected := range p.listFailures(run) {
 		for _, f := range []*failure{corrected, newUncorrectedFailure(*corrected)} {
-			ranked = append(ranked, &rankedFailure{
-				failure:       f,
-				getNearCounts: sync.OnceValue(func() [classCount]map[string]int { return f.countNearCandidates(source) }),
-				getNeighbors:  sync.OnceValue(func() map[string]bool { return f.selectNeighbors(source, listHeldRuns()) }),
+			next := &rankedFailure{failure: f}
+			next.getNearCounts = sync.OnceValue(func() [classCount]map[string]int { return f.countNearCandidates(source) })
+			next.getNeighbors = sync.OnceValue(func() map[string]bool {
+				defer next.isRanked.Store(true)
+				return f.selectNeighbors(source, listHeldRuns())
 			})
+			ranked = append(ranked, next)
 		}
 	}
 	return ranked
@@ -210,6 +213,15 @@ func (f *failure) selectNeighbors(source related.Index, isHeld map[string]bool) 
 		}
 	}
 	return mayHold
+}
+
+// maySelect is false if the failure has been ranked, and the run runName is not among its neighbors.
+func (f *rankedFailure) maySelect(runName string) bool {
+	if !f.isRanked.Load() {
+		return true
+	}
+	_, isSelected := f.getNeighbors()[runName]
+	return isSelected
 }
 
 // isNeighbor reports whether the failure selects run, a candidate that shares keys with it. It answers

@@ -283,11 +283,13 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 	case next.Status.HasRepeatedScript:
 		scheduled.DueTime = p.startTime.Add(p.getScanInterval())
 	default:
-		failures, isKept := p.findReasonsToKeep(p.current, next, &status)
+		var failures []*failure
+		var isKept bool
+		p.current.relations.runDeferrableTask(func() { failures, isKept = p.findReasonsToKeep(p.current, next, &status) })
 		for _, f := range failures {
 			p.current.addWatcher(getRunTopic(f.owner.Name), run.Name)
 		}
-		if !isKept { // it is another store's turn, or a later stream is not due yet
+		if !isKept { // it is another store's turn, a later stream is not due yet, or the task was deferred
 			return false
 		}
 	}

@@ -64,6 +64,7 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 }
 
 // findReasonsToKeep returns the failures whose neighbor a run is, and whether those or anything else keeps it, unless its name is reused.
+// The caller must be within a call of relationBudget.
 func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *recording.RunStatus) (failures []*failure, isKept bool) {
 	keepsRun := func(combination recording.Summary) bool {
 		return current.getCombinationState(status.Name, &combination).KeepsRuns
@@ -76,11 +77,16 @@ func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *rec
 	return failures, isKept || len(failures) > 0 || len(m.findSurplusFailures(current, known)) > 0
 }
 
-// mayExpire reports, without asking a store, whether a start of run may have been saved before deadline and be expirable. known may be nil.
-func (m *Maintainer) mayExpire(current *index, known *entry, run *quorum.Run, deadline time.Time) bool {
-	if m.retention == 0 || known == nil || !known.HasTimes || !known.OldestTime.Before(deadline) || !current.isUsable() || m.getTime().Before(known.MinExpiryTime) {
-		return false
-	}
+// isDue reports whether a start of the run known, which may be nil, may have been saved before deadline, and current
+// can decide on it.
+func (m *Maintainer) isDue(current *index, known *entry, deadline time.Time) bool {
+	return m.retention != 0 && known != nil && known.HasTimes && known.OldestTime.Before(deadline) &&
+		current.isUsable() && !m.getTime().Before(known.MinExpiryTime)
+}
+
+// mayExpire reports, without asking a store, whether a start of run may be expirable. The caller must be within a call
+// of relationBudget.
+func (m *Maintainer) mayExpire(current *index, known *entry, run *quorum.Run) bool {
 	if known.Status.HasRepeatedScript {
 		return true
 	}
@@ -104,21 +110,31 @@ func (m *Maintainer) findEntryWithTimes(ctx context.Context, current *index, run
 	return &timed
 }
 
-// planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.
-func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
+// computeDeadline returns the time before which a start of run must have been saved to expire. known may be nil.
+func (m *Maintainer) computeDeadline(current *index, known *entry, run *quorum.Run) time.Time {
+	if known == nil {
+		return time.Time{}
+	}
 	age := m.getExpiryAge(run)
-	deadline, known := m.getTime().Add(-age), m.findEntryWithTimes(ctx, current, run)
-	if !m.mayExpire(current, known, run, deadline) {
-		return nil, nil
-	}
 	// The index covers a start, and whatever overlapped it, only some time after its end.
-	for _, coveredTime := range []time.Time{current.getSummaryTime(known), current.getCompleteTime()} {
-		if coveredTime = coveredTime.Add(-age / 2); coveredTime.Before(deadline) {
-			deadline = coveredTime
-		}
-	}
+	coveredTime := getEarlier(current.getSummaryTime(known), current.getCompleteTime())
+	deadline := getEarlier(m.getTime().Add(-age), coveredTime.Add(-age/2))
 	if age == m.retention { // full stores may be unable to save holds
 		deadline = getEarlier(deadline, m.getTime().Add(-age-min(m.holdClock.getDelay(), age)))
+	}
+	return deadline
+}
+
+// planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.
+func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
+	known := m.findEntryWithTimes(ctx, current, run)
+	deadline := m.computeDeadline(current, known, run)
+	var mayExpire bool
+	if m.isDue(current, known, deadline) {
+		current.relations.runTask(func() { mayExpire = m.mayExpire(current, known, run) })
+	}
+	if !mayExpire {
+		return nil, nil
 	}
 	starts, err := m.getStarts(ctx, run)
 	if err != nil {
@@ -144,7 +160,10 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if err != nil {
 		return nil, err
 	}
-	expired := m.selectExpired(starts, deadline, slices.Concat(held, current.findRetainingFailures(known), m.findSurplusFailures(current, known)))
+	current.relations.runTask(func() {
+		held = slices.Concat(held, current.findRetainingFailures(known), m.findSurplusFailures(current, known))
+	})
+	expired := m.selectExpired(starts, deadline, held)
 	if err := current.getError(); err != nil { // a failure or a combination may have been missed
 		return nil, err
 	}

@@ -123,14 +123,14 @@ func (i *index) replaceEntry(name string, previous, next *entry) {
 	isFactChanged := previous.getFacts() != next.getFacts()
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for key := range previousKeys {
-		if nextKeys[key] == "" {
-			i.tree.Set(key, "")
-		}
-	}
 	for key, value := range nextKeys {
 		if previousKeys[key] != value {
-			i.tree.Set(key, value)
+			i.setKey(key, value)
+		}
+	}
+	for key := range previousKeys { // last, so that no scan misses a failure whose key changes
+		if nextKeys[key] == "" {
+			i.setKey(key, "")
 		}
 	}
 	i.state.RunCount += min(len(nextKeys), 1) - min(len(previousKeys), 1)
@@ -140,6 +140,16 @@ func (i *index) replaceEntry(name string, previous, next *entry) {
 		for _, topic := range append(previous.listTopics(), next.listTopics()...) {
 			i.tree.Set(noticePrefix+topic, "1")
 		}
+	}
+}
+
+// setKey changes the tree, and then drops the cache that has the key.
+func (i *index) setKey(key, value string) {
+	switch i.tree.Set(key, value); key[:1] {
+	case timePrefix:
+		i.runCache.Store(nil)
+	case failurePrefix:
+		i.failureCache.Store(nil)
 	}
 }
 
