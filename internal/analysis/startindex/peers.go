@@ -82,8 +82,8 @@ func (x *Indexer) postponeRunsOfPeers(batch []*queuedRun, results []*activity.Re
 	return own
 }
 
-// willDecodeRun takes the answer of the peer that is first in line for run, or nil. That peer has no state of a run that
-// has expired either.
+// willDecodeRun takes the answer of the peer that is first in line for run, or nil. That peer has no state of a run
+// that has expired either.
 func willDecodeRun(answer *activity.Result, run *queuedRun) bool {
 	return answer != nil && answer.RunStates[run.name] == "" && len(run.state.Groups) == 0 &&
 		(answer.IsQueued[run.name] || answer.ReadDelay > time.Since(run.changeTime)-passInterval/2)

@@ -115,7 +115,8 @@ func newSummaryKeys(summary *recording.Summary) *summaryKeys {
 	return keys
 }
 
-// ListSharedKeys returns a key for each peer and resource through which the scripts of summary may have raced with those of f.
+// ListSharedKeys returns a key for each peer and resource through which the scripts of summary may have raced
+// with those of f.
 func (f Footprint) ListSharedKeys(summary *recording.Summary) []string {
 	return f.selectSharedKeys(newSummaryKeys(summary))
 }
