@@ -106,7 +106,7 @@ func (f *Follower) sealFailure(ctx context.Context, listing followerListing, pro
 		return err
 	}
 	f.logger.Info("failure sealed", "run", f.runName, "duration", time.Since(startTime))
-	f.requestPublication(sealed)
+	f.requestPublication(sealed, true)
 	startTime = time.Now()
 	return f.serveRequests(ctx)
 }

@@ -9,12 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"reprise/internal/base/parallel"
 	"reprise/internal/base/snapshot"
 	"reprise/internal/model/event"
 	"reprise/internal/model/growing"
 	"reprise/internal/recording/cache"
-	"reprise/internal/storage/quorum"
 )
 
 // FollowedFile tells a Follower how to compute one derived file.
@@ -48,6 +46,12 @@ type steppedBuilder interface {
 	// ExtendUntil is Extend, which makes some progress and then returns soon after deadline. backlog is how much of the
 	// run it has left, or 0.
 	ExtendUntil(ctx context.Context, log event.Log, deadline time.Time) (backlog time.Duration, err error)
+}
+
+// An interruptibleBuilder is a FileBuilder whose Finish does much that is of no use for a later recording.
+type interruptibleBuilder interface {
+	// FinishWhile is Finish, which returns growing.ErrInterrupted soon after needed has ended. The builder remains usable.
+	FinishWhile(ctx, needed context.Context, log event.Log) (size int64, err error)
 }
 
 // fileState is a followedFile at one time.
@@ -91,9 +95,12 @@ type followedFile struct {
 	states     []spilledState
 	stateCount int
 	pipeline   filePipeline
+	// upload is nil unless chunks have been saved in the background that saved lacks.
+	upload *chunkUpload
 }
 
 func (f *followedFile) discardBuilder() {
+	f.cancelUpload()
 	if f.builder != nil {
 		f.builder.Close()
 	}
@@ -109,7 +116,7 @@ func (f *followedFile) saveState(ctx context.Context) (*fileState, error) {
 		return nil, nil
 	}
 	content, err := f.builder.SaveState(ctx)
-	if content == nil {
+	if f.finishUpload(); content == nil {
 		return nil, err
 	}
 	savedSize := int64(len(f.saved.Chunks)) * followedChunkSize
@@ -220,6 +227,7 @@ func (f *followedFile) checkResult(err error) error {
 	if err != nil && !errors.Is(err, growing.ErrDeclined) {
 		f.discardBuilder()
 	} else if size := f.builder.GetStableSize(); size < f.stableSize {
+		f.cancelUpload()
 		f.saved, f.stableSize = chunkList{}, size
 	} else {
 		f.stableSize = size
@@ -244,26 +252,14 @@ func (f *followedFile) extendFile(ctx context.Context, opened *Recording) (backl
 	if errors.Is(err, growing.ErrDeclined) {
 		return 0, nil
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+	case backlog == 0 && !f.hasPublications():
 		err = f.saveStableChunks(ctx)
+	case !f.isUploading(): // the builder goes on at once
+		f.startUpload(ctx)
 	}
 	return backlog, f.wrapError(err)
-}
-
-// limitLocalFile keeps a builder that is far behind from filling the disk.
-func (f *followedFile) limitLocalFile(ctx context.Context) error {
-	if _ = f.checkResult(nil); f.stableSize-int64(len(f.saved.Chunks))*followedChunkSize < f.follower.maxLocalSize {
-		return nil
-	}
-	return f.saveStableChunks(ctx)
-}
-
-func (f *followedFile) saveStableChunks(ctx context.Context) (err error) {
-	const maxChunkCount = maxWindowSize / followedChunkSize
-	for err == nil && int64(len(f.saved.Chunks)+1)*followedChunkSize <= f.stableSize {
-		err = f.saveChunks(ctx, min(int(f.stableSize/followedChunkSize)-len(f.saved.Chunks), maxChunkCount))
-	}
-	return err
 }
 
 func (f *followedFile) wrapError(err error) error {
@@ -273,37 +269,21 @@ func (f *followedFile) wrapError(err error) error {
 	return nil
 }
 
-func (f *followedFile) saveChunks(ctx context.Context, chunkCount int) error {
-	frames, hashes := make([][]byte, chunkCount), make([]event.Hash, chunkCount)
-	err := parallel.RunWithLimit(ctx, chunkCount, uploadConcurrency, func(_ context.Context, index int) (err error) {
-		offset := int64(len(f.saved.Chunks)+index) * followedChunkSize
-		frames[index], hashes[index], err = compressChunk(f.file, offset, followedChunkSize)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	name, err := f.follower.saveWindow(ctx, fileWindowTag, quorum.NewBytesContent(slices.Concat(frames...)))
-	if err != nil {
-		return err
-	}
-	offset := int64(0)
-	for _, frame := range frames {
-		f.saved.Ranges, offset = append(f.saved.Ranges, windowRange{name, offset, len(frame)}), offset+int64(len(frame))
-	}
-	f.saved.Chunks = append(f.saved.Chunks, hashes...)
-	releasePrefix(f.file, int64(len(f.saved.Chunks))*followedChunkSize)
-	return nil
-}
-
-// publishFile saves the chunks that no window has as blobs of the recording.
-func (f *followedFile) publishFile(ctx context.Context, opened *Recording) error {
+// publishFile saves the chunks that no window has as blobs of the recording. It may return growing.ErrInterrupted once
+// needed has ended.
+func (f *followedFile) publishFile(ctx, needed context.Context, opened *Recording) error {
 	var size int64
 	err := f.runBuilder(ctx, opened, true, func() (err error) {
-		size, err = f.builder.Finish(ctx, opened)
+		if interruptible, canInterrupt := f.builder.(interruptibleBuilder); canInterrupt {
+			size, err = interruptible.FinishWhile(ctx, needed, opened)
+		} else {
+			size, err = f.builder.Finish(ctx, opened)
+		}
 		return err
 	})
-	if errors.Is(err, growing.ErrDeclined) {
+	if errors.Is(err, growing.ErrInterrupted) {
+		return err
+	} else if errors.Is(err, growing.ErrDeclined) {
 		err = f.publishEarlierFile(ctx, opened, err)
 	} else if err == nil {
 		err = f.publishContent(ctx, opened, size)

@@ -95,6 +95,8 @@ type Follower struct {
 	isStarted map[followerRequest]bool
 	// requests has the recordings that are to be published. The value is nil once that has been tried.
 	requests map[followerRequest]*Summary
+	// optional has the recordings that no reader is known to wait for.
+	optional map[Hash]*optionalPublication
 	// interruptIdleWork, if not nil, is called for each new request of the derived files.
 	interruptIdleWork func()
 }
@@ -111,7 +113,7 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 		maxWindowSize: maxWindowSize, maxLocalSize: maxLocalSize, windowCache: catalog.newWindowCache(runName),
 		packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[followerRequest]*Summary{},
 		sweep: windowSweep{delay: supersededDelay, isOwnRemoved: map[string]bool{}}, minDividedSize: minDividedSize,
-		wakeup: make(chan struct{}, 1), isStarted: map[followerRequest]bool{},
+		wakeup: make(chan struct{}, 1), isStarted: map[followerRequest]bool{}, optional: map[Hash]*optionalPublication{},
 	}
 	follower.lastRun.Store(&quorum.Run{Name: runName})
 	follower.probeDisk = func() {

@@ -44,12 +44,16 @@ type publication struct {
 	finish                         func(context.Context, error) error
 	remainingCount, publishedCount int
 	err                            error
+	// isSkipped says that a file is missing, since a later recording has superseded this one.
+	isSkipped bool
 }
 
 type filePublication struct {
 	*publication
 	// opened is nil while others precede it, so that the waiting ones take no memory.
 	opened *Recording
+	// interrupt is nil until the pipeline works on it.
+	interrupt context.CancelFunc
 }
 
 // startPipelineLocked follows the addition of work.
@@ -90,6 +94,12 @@ func (f *followedFile) takeStep(ctx context.Context) func(context.Context) error
 	return nil
 }
 
+func (f *followedFile) hasPublications() bool {
+	f.follower.mutex.Lock()
+	defer f.follower.mutex.Unlock()
+	return len(f.pipeline.publications) > 0
+}
+
 // advanceExtension gives the file one time slice.
 func (f *followedFile) advanceExtension(ctx context.Context, target *extensionTarget) error {
 	backlog, err := f.extendFile(ctx, target.opened)
@@ -124,6 +134,11 @@ func (f *Follower) logLagLocked(ctx context.Context) {
 
 // advancePublication gives a file that is behind one time slice, so that an older request can still precede this one.
 func (f *followedFile) advancePublication(ctx context.Context, next *filePublication) (err error) {
+	needed, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	if f.skipIfSuperseded(next, interrupt) {
+		return f.follower.endPart(ctx, next.publication, nil)
+	}
 	if next.opened == nil {
 		next.opened, err = f.follower.openAgain(ctx, next.id)
 	}
@@ -133,8 +148,10 @@ func (f *followedFile) advancePublication(ctx context.Context, next *filePublica
 	}
 	isPublished := false
 	if err == nil && backlog == 0 {
-		err = f.publishFile(ctx, next.opened)
-		if isPublished = err == nil; errors.Is(err, growing.ErrDeclined) {
+		err = f.publishFile(ctx, needed, next.opened)
+		if errors.Is(err, growing.ErrInterrupted) { // the next step skips it, unless a reader has asked meanwhile
+			return nil
+		} else if isPublished = err == nil; errors.Is(err, growing.ErrDeclined) {
 			f.follower.logger.Info("a file is left to the reader", "run", f.follower.runName, "reason", err)
 			err = nil
 		}
@@ -195,6 +212,9 @@ func (f *Follower) startPublication(ctx context.Context, started *publication, f
 		slices.SortStableFunc(file.pipeline.publications, func(first, second *filePublication) int {
 			return cmp.Compare(first.segmentCount, second.segmentCount)
 		})
+		if first := file.pipeline.publications[0]; first.interrupt != nil && file.isSupersededLocked(first) {
+			first.interrupt()
+		}
 		file.startPipelineLocked(ctx)
 	}
 	f.mutex.Unlock()

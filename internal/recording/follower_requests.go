@@ -29,6 +29,7 @@ func (r followerRequest) getRecordName() string {
 func (f *Follower) noteRequests(run *quorum.Run) []followerRequest {
 	status := DescribeRun(run)
 	f.mutex.Lock()
+	f.noteAwaitedLocked(run)
 	for _, summary := range listSummaries(run, summaryPrefix) {
 		name := repackPrefix + summary.Recording.String()
 		needsFiles := hasRecordNamed(run, name) || summary.Recording == status.Recording && status.IsKept()
@@ -71,7 +72,8 @@ func (f *Follower) selectRequest() (request followerRequest, segmentCount uint64
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	isPublishing := slices.ContainsFunc(f.files, func(file *followedFile) bool {
-		return len(file.pipeline.publications) > 0 && file.pipeline.backlog == 0
+		return file.pipeline.backlog == 0 && slices.ContainsFunc(file.pipeline.publications,
+			func(next *filePublication) bool { return f.optional[next.id] == nil })
 	})
 	for _, request := range pending {
 		if summary := f.requests[request]; summary != nil && !f.isStarted[request] && (!request.isSeal || !isPublishing) {
@@ -96,7 +98,13 @@ func (f *Follower) serveRequests(ctx context.Context) (err error) {
 		f.isStarted[request] = true
 		f.mutex.Unlock()
 		started := &publication{id: request.recording, segmentCount: segmentCount}
-		started.finish = func(ctx context.Context, err error) error { return f.finishRequest(ctx, request, err) }
+		started.finish = func(ctx context.Context, err error) error {
+			if started.isSkipped {
+				f.suspendRequest(request)
+				return err
+			}
+			return f.finishRequest(ctx, request, err)
+		}
 		if request.isPackOnly {
 			defer f.wakeUp()
 			return f.startPublication(ctx, started, nil)
@@ -116,6 +124,9 @@ func (f *Follower) finishRequest(ctx context.Context, request followerRequest, w
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.requests[request], f.finishTime = nil, time.Now()
+	if !request.isPackOnly {
+		delete(f.optional, request.recording)
+	}
 	delete(f.isStarted, request)
 	return workErr
 }

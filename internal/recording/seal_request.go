@@ -101,7 +101,8 @@ func (c *Catalog) newFollowerProgress(request string, maxDuration time.Duration)
 // hasStalled takes the latest names of the run's records.
 func (p *followerProgress) hasStalled(names []string) bool {
 	timeout := p.timeout
-	if count := len(selectNames(names, p.request+"/")); count > p.recordCount {
+	count := len(selectNames(names, p.request+"/")) - len(selectNames(names, p.request+awaitedSuffix))
+	if count > p.recordCount {
 		p.progressTime, p.recordCount = time.Now(), count
 	} else if count > 0 {
 		timeout += 2 * progressInterval
@@ -130,7 +131,7 @@ func (f *Follower) serveSealRequest(ctx context.Context, request followerRequest
 	sealed, err := f.sealForCommands(ctx)
 	if err == nil {
 		id = Hash(sealed.id)
-		f.requestPublication(sealed)
+		f.requestPublication(sealed, false)
 	}
 	f.mutex.Lock()
 	f.requests[request] = nil
@@ -139,8 +140,8 @@ func (f *Follower) serveSealRequest(ctx context.Context, request followerRequest
 	return errors.Join(err, f.catalog.client.PutRecord(ctx, f.runName, answer, nil))
 }
 
-// requestPublication follows a seal by the follower itself.
-func (f *Follower) requestPublication(sealed *sealedManifest) {
+// requestPublication follows a seal by the follower itself. isOptional says that no command has asked for it.
+func (f *Follower) requestPublication(sealed *sealedManifest, isOptional bool) {
 	summary := Summary{Recording: Hash(sealed.id)}
 	for _, stream := range sealed.Streams {
 		summary.SegmentCount += stream.SegmentCount
@@ -150,6 +151,9 @@ func (f *Follower) requestPublication(sealed *sealedManifest) {
 	defer f.mutex.Unlock()
 	request := followerRequest{recording: summary.Recording}
 	if _, isKnown := f.requests[request]; !isKnown {
+		if isOptional {
+			f.optional[summary.Recording] = &optionalPublication{}
+		}
 		if f.requests[request] = &summary; f.interruptIdleWork != nil {
 			f.interruptIdleWork()
 		}

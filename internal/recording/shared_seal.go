@@ -88,7 +88,9 @@ func (c *Catalog) findSharedManifest(ctx context.Context, runs []*quorum.Run) (*
 	run := runs[0]
 	for requestCount := 0; run.IsVerified; requestCount++ {
 		shared, err := c.findEarlierManifest(ctx, run, requirements)
-		if shared == nil && err == nil && requestCount < maxSealRequestCount {
+		if shared != nil {
+			c.markAwaited(ctx, run, Hash(shared.id))
+		} else if err == nil && requestCount < maxSealRequestCount {
 			if shared, run = c.requestSeal(ctx, run); shared != nil && !shared.coversSnapshot(runs[0]) {
 				continue
 			}
@@ -99,6 +101,15 @@ func (c *Catalog) findSharedManifest(ctx context.Context, runs []*quorum.Run) (*
 		return shared, err
 	}
 	return nil, nil
+}
+
+// markAwaited keeps the follower from skipping a recording that it has not published yet.
+func (c *Catalog) markAwaited(ctx context.Context, run *quorum.Run, id Hash) {
+	request := repackPrefix + id.String()
+	if hasRecord(run, request+doneSuffix) || hasRecordNamed(run, request+awaitedSuffix) {
+		return
+	}
+	go func() { _ = c.client.PutRecord(ctx, run.Name, request+awaitedSuffix, nil) }() // awaitRecord repeats it
 }
 
 // findEarlierManifest returns nil unless one of listSharedSeals can replace a new recording of run.

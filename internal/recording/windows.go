@@ -22,12 +22,14 @@ import (
 //
 // A reader asks for a recording with the record repack/ID. The follower saves repack/ID/NUMBER at once and then at
 // every progressInterval, and repack/ID/done/FOLLOWER when it has published all that it will.
-// With repack/ID/pack a reader asks for the pack alone.
+// With repack/ID/pack a reader asks for the pack alone. The follower itself asks for the recording of a failure, and
+// skips its index once it has a later one, unless a reader has saved repack/ID/awaited.
 const (
 	packOnlySuffix   = "/pack"
 	windowPrefix     = "window1/"
 	fileWindowTag    = "file-"
 	doneSuffix       = "/done/"
+	awaitedSuffix    = "/awaited"
 	progressInterval = 2 * time.Second
 	// A store syncs a window at once, and the segments of all runs wait behind that. maxWindowSize keeps it short.
 	maxWindowSize                     = 8 << 20
@@ -146,6 +148,9 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		r.listing.isAbandoned = r.listing.isAbandoned || progress.hasStalled(names)
 		if r.listing.isAbandoned || len(r.runs) > 1 || r.saveErr != nil || len(selectNames(names, request+doneSuffix)) > 0 || len(ListWindows(run)) == 0 {
 			return "", errNotPublished
+		}
+		if prefix != getPackRecordPrefix(r.ID) && slices.Contains(names, request) {
+			record = request + awaitedSuffix
 		}
 		if names, err = r.catalog.pollRequest(ctx, run.Name, record, names, progress); err != nil {
 			r.listing.isAbandoned = true

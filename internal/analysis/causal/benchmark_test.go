@@ -1,6 +1,7 @@
 package causal_test
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/causal/build"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/fleet/config"
@@ -42,6 +44,9 @@ var (
 		"mean delay of the burst's network, in each direction")
 	benchmarkClockError = flag.Duration("clock-error", 300*time.Microsecond,
 		"bound of the clock offsets of the burst's hosts")
+	benchmarkCopies     = flag.Int("copies", 1, "number of copies of -recording, a mixed run, that run side by side")
+	benchmarkSpeedup    = flag.Float64("speedup", 1, "factor by which steps are longer, as if -recording had run that much faster")
+	benchmarkSteps      = flag.Int("steps", 0, "number of steps after which the build is canceled, or 0")
 	shouldPlan          = flag.Bool("plan", false, "also time the plans for 10 and for all processes")
 	isWhole             = flag.Bool("whole", false, "do not divide a long run into periods")
 	shouldCheckSections = flag.Bool("sections", false, "also compare each section with a decoding from the start")
@@ -121,6 +126,9 @@ func openBenchmarkRecording(b *testing.B) (event.Log, string) {
 		return err
 	})
 	timer.startStage("")
+	if *benchmarkCopies > 1 {
+		return newReplicatedLog(opened, *benchmarkCopies), configuration.CacheDirectory
+	}
 	return opened, configuration.CacheDirectory
 }
 
@@ -200,20 +208,39 @@ func measureIndex(b *testing.B, log event.Log, parentDirectory string) (index *c
 		eventCount += process.EventCount
 	}
 	var timer stageTimer
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	stepCount := 0
 	options := causal.Options{CacheDirectory: directory, OnStage: func(name string) {
+		if name == "scan" {
+			if stepCount++; stepCount == *benchmarkSteps+1 && stepCount > 1 {
+				cancel()
+			}
+		}
 		timer.startStage(name)
 		pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("stage", name)))
 	}}
+	if factor := *benchmarkSpeedup; factor != 1 {
+		options.Periods = build.DefaultPeriods
+		options.Periods.Step = time.Duration(factor * float64(options.Periods.Step))
+		options.Periods.Margin = time.Duration(factor * float64(options.Periods.Margin))
+	}
 	if *isWhole {
 		options.Periods.MinRunEventCount = math.MaxUint64
 	}
 	debug.FreeOSMemory()
 	start := time.Now()
-	if index, err = causal.Open(b.Context(), log, options); err != nil {
-		b.Fatal(err)
-	}
+	user, system := getCPUTimes()
+	index, err = causal.Open(ctx, log, options)
 	elapsed := time.Since(start)
 	timer.startStage("")
+	fmt.Printf("all      %6.2f s, %.1f core-seconds, live heap %d MB\n", elapsed.Seconds(),
+		(timer.user + timer.system - user - system).Seconds(), recording.ReadLiveHeapSize()/1e6)
+	if ctx.Err() != nil {
+		b.Skip("the build has ended after -steps")
+	} else if err != nil {
+		b.Fatal(err)
+	}
 	status, err := os.Stat(filepath.Join(options.CacheDirectory, options.GetFileName()))
 	if err != nil {
 		b.Fatal(err)

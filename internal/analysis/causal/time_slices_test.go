@@ -1,11 +1,14 @@
 package causal_test
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"reprise/internal/model/event"
+	"reprise/internal/model/growing"
 )
 
 // A builder that is behind has seen a later recording than the one that it is then asked for.
@@ -38,5 +41,31 @@ func TestIndexInTimeSlicesEqualsBatchBuild(t *testing.T) {
 	}
 	if sliceCount < 5 {
 		t.Errorf("5 runs took %d slices, expected more", sliceCount)
+	}
+}
+
+func TestIndexAfterAnInterruptedFinishEqualsBatchBuild(t *testing.T) {
+	t.Parallel()
+	for seed, stage := range []string{"scan", "match", "infer", "compile", "sweep"} {
+		random := rand.New(rand.NewPCG(uint64(seed), 4))
+		run, follower := generateLongRun(random, 1500, nil), periodFollower{t: t, options: drawPeriodOptions(random)}
+		needed, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		follower.options.OnStage = func(name string) {
+			if name == stage {
+				interrupt()
+			}
+		}
+		follower.restart()
+		prefix := run.CopyPrefix(func(bootID string) int64 { return run.endTime/2 + getHostSkew(bootID) })
+		if _, err := follower.runBuilder(func() error {
+			_, err := follower.builder.FinishWhile(t.Context(), needed, prefix)
+			return err
+		}); !errors.Is(err, growing.ErrInterrupted) {
+			t.Fatalf("the error of an interruption in the stage %s is %v, expected ErrInterrupted", stage, err)
+		}
+		if !follower.requireBatchResult(run.Log) {
+			t.Errorf("after the stage %s the builder has no index in periods", stage)
+		}
 	}
 }

@@ -22,6 +22,8 @@ var (
 	ErrChanged = errors.New("a late tail has changed events that were already read")
 	// ErrDeclined says that no result is available for this recording, but that later ones may have one.
 	ErrDeclined = errors.New("the recording cannot be completed from the work done so far")
+	// ErrInterrupted is an ErrDeclined for a result that is no longer needed.
+	ErrInterrupted = fmt.Errorf("%w: a later one has superseded it", ErrDeclined)
 )
 
 // Log is an event.Log of the processes that have been added. The zero Log has no recording yet.

@@ -3,6 +3,7 @@ package build
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -44,7 +45,8 @@ type PeriodOptions struct {
 	MaxWholeOperationCount int
 }
 
-var defaultPeriods = PeriodOptions{
+// DefaultPeriods are the options that the zero value selects.
+var DefaultPeriods = PeriodOptions{
 	Step: 16 * time.Second, Margin: 4 * time.Second, MinEventCount: 512 << 10, MinRunEventCount: 4 << 20, StepEventCount: 3 << 20,
 }
 
@@ -104,7 +106,7 @@ func NewPeriodBuilder(options Options, file *os.File) (*PeriodBuilder, error) {
 
 func newPeriodBuilder(options *Options, services []traffic.Service, file *indexfile.BlockFile) *PeriodBuilder {
 	options.MemoryBudget = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
-	return &PeriodBuilder{options: options, limits: cmp.Or(options.Periods, defaultPeriods), services: services, file: file, periodState: &periodState{}}
+	return &PeriodBuilder{options: options, limits: cmp.Or(options.Periods, DefaultPeriods), services: services, file: file, periodState: &periodState{}}
 }
 
 // WriteIndex writes the blocks of the index of log to an empty file, and returns its metadata.
@@ -116,7 +118,7 @@ func WriteIndex(
 	if scannable, isScannable := log.(event.ScannableLog); isScannable {
 		defer scannable.BeginScan()()
 	}
-	return builder.finishIndex(ctx, log)
+	return builder.finishIndex(ctx, ctx, log)
 }
 
 // Extend builds the periods that later events cannot change.
@@ -125,7 +127,7 @@ func (p *PeriodBuilder) Extend(ctx context.Context, log event.Log) error {
 	return err
 }
 
-// ExtendUntil is Extend, except that it starts no step but the first after deadline. backlog is then how much
+// ExtendUntil is Extend, except that it returns soon after deadline, having done at least one step. backlog is then how much
 // of the run it has left, and otherwise 0.
 func (p *PeriodBuilder) ExtendUntil(
 	ctx context.Context, log event.Log, deadline time.Time,
@@ -145,7 +147,13 @@ func (p *PeriodBuilder) ExtendUntil(
 
 // Finish writes the rest of the index of log.
 func (p *PeriodBuilder) Finish(ctx context.Context, log event.Log) (size int64, err error) {
-	root, err := p.finishIndex(ctx, log)
+	return p.FinishWhile(ctx, ctx, log)
+}
+
+// FinishWhile is Finish, except that it returns growing.ErrInterrupted if needed, a child of ctx, ends before the last
+// period is complete. The builder then continues with a later recording as it does after Finish.
+func (p *PeriodBuilder) FinishWhile(ctx, needed context.Context, log event.Log) (size int64, err error) {
+	root, err := p.finishIndex(ctx, needed, log)
 	if err == nil {
 		err = p.file.WriteFooter(root)
 	}
@@ -167,7 +175,7 @@ func (p *PeriodBuilder) resetState(isShort bool) {
 }
 
 // finishIndex scans the rest of log and builds its last period, which leaves the state as it is.
-func (p *PeriodBuilder) finishIndex(ctx context.Context, log event.Log) (*indexfile.Metadata, error) {
+func (p *PeriodBuilder) finishIndex(ctx, needed context.Context, log event.Log) (*indexfile.Metadata, error) {
 	if countEvents(log) < p.limits.MinRunEventCount {
 		p.resetState(true)
 		defer p.resetState(false)
@@ -177,16 +185,24 @@ func (p *PeriodBuilder) finishIndex(ctx context.Context, log event.Log) (*indexf
 	}
 	last := p.newPeriod(true)
 	defer last.freeStores() //nolint:errcheck // the stages report the errors of the stores
-	if err := cmp.Or(last.inferPeriod(ctx), p.awaitWrite(ctx)); err != nil {
+	err := last.inferPeriod(needed)
+	if err := p.awaitWrite(ctx); err != nil {
 		return nil, err
 	}
-	if err := last.detachGraph(); err != nil {
+	if err == nil {
+		err = last.detachGraph()
+	}
+	if err == nil {
+		err = last.writeGraph(needed)
+	}
+	switch {
+	case err == nil:
+		return p.merged.buildMetadata(last)
+	case ctx.Err() == nil && errors.Is(err, context.Canceled):
+		return nil, growing.ErrInterrupted
+	default:
 		return nil, err
 	}
-	if err := last.writeGraph(ctx); err != nil {
-		return nil, err
-	}
-	return p.merged.buildMetadata(last)
 }
 
 // runSteps continues with a later recording. If isFinal it scans all of that. A zero deadline is none.
@@ -202,10 +218,25 @@ func (p *PeriodBuilder) runSteps(
 	if scannable, isScannable := log.(event.ScannableLog); isScannable {
 		p.listedFirstTimes = scannable.ListFirstTimes(ctx)
 	}
-	for isLate := false; err == nil && !isDone && !isLate; isLate = !deadline.IsZero() && time.Now().After(deadline) {
+	for isLate := false; err == nil && !isDone && !isLate; isLate = p.isLate(deadline) {
 		isDone, err = p.runStep(ctx, isFinal)
 	}
 	return isDone, err
+}
+
+// isLate puts a deadline off while a graph is being written, since waiting for that would leave most cores idle.
+func (p *PeriodBuilder) isLate(deadline time.Time) bool {
+	const maxDelay = 10 * time.Second
+	if deadline.IsZero() {
+		return false
+	} else if p.write != nil {
+		select {
+		case <-p.write.isDone:
+		default:
+			deadline = deadline.Add(maxDelay)
+		}
+	}
+	return time.Now().After(deadline)
 }
 
 func (p *PeriodBuilder) advanceLog(log event.Log) error {
