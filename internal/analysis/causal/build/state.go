@@ -8,6 +8,7 @@ import (
 
 	"reprise/internal/analysis/kernel"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/parallel"
 	"reprise/internal/base/snapshot"
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
@@ -46,11 +47,17 @@ func (p *PeriodBuilder) SaveState(ctx context.Context) ([]byte, error) {
 		return nil, nil
 	}
 	saved := p.newSavedState()
+	points := make([]traffic.ResumePoint, len(p.processes))
+	parallel.RunForEach(len(points), func(number int) {
+		if s := p.processes[number].scanner; s != nil {
+			points[number] = s.decoder.SaveResumePoint(s.reader)
+		}
+	})
 	for number, process := range p.processes {
 		if process.scanner == nil {
 			continue
 		}
-		reader := savedReader{process.scanner.decoder.SaveResumePoint(process.scanner.reader), map[uint32]*connectionState{}}
+		reader := savedReader{points[number], map[uint32]*connectionState{}}
 		if reader.point.Position == nil {
 			return nil, nil
 		}
