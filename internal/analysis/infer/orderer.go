@@ -36,6 +36,8 @@ type Orderer struct {
 	group   group
 	history history
 	search  search
+	// searcher is nil before the first call of alignEstimates.
+	searcher *Orderer
 }
 
 // NewOrderer returns an Orderer with the given EmitEdges.

@@ -122,8 +122,11 @@ func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
 			byKey[command.getOperand(operandCommandKey)] = append(byKey[command.getOperand(operandCommandKey)], index)
 		}
 	}
-	searcher := NewOrderer(&Context{ProcessCount: o.context.ProcessCount, Addresses: o.context.Addresses},
-		func(edges []Edge) []Edge { return edges })
+	if o.searcher == nil {
+		o.searcher = NewOrderer(&Context{ProcessCount: o.context.ProcessCount, Addresses: o.context.Addresses},
+			func(edges []Edge) []Edge { return edges })
+	}
+	searcher := o.searcher
 	defer searcher.Flush()
 	var commands []Operation
 	for _, indexes := range byKey {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/infer"
@@ -39,9 +40,9 @@ type lookupScanner struct {
 
 // permissionID is equal for the calls that need the same permission.
 type permissionID struct {
-	path string
-	call event.Call
-	mode uint64
+	pathHash uint64
+	call     event.Call
+	mode     uint64
 }
 
 type permissionResult struct {
@@ -133,7 +134,7 @@ func (s *Scanner) notePermission(name string, call *event.Event, errno unix.Errn
 	if errno != 0 && errno != unix.EACCES || kernelstate.IsKernelPath(name) {
 		return
 	}
-	id, isDenied := permissionID{name, call.Call, getRequestedMode(call)}, errno != 0
+	id, isDenied := permissionID{xxhash.Sum64String(name), call.Call, getRequestedMode(call)}, errno != 0
 	previous, isKnown := s.permissions[id]
 	if s.permissions == nil || !isKnown && len(s.permissions) == maxPermissionCount {
 		s.permissions = map[permissionID]permissionResult{}

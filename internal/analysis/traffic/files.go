@@ -67,12 +67,13 @@ type fileState struct {
 	locks map[lockOwner]int
 	// rangeLocks has the locks on parts of files.
 	rangeLocks map[lockOwner][]rangeLock
-	// statusChecks has those since the last access, each with the checkCount at its last call. checkedStates has the last results by path.
-	statusChecks  map[statusCheck]checkCall
-	checkCount    int
-	refusedName   string // of the last creation that failed with EEXIST, until one succeeds
-	inputTime     int64  // of the last timed event before the current input
-	checkedStates map[string]protocol.State
+	// statusChecks has those since the last access, each with the checkCount at its last call.
+	statusChecks map[statusCheck]checkCall
+	checkCount   int
+	refusedName  string // of the last creation that failed with EEXIST, until one succeeds
+	inputTime    int64  // of the last timed event before the current input
+	// checkedStates has the last result for each path, in ascending order. Every resume point has it, so it is compact.
+	checkedStates []uint64
 	statuses      map[descriptor.ID]event.FileStatus // of the open files, as last seen
 	watchedPaths  map[watchID]string
 	linkedFiles   map[string]event.FileStatus // by path, the checked files that have several names

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol"
@@ -15,6 +16,9 @@ import (
 
 // maxCheckedPathCount bounds fileState.checkedStates.
 const maxCheckedPathCount = 1024
+
+// checkedStateMask selects the protocol.State in an element of fileState.checkedStates. The other bits hash the path.
+const checkedStateMask = 0xff
 
 // maxStatusCheckCount is the number of checks between two accesses that become requests. They overlap, so ordering them takes quadratic time.
 const maxStatusCheckCount = 16
@@ -158,7 +162,7 @@ func (f *fileState) keepDescriptorCheck(check statusCheck, description *descript
 
 func (f *fileState) keepStatusCheck(check statusCheck, last checkCall) {
 	if f.statusChecks == nil {
-		f.statusChecks, f.checkedStates = map[statusCheck]checkCall{}, map[string]protocol.State{}
+		f.statusChecks = map[statusCheck]checkCall{}
 	}
 	last.ordinal, last.previousTime, f.checkCount = f.checkCount, f.inputTime, f.checkCount+1
 	if previous, isRepeated := f.statusChecks[check]; isRepeated && check.state != protocol.StateUnknown {
@@ -238,12 +242,19 @@ func findLastChange(checks []statusCheck) (changeIndex int) {
 
 // updateState reports whether check differs from the last one of its path.
 func (f *fileState) updateState(check statusCheck) bool {
-	previous, isKnown := f.checkedStates[check.path]
-	if !isKnown && len(f.checkedStates) == maxCheckedPathCount {
-		clear(f.checkedStates)
+	hash := xxhash.Sum64String(check.path) &^ checkedStateMask
+	added := hash | uint64(check.state)
+	index, _ := slices.BinarySearch(f.checkedStates, hash)
+	if index < len(f.checkedStates) && f.checkedStates[index]&^checkedStateMask == hash {
+		previous := f.checkedStates[index]
+		f.checkedStates[index] = added
+		return previous != added
 	}
-	f.checkedStates[check.path] = check.state
-	return isKnown && previous != check.state
+	if len(f.checkedStates) == maxCheckedPathCount {
+		f.checkedStates, index = f.checkedStates[:0], 0
+	}
+	f.checkedStates = slices.Insert(f.checkedStates, index, added)
+	return false
 }
 
 // directoryTimes has the last st_mtime of each directory that the process has checked.

@@ -2,7 +2,6 @@ package build
 
 import (
 	"bytes"
-	"context"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -135,33 +134,41 @@ func (s *scanner) addOpaqueTokens(request *traffic.Request, sent, received []mes
 	emitter.EmitSetting(&s.operation)
 }
 
-func (i *inference) orderTransfers(ctx context.Context) error {
+func (i *inference) listTransferTasks() (tasks []inferenceTask) {
 	routes := i.listAllRoutes()
-	return i.runParallel(ctx, i.peerTransfers.GetPartitionCount(), func(w *worker, partition int) error {
-		visitTransfers := func(visit func(*infer.Transfer)) {
-			for batch := range i.peerTransfers.AllBatches(partition, 0, 1) {
-				for index := range batch {
-					if routes[batch[index].Address].isSelected {
-						visit(&batch[index])
-					}
+	for partition := range i.peerTransfers.GetPartitionCount() {
+		tasks = append(tasks, inferenceTask{i.peerTransfers.GetCount(partition), func(w *worker) {
+			i.orderTransfers(w, partition, routes)
+		}})
+	}
+	return tasks
+}
+
+func (i *inference) orderTransfers(w *worker, partition int, routes []route) {
+	visitTransfers := func(visit func(*infer.Transfer)) {
+		for batch := range i.peerTransfers.AllBatches(partition, 0, 1) {
+			for index := range batch {
+				if routes[batch[index].Address].isSelected {
+					visit(&batch[index])
 				}
 			}
 		}
-		groups := map[uint64][]infer.Transfer{}
-		visitTransfers(func(transfer *infer.Transfer) {
-			if transfer.MayHaveEdges() {
-				groups[transfer.Group] = nil
-			}
-		})
-		visitTransfers(func(transfer *infer.Transfer) {
-			if group, isSelected := groups[transfer.Group]; isSelected {
-				groups[transfer.Group] = append(group, *transfer)
-			}
-		})
-		for _, group := range groups {
-			w.orderer.OrderTransfers(group)
+	}
+	groups, counts := map[uint64][]infer.Transfer{}, map[uint64]int{}
+	visitTransfers(func(transfer *infer.Transfer) {
+		if counts[transfer.Group]++; transfer.MayHaveEdges() {
+			groups[transfer.Group] = nil
 		}
-		w.orderer.Flush()
-		return i.scanStore.GetError()
 	})
+	for id := range groups {
+		groups[id] = make([]infer.Transfer, 0, counts[id])
+	}
+	visitTransfers(func(transfer *infer.Transfer) {
+		if group, isSelected := groups[transfer.Group]; isSelected {
+			groups[transfer.Group] = append(group, *transfer)
+		}
+	})
+	for _, group := range groups {
+		w.orderer.OrderTransfers(group)
+	}
 }

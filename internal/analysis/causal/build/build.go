@@ -123,10 +123,32 @@ type worker struct {
 	sectionCount, maxSectionSize uint64
 	footprint                    []byte
 	// nearbyEdges await the final boundary.
-	nearbyEdges []infer.Edge
+	nearbyEdges edgeBatches
 	// spanningPairs are the ends of the emitted edges of spanning requests.
 	spanningPairs []accessPair
 	_             cpu.CacheLinePad
+}
+
+// edgeBatches is a list that grows without copying.
+type edgeBatches [][]infer.Edge
+
+func (b *edgeBatches) addEdge(edge *infer.Edge) {
+	const minBatchSize, maxBatchSize = 16, 4096
+	if count := len(*b); count == 0 || len((*b)[count-1]) == cap((*b)[count-1]) {
+		*b = append(*b, make([]infer.Edge, 0, min(minBatchSize<<min(count, 8), maxBatchSize)))
+	}
+	last := &(*b)[len(*b)-1]
+	*last = append(*last, *edge)
+}
+
+// addBatches calls addEdge on all workers.
+func (b *builder) addBatches(batches edgeBatches) {
+	_ = b.runParallel(context.Background(), len(batches), func(w *worker, task int) error { // nothing can fail
+		for index := range batches[task] {
+			b.addEdge(w, &batches[task][index])
+		}
+		return nil
+	})
 }
 
 type stage struct {

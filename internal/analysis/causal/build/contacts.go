@@ -2,7 +2,6 @@ package build
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -179,7 +178,7 @@ func (s *scanner) addCloseContact(description *descriptor.Description) {
 	}
 }
 
-func (i *inference) orderContacts(ctx context.Context) error {
+func (i *inference) listContactTasks() (tasks []inferenceTask) {
 	components, isRecorded := map[uint64]uint64{}, map[uint64]bool{}
 	for _, address := range i.context.Addresses {
 		components[address.ChannelID] = address.ComponentID
@@ -187,7 +186,7 @@ func (i *inference) orderContacts(ctx context.Context) error {
 	for channel, isServed := range i.isRecorded {
 		isRecorded[channel.ID] = isServed
 	}
-	return i.runParallel(ctx, i.contacts.GetPartitionCount(), func(w *worker, partition int) error {
+	orderContacts := func(w *worker, partition int) {
 		visitContacts := func(isBarrier bool, visit func(group uint64, contact *infer.Contact)) {
 			for batch := range i.contacts.AllBatches(partition, 0, 1) {
 				for index := range batch {
@@ -212,8 +211,11 @@ func (i *inference) orderContacts(ctx context.Context) error {
 		for _, order := range orders {
 			order.EmitEdges(func(edge *infer.Edge) { i.addEdge(w, edge) })
 		}
-		return i.scanStore.GetError()
-	})
+	}
+	for partition := range i.contacts.GetPartitionCount() {
+		tasks = append(tasks, inferenceTask{i.contacts.GetCount(partition), func(w *worker) { orderContacts(w, partition) }})
+	}
+	return tasks
 }
 
 // loadContacts adds the scanned contacts and those of the open requests to the partitions of a period. shard is their contactPeer.partition.

@@ -87,16 +87,20 @@ func (p *period) newCrossing(edge *infer.Edge) crossing {
 
 // cutPeriod sets the final boundaries and extents, and adds the edges that were set aside.
 func (p *period) cutPeriod() {
-	byWorker := make([][]crossing, len(p.workers))
-	parallel.RunForEach(len(p.workers), func(index int) {
-		for position := range p.workers[index].nearbyEdges {
-			c := p.newCrossing(&p.workers[index].nearbyEdges[position])
+	var batches edgeBatches
+	for index := range p.workers {
+		batches, p.workers[index].nearbyEdges = append(batches, p.workers[index].nearbyEdges...), nil
+	}
+	byBatch := make([][]crossing, len(batches))
+	parallel.RunForEach(len(batches), func(index int) {
+		for position := range batches[index] {
+			c := p.newCrossing(&batches[index][position])
 			if c.sourceTime != math.MinInt64 && c.targetTime != math.MaxInt64 && c.edge.Rule != infer.RuleStaleRead {
-				byWorker[index] = append(byWorker[index], c)
+				byBatch[index] = append(byBatch[index], c)
 			}
 		}
 	})
-	crossings := slices.Concat(byWorker...)
+	crossings := slices.Concat(byBatch...)
 	shift := p.findShift(crossings)
 	p.endTime += shift
 	for bootID := range p.boundaries {
@@ -110,13 +114,7 @@ func (p *period) cutPeriod() {
 		own.marks, own.end = process.marks[:len(own.marks)+len(added)], own.end.advance(added)
 	})
 	p.isCut = true
-	parallel.RunForEach(len(p.workers), func(index int) {
-		w := &p.workers[index]
-		for position := range w.nearbyEdges {
-			p.addEdge(w, &w.nearbyEdges[position])
-		}
-		w.nearbyEdges = nil
-	})
+	p.addBatches(batches)
 }
 
 // listOvertakings returns, on the common clock, the intervals from the target of an edge to its later source.

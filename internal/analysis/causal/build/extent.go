@@ -150,7 +150,7 @@ func (p *period) placeEdge(w *worker, edge *infer.Edge) (flags indexfile.EdgeHea
 	}
 	if !p.isCut && (source == afterPeriod || target != inPeriod) {
 		if edge.To.Access <= to.nearby.lastAccess {
-			w.nearbyEdges = append(w.nearbyEdges, *edge)
+			w.nearbyEdges.addEdge(edge)
 		}
 		return 0, false
 	}

@@ -37,6 +37,15 @@ type historyShard struct {
 	transfers                       []infer.Transfer
 	contacts                        [][]infer.Contact
 	dropped                         infer.DroppedValues
+	// scanned is what the steps since the last call of mergeScanned have found.
+	scanned scannedBatches
+}
+
+// scannedBatches has records for the fields of a historyShard with the same names. Merging copies all of a keyTable,
+// so it is left to the step that needs the result.
+type scannedBatches struct {
+	keys, sharedFiles, lookups, opaqueRequests, tokens [][]infer.Operation
+	transfers                                          [][]infer.Transfer
 }
 
 // conclusion is what a period passes on about an address.
@@ -64,6 +73,7 @@ func visitPartition(partition int, visit func(*infer.Operation), sources ...*spi
 
 func appendPartition[T any](records []T, partition int, sources ...*spill.Partitions[T]) []T {
 	for _, source := range sources {
+		records = slices.Grow(records, source.GetCount(partition))
 		for batch := range source.AllBatches(partition, 0, 1) {
 			records = append(records, batch...)
 		}
@@ -80,16 +90,39 @@ func listBatches[T any](partition int, sources ...*spill.Partitions[T]) (batches
 }
 
 // addPartition takes what a builder with historyShardCount partitions has scanned.
-func (s *historyShard) addPartition(scan *builder, partition int, salts keySalts) {
-	s.keys.addOperations(listBatches(partition, scan.keys.writes, scan.keys.reads), salts)
-	s.sharedFiles.addOperations(listBatches(partition, scan.sharedFiles.writes, scan.sharedFiles.reads), nil)
-	scan.keys.writes.Discard(partition)
-	scan.keys.reads.Discard(partition)
-	s.lookups, s.opaqueRequests = appendPartition(s.lookups, partition, scan.lookups),
-		appendPartition(s.opaqueRequests, partition, scan.opaqueRequests)
-	s.tokens = appendPartition(s.tokens, partition, scan.tokens.writes, scan.tokens.reads)
-	s.transfers = appendPartition(s.transfers, partition, scan.peerTransfers)
+func (s *historyShard) addPartition(scan *builder, partition int) {
+	added := &s.scanned
+	added.keys = append(added.keys, listBatches(partition, scan.keys.writes, scan.keys.reads)...)
+	added.sharedFiles = append(added.sharedFiles, listBatches(partition, scan.sharedFiles.writes, scan.sharedFiles.reads)...)
+	added.lookups = append(added.lookups, listBatches(partition, scan.lookups)...)
+	added.opaqueRequests = append(added.opaqueRequests, listBatches(partition, scan.opaqueRequests)...)
+	added.tokens = append(added.tokens, listBatches(partition, scan.tokens.writes, scan.tokens.reads)...)
+	added.transfers = append(added.transfers, listBatches(partition, scan.peerTransfers)...)
 	s.contacts = append(s.contacts, listBatches(partition, scan.contacts)...)
+}
+
+// mergeScanned precedes any use of the tables and lists.
+func (s *historyShard) mergeScanned(salts keySalts) {
+	added := s.scanned
+	s.scanned = scannedBatches{}
+	s.keys.addOperations(added.keys, salts)
+	s.sharedFiles.addOperations(added.sharedFiles, nil)
+	s.lookups, s.tokens = appendBatches(s.lookups, added.lookups), appendBatches(s.tokens, added.tokens)
+	s.opaqueRequests = appendBatches(s.opaqueRequests, added.opaqueRequests)
+	s.transfers = appendBatches(s.transfers, added.transfers)
+}
+
+// appendBatches allocates at most once.
+func appendBatches[T any](records []T, batches [][]T) []T {
+	count := 0
+	for _, batch := range batches {
+		count += len(batch)
+	}
+	records = slices.Grow(records, count)
+	for _, batch := range batches {
+		records = append(records, batch...)
+	}
+	return records
 }
 
 // addOperations takes what a step has scanned.
@@ -98,7 +131,7 @@ func (h *history) addOperations(scan *builder) {
 		if h.proofs.filter != nil {
 			visitPartition(shard, func(operation *infer.Operation) { h.proofs.addOperation(scan, operation) }, scan.keys.writes)
 		}
-		h.shards[shard].addPartition(scan, shard, h.salts)
+		h.shards[shard].addPartition(scan, shard)
 	})
 }
 

@@ -75,12 +75,6 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	if err := state.orderOperations(ctx); err != nil {
 		return err
 	}
-	if err := state.orderTransfers(ctx); err != nil {
-		return err
-	}
-	if err := state.orderContacts(ctx); err != nil {
-		return err
-	}
 	for index := range b.metadata.Components {
 		component := &b.metadata.Components[index]
 		for _, address := range state.context.Addresses {
@@ -217,32 +211,30 @@ func (i *inference) orderOperations(ctx context.Context) error {
 		i.context.ApplyReview(review)
 	}
 	opaque := operationPartitions{i.opaqueRequests, i.newOperations(i.opaqueRequests.GetPartitionCount())}
-	for _, current := range []*pass{
-		i.newDistantPass(coupled, divisions),
-		{
-			input: i.loadedKeys.asInput(), emitsTokens: true, order: pipelined.orderKey,
-			prefetch: pipelined.getPrefetch(),
-			routes: i.listRoutes(func(address *infer.Address) route {
-				return route{address.ComponentID, !isCoupled(address.ComponentID)}
-			}),
-		},
-		{
-			input: components.ignoreKeys(), parts: parts, routes: i.listAllRoutes(), emitsTokens: true,
-			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderComponent(group, hints) },
-		},
-		{
-			input: i.tokens.groupByKey(false), routes: i.listAllRoutes(),
-			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) },
-		},
-		{
-			input:  opaque.ignoreKeys(),
-			routes: i.listRoutes(func(address *infer.Address) route { return route{address.ChannelID, true} }),
-			order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, hints) },
-		},
-	} {
-		if err := i.runPass(ctx, current); err != nil {
-			return err
-		}
+	keyPass := &pass{
+		input: i.loadedKeys.asInput(), emitsTokens: true, order: pipelined.orderKey, prefetch: pipelined.getPrefetch(),
+		routes: i.listRoutes(func(address *infer.Address) route {
+			return route{address.ComponentID, !isCoupled(address.ComponentID)}
+		}),
+	}
+	componentPass := &pass{
+		input: components.ignoreKeys(), parts: parts, routes: i.listAllRoutes(), emitsTokens: true,
+		order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderComponent(group, hints) },
+	}
+	tokenPass := &pass{
+		input: i.tokens.groupByKey(false), routes: i.listAllRoutes(),
+		order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) },
+	}
+	opaquePass := &pass{
+		input:  opaque.ignoreKeys(),
+		routes: i.listRoutes(func(address *infer.Address) route { return route{address.ChannelID, true} }),
+		order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, hints) },
+	}
+	// A few components take the longest, so all that needs no tokens runs beside them.
+	err = i.runLargestFirst(ctx, i.listPassTasks(i.newDistantPass(coupled, divisions)), i.listPassTasks(keyPass),
+		i.listPassTasks(componentPass), i.listTransferTasks(), i.listContactTasks())
+	if err := cmp.Or(err, i.runPass(ctx, tokenPass), i.runPass(ctx, opaquePass)); err != nil {
+		return err
 	}
 	i.period.noteResults(i, isCoupled)
 	return nil

@@ -208,33 +208,60 @@ type route struct {
 	isSelected bool
 }
 
+// inferenceTask is work for one worker. size estimates its duration, in operations.
+type inferenceTask struct {
+	size int
+	run  func(*worker)
+}
+
 func (i *inference) runPass(ctx context.Context, current *pass) error {
-	if !slices.ContainsFunc(current.routes, func(selected route) bool { return selected.isSelected }) {
+	return i.runLargestFirst(ctx, i.listPassTasks(current))
+}
+
+// runLargestFirst takes tasks of which none depends on another.
+func (i *inference) runLargestFirst(ctx context.Context, lists ...[]inferenceTask) error {
+	tasks := slices.DeleteFunc(slices.Concat(lists...), func(task inferenceTask) bool { return task.size == 0 })
+	if len(tasks) == 0 {
 		return nil
 	}
-	countOperations := func(partition int) (count int) {
-		for _, source := range current.input.sources {
-			count += source.GetCount(partition)
-		}
-		return count
-	}
-	tasks := listLargestFirst(current.input.sources[0].GetPartitionCount(), countOperations)
-	tasks = slices.DeleteFunc(tasks, func(partition int) bool { return countOperations(partition) == 0 })
+	slices.SortStableFunc(tasks, func(first, second inferenceTask) int { return cmp.Compare(second.size, first.size) })
 	defer parallel.RunForEach(len(i.workers), func(index int) {
 		spill.FreeBuffers(&i.workers[index].group, &i.workers[index].partition)
 		i.workers[index].sorter = infer.Sorter{}
 	})
 	return i.runParallel(ctx, len(tasks), func(w *worker, task int) error {
-		if w.orderer.Part = (infer.Part{}); current.parts != nil {
-			w.orderer.Part = current.parts[tasks[task]]
-		}
-		visitor := groupVisitor{inference: i, pass: current, worker: w, partition: current.input.load(w, tasks[task])}
-		if i.scanStore.GetError() == nil {
-			visitor.visitKeys()
-		}
+		w.orderer.Part = infer.Part{}
+		tasks[task].run(w)
 		w.orderer.Flush()
 		return i.scanStore.GetError()
 	})
+}
+
+// listPassTasks returns one for each partition.
+func (i *inference) listPassTasks(current *pass) (tasks []inferenceTask) {
+	const searchFactor = 4 // by which an operation of a component takes longer than one of a key
+	if !slices.ContainsFunc(current.routes, func(selected route) bool { return selected.isSelected }) {
+		return nil
+	}
+	for partition := range current.input.sources[0].GetPartitionCount() {
+		size := 0
+		for _, source := range current.input.sources {
+			size += source.GetCount(partition)
+		}
+		if current.parts != nil {
+			size *= searchFactor
+		}
+		tasks = append(tasks, inferenceTask{size, func(w *worker) {
+			if current.parts != nil {
+				w.orderer.Part = current.parts[partition]
+			}
+			visitor := groupVisitor{inference: i, pass: current, worker: w, partition: current.input.load(w, partition)}
+			if i.scanStore.GetError() == nil {
+				visitor.visitKeys()
+			}
+		}})
+	}
+	return tasks
 }
 
 // groupVisitor applies a pass to one partition.

@@ -1,7 +1,11 @@
 package build
 
 import (
+	"cmp"
 	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/kernel"
@@ -13,11 +17,16 @@ func (b *builder) newKernelStage() kernel.Stage {
 	return kernel.Stage{Processes: b.processes, AddChannelLabel: b.labels.addChannel}
 }
 
+// matchRecordedEdges also loads the history meanwhile, since most of the matching has one thread. Placing an edge needs
+// the result of that.
 func (p *period) matchRecordedEdges(ctx context.Context) (err error) {
+	var loading errgroup.Group
+	loading.Go(func() error { return p.loadHistory(ctx) })
+	byWorker := make([]edgeBatches, len(p.workers))
 	p.kernelPass, err = p.kernelState.Match(ctx, kernel.PassOptions{
 		Stage: p.newKernelStage(), ScanIndexes: p.numbers, PartitionCount: p.contacts.GetPartitionCount(),
 		Clocks: p.clocks, EndTime: min(p.endTime, p.findFrontier()), VisitEvents: p.visitEvents,
-		AddEdge: func(workerIndex int, edge infer.Edge) { p.addEdge(&p.workers[workerIndex], &edge) },
+		AddEdge: func(workerIndex int, edge infer.Edge) { byWorker[workerIndex].addEdge(&edge) },
 		PrecedesGraph: func(process, accessNumber uint32) bool {
 			return p.extents[process].locateEntry(accessNumber) == beforePeriod
 		},
@@ -25,6 +34,10 @@ func (p *period) matchRecordedEdges(ctx context.Context) (err error) {
 			return p.runParallel(ctx, taskCount, func(w *worker, task int) error { return run(w.index, task) })
 		},
 	})
+	if err = cmp.Or(loading.Wait(), err); err != nil {
+		return err
+	}
+	p.addBatches(slices.Concat(byWorker...))
 	for index := range p.scans {
 		for _, reply := range p.scans[index].replyEdges {
 			edge := reply.Edge
@@ -32,7 +45,7 @@ func (p *period) matchRecordedEdges(ctx context.Context) (err error) {
 			p.addEdge(&p.workers[0], &edge)
 		}
 	}
-	return err
+	return nil
 }
 
 func (p *period) visitEvents(_ context.Context, process uint32, visit func(accessNumber uint32, eventTime int64, isExit bool) bool) error {

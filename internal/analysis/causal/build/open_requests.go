@@ -87,7 +87,8 @@ func (p *period) probeProcesses(addresses *addressTable) {
 	})
 	_ = b.flushScan(context.Background())
 	parallel.RunForEach(historyShardCount, func(shard int) {
-		p.openShards[shard].addPartition(b, shard, p.owner.history.salts)
+		p.openShards[shard].addPartition(b, shard)
+		p.openShards[shard].mergeScanned(p.owner.history.salts)
 	})
 }
 

@@ -79,6 +79,7 @@ func (l *periodLog) ListClockSamples(bootID string) []event.ClockSample { return
 func (p *PeriodBuilder) newPeriod(isLast bool) *period {
 	current := &period{owner: p, isLast: isLast, isCut: isLast, indexes: make([]uint32, len(p.processes)), endTime: infer.NoEnd}
 	current.number = p.countPeriods()
+	parallel.RunForEach(historyShardCount, func(shard int) { p.history.shards[shard].mergeScanned(p.history.salts) })
 	addresses := &addressTable{}
 	for _, scanned := range p.scan.addresses.addresses {
 		addresses.internAddress(scanned.id, scanned.channel)
@@ -177,9 +178,6 @@ func (p *period) inferPeriod(ctx context.Context) error {
 	parallel.RunForEach(len(p.processes), p.loadProcess)
 	if p.isLast && hasLostProcess(p.owner.log.Log) && len(p.scans) > 0 {
 		p.scans[0].gaps = append(p.scans[0].gaps, infer.Interval{Start: -infer.NoEnd, End: infer.NoEnd})
-	}
-	if err := p.loadHistory(ctx); err != nil {
-		return err
 	}
 	return p.runStages(ctx, stage{"match", p.matchRecordedEdges}, stage{"infer", p.inferEdges})
 }
