@@ -9,14 +9,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/atomicfile"
-	"reprise/internal/base/retry"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/triage"
 	"reprise/internal/fleet/config"
@@ -109,24 +106,14 @@ func runAsChildProcess(storeName string, run func(*recording.Catalog) error) err
 	return run(newStoreCatalog(configuration, storeName, client))
 }
 
-// computeFollowerHeapLimit keeps a follower within 4 GB, unless that leaves less than its live heap for garbage while
-// the machine has room. With 2.2 GB live under a limit of 3.4 GiB, the collector took 40% of its time.
-func computeFollowerHeapLimit(liveSize, memorySize uint64) uint64 {
-	const usualLimit, overheadSize = 3400 << 20, 256 << 20
-	return max(usualLimit, min(2*liveSize+overheadSize, memorySize/3))
-}
-
 // followRun extends the pack, the list of secrets and the index of a run until that has ended.
 func followRun(ctx context.Context, catalog *recording.Catalog, storeName, runName string) error {
-	givenLimit, memorySize := debug.SetMemoryLimit(-1), readMemorySize()
-	limitHeap := func(liveSize uint64) {
-		debug.SetMemoryLimit(min(givenLimit, int64(computeFollowerHeapLimit(liveSize, memorySize))))
-	}
-	limitHeap(0)
+	heap := newFollowerHeap()
 	inference, err := loadInferenceConfig()
 	if err != nil {
 		return err
 	}
+	heap.reserveHugePages()
 	options := causal.Options{CacheDirectory: catalog.GetOptions().CacheDirectory, Config: inference, Runs: []string{runName}}
 	logger := slog.New(slog.NewJSONHandler(os.Stdout, nil)).With("role", "follower")
 	files := []recording.FollowedFile{
@@ -144,11 +131,7 @@ func followRun(ctx context.Context, catalog *recording.Catalog, storeName, runNa
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go pool.WatchMachines(ctx)
-	go func() {
-		for retry.SleepFor(ctx, time.Second) == nil {
-			limitHeap(recording.ReadLiveHeapSize())
-		}
-	}()
+	go heap.adjustUntilDone(ctx)
 	return errors.Join(follower.FollowRun(task.WithRunner(ctx, pool)), follower.Close())
 }
 
