@@ -18,7 +18,8 @@ type optionalPublication struct {
 	isSuspended bool
 }
 
-// noteAwaitedLocked makes the recordings mandatory for which a reader waits. noteRequests then adds the suspended again.
+// noteAwaitedLocked makes the recordings mandatory for which a reader waits. noteRequests then adds the suspended
+// ones again.
 func (f *Follower) noteAwaitedLocked(run *quorum.Run) {
 	for id, optional := range f.optional {
 		if !hasRecordNamed(run, repackPrefix+id.String()+awaitedSuffix) {

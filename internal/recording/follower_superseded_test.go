@@ -43,7 +43,8 @@ func (r *failingRun) sealNextFailure(follower *Follower, elapsed time.Duration, 
 
 // startBlockedFollower returns a follower that is completing the file of the run's first failure.
 func (r *failingRun) startBlockedFollower() (*Follower, *blockingBuilder, Hash) {
-	follower, blocking := r.newFollower(), &blockingBuilder{isBlocked: make(chan struct{}), isReleased: make(chan struct{})}
+	follower := r.newFollower()
+	blocking := &blockingBuilder{isBlocked: make(chan struct{}), isReleased: make(chan struct{})}
 	follower.catalog.timeouts.silence = time.Hour
 	follower.files[0].NewBuilder = func(file *os.File) (FileBuilder, error) {
 		blocking.file = file

@@ -44,8 +44,9 @@ var (
 		"mean delay of the burst's network, in each direction")
 	benchmarkClockError = flag.Duration("clock-error", 300*time.Microsecond,
 		"bound of the clock offsets of the burst's hosts")
-	benchmarkCopies     = flag.Int("copies", 1, "number of copies of -recording, a mixed run, that run side by side")
-	benchmarkSpeedup    = flag.Float64("speedup", 1, "factor by which steps are longer, as if -recording had run that much faster")
+	benchmarkCopies  = flag.Int("copies", 1, "number of copies of -recording, a mixed run, that run side by side")
+	benchmarkSpeedup = flag.Float64("speedup", 1,
+		"factor by which steps are longer, as if -recording had run that much faster")
 	benchmarkSteps      = flag.Int("steps", 0, "number of steps after which the build is canceled, or 0")
 	shouldPlan          = flag.Bool("plan", false, "also time the plans for 10 and for all processes")
 	isWhole             = flag.Bool("whole", false, "do not divide a long run into periods")

@@ -117,7 +117,8 @@ func (c *Codec) DecodeWithSchema(content []byte, root any, nestedSchema uint64) 
 	}
 	defer decompressor.Close()
 	// Without that capacity, each frame would copy the earlier ones.
-	content, err = decompressor.DecodeAll(content[sizeLength:], make([]byte, 0, binary.LittleEndian.Uint64(content)+copyMargin))
+	buffer := make([]byte, 0, binary.LittleEndian.Uint64(content)+copyMargin)
+	content, err = decompressor.DecodeAll(content[sizeLength:], buffer)
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,8 @@ func listBatches[T any](partition int, sources ...*spill.Partitions[T]) (batches
 func (s *historyShard) addPartition(scan *builder, partition int) {
 	added := &s.scanned
 	added.keys = append(added.keys, listBatches(partition, scan.keys.writes, scan.keys.reads)...)
-	added.sharedFiles = append(added.sharedFiles, listBatches(partition, scan.sharedFiles.writes, scan.sharedFiles.reads)...)
+	added.sharedFiles = append(added.sharedFiles,
+		listBatches(partition, scan.sharedFiles.writes, scan.sharedFiles.reads)...)
 	added.lookups = append(added.lookups, listBatches(partition, scan.lookups)...)
 	added.opaqueRequests = append(added.opaqueRequests, listBatches(partition, scan.opaqueRequests)...)
 	added.tokens = append(added.tokens, listBatches(partition, scan.tokens.writes, scan.tokens.reads)...)

@@ -106,7 +106,10 @@ func NewPeriodBuilder(options Options, file *os.File) (*PeriodBuilder, error) {
 
 func newPeriodBuilder(options *Options, services []traffic.Service, file *indexfile.BlockFile) *PeriodBuilder {
 	options.MemoryBudget = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
-	return &PeriodBuilder{options: options, limits: cmp.Or(options.Periods, DefaultPeriods), services: services, file: file, periodState: &periodState{}}
+	return &PeriodBuilder{
+		options: options, limits: cmp.Or(options.Periods, DefaultPeriods), services: services, file: file,
+		periodState: &periodState{},
+	}
 }
 
 // WriteIndex writes the blocks of the index of log to an empty file, and returns its metadata.
@@ -127,8 +130,8 @@ func (p *PeriodBuilder) Extend(ctx context.Context, log event.Log) error {
 	return err
 }
 
-// ExtendUntil is Extend, except that it returns soon after deadline, having done at least one step. backlog is then how much
-// of the run it has left, and otherwise 0.
+// ExtendUntil is Extend, except that it returns soon after deadline, having done at least one step.
+// backlog is then how much of the run it has left, and otherwise 0.
 func (p *PeriodBuilder) ExtendUntil(
 	ctx context.Context, log event.Log, deadline time.Time,
 ) (backlog time.Duration, err error) {
