@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -47,8 +48,8 @@ func (s *search) contrastWithPassingStarts(
 	if found == nil {
 		compared.addDeviations(known, deviations)
 	}
-	if found == nil && !known.involvesOtherActor() && !slices.ContainsFunc(deviations, (*contrast.Deviation).IsDecisive) {
-		found = compared.explainWithoutStarts(ctx, known, timeout)
+	if !hasOrigin && !known.involvesOtherActor() {
+		found = cmp.Or(compared.explainWithoutStarts(ctx, known, deviations, timeout), found)
 	}
 	if found == nil {
 		return known, ctx.Err()
@@ -84,16 +85,28 @@ func (s *search) testDeviations(ctx context.Context, known *Explanation, timeout
 }
 
 // explainWithoutStarts returns a finding that says more than known by the script's earlier iterations, or by a value
-// that another script sent. It may return nil.
-func (s *search) explainWithoutStarts(ctx context.Context, known *Explanation, timeout time.Duration) *finding.Finding {
-	hasStarts := s.Baseline != nil
-	if s.SetEarlierIterations(known.finding) {
-		found, hasOrigin := s.ExplainDeviations(s.testDeviations(ctx, known, timeout), known.finding)
-		if hasOrigin || known.Cause == nil || known.Cause.Confidence == finding.Unconfirmed {
+// that another script sent. It may return nil. tested are the deviations from the passing starts. If one of them is
+// decisive, only the origin of that one says more.
+func (s *search) explainWithoutStarts(
+	ctx context.Context, known *Explanation, tested []*contrast.Deviation, timeout time.Duration,
+) *finding.Finding {
+	starts, decisiveIndex := s.Baseline, slices.IndexFunc(tested, (*contrast.Deviation).IsDecisive)
+	defer func() { s.Baseline = starts }()
+	if !s.SetEarlierIterations(known.finding) {
+		// Where no trial can change the reply, as inside SSH, the message may still name its value.
+		s.Baseline = starts
+		found := s.FindSenderOfValue(known.finding)
+		if starts == nil || decisiveIndex < 0 && slices.ContainsFunc(tested, func(other *contrast.Deviation) bool {
+			return found.IsShownIn(other.Request)
+		}) {
 			return found
 		}
-	} else if !hasStarts {
-		return s.FindSenderOfValue(known.finding)
+		return nil
+	}
+	found, hasOrigin := s.ExplainDeviations(s.testDeviations(ctx, known, timeout), known.finding)
+	isUnexplained := known.Cause == nil || known.Cause.Confidence == finding.Unconfirmed
+	if decisiveIndex < 0 && (hasOrigin || isUnexplained) || hasOrigin && found.IsShownIn(tested[decisiveIndex].Request) {
+		return found
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func NewTokenSet(text []byte) TokenSet {
 func getSentText(subject *graph.Request) []byte {
 	text := slices.Clip(graph.ExtractText(subject.GetSentContent()))
 	if !subject.IsSQL() {
-		return text
+		return slices.Clip(graph.TrimSessionEnd(text))
 	}
 	text = []byte(subject.Text.Sent) // it has the parameters
 	for _, own := range subject.Operations[:min(len(subject.Operations), graph.MaxSpanLength)] {
@@ -74,7 +74,14 @@ func DescribeShape(subject *graph.Request, variables TokenSet) string {
 
 // CountOperands returns the number of the words of a text request after its verb.
 func CountOperands(subject *graph.Request) int {
-	return max(len(listShapeWords(getSentText(subject), false, nil))-1, 0)
+	text := getSentText(subject)
+	count := len(listShapeWords(text, false, nil))
+	// A verb such as df is no word, since it may be a hexadecimal number.
+	if verb := subject.GetFirstWord(); len(verb) > 1 && bytes.HasPrefix(text, []byte(verb+" ")) &&
+		len(listWords([]byte(verb))) == 0 {
+		return count
+	}
+	return max(count-1, 0)
 }
 
 // HaveSameVerb reports whether two undecoded requests may ask for the same kind of thing.

@@ -49,9 +49,14 @@ func (h *peerHistory) mayConcernAnyKey(call *peerCall) bool {
 		!slices.ContainsFunc(words[1:], func(word string) bool { return !h.ownWords[word] }) &&
 		(call.IsBinary() && h.shown.tokens[words[0]] && !hasNumberedName(call) ||
 			!call.IsBinary() && contrast.CountOperands(call.Request) == 0)
-	return call.isNew && (isGeneral || !call.IsBinary() && contrast.CountOperands(h.shown.Request) == 0) ||
+	return call.isNew && (isGeneral || !call.IsBinary() && h.lacksOperands()) ||
 		call.isUnfinished() && call.shape == h.shown.shape && !hasNumberedName(call) &&
 			contrast.HaveSameVerb(call.Request, h.shown.Request)
+}
+
+// lacksOperands reports whether shown has neither a word after its verb nor an assigned identifier.
+func (h *peerHistory) lacksOperands() bool {
+	return contrast.CountOperands(h.shown.Request) == 0 && len(h.assignedIDs) == 0
 }
 
 // hasNumberedName reports whether call has an operand such as leaf12, which its shape does not tell from another.
@@ -75,8 +80,8 @@ func (h *peerHistory) scoreCall(call *peerCall) (score int) {
 		score += 3
 	}
 	// The element of a queue is found by its value alone.
-	if call.isGained && call.key == "" && h.shown.IsOpaque && !h.shown.IsBinary() &&
-		contrast.CountOperands(h.shown.Request) == 0 {
+	if call.isGained && len(call.value) > 1 && call.key == "" && h.shown.IsOpaque && !h.shown.IsBinary() &&
+		h.lacksOperands() {
 		score = max(score, 2)
 	}
 	if call.value != "" && call.key != "" && !h.shown.IsRefused() && h.namesOtherAttribute(call) == "" {
@@ -152,7 +157,8 @@ func (h *peerHistory) listSeries(call *peerCall) (series []*graph.Request) {
 		if h.GetRelation(other.Request, call.Request) != graph.SameConnection || other != call && !mayHaveChangedPeer(other) {
 			continue
 		}
-		if other.Position <= call.Position && other.key == call.key && h.scoreCall(other) >= h.scoreCall(call) {
+		if other.Position <= call.Position && other.key == call.key &&
+			(h.scoreCall(other) >= h.scoreCall(call) || call.isUnfinished() && bytes.Equal(other.Sent, h.shown.Sent)) {
 			series = append(series[max(len(series)+1-maxContextCount, 0):], other.Request)
 		} else if other.Position > call.Position && len(series) <= maxContextCount && h.isEarlier(other) &&
 			!other.HasIndependentKeys() &&
@@ -306,7 +312,7 @@ func (h *peerHistory) findLastChange(instant time.Time) *peerCall {
 // between those ages.
 func (h *peerHistory) addExpiry(found *finding.Finding) bool {
 	last := h.findLastChange(h.shown.SendTime)
-	if last == nil || !last.IsOpaque || last.IsBinary() || h.Baseline.IsOfIterations() ||
+	if last == nil || !last.IsOpaque || last.IsBinary() || h.Baseline.IsOfIterations() || !h.hasOperands(last) ||
 		h.isForeign(last) && h.scoreCall(last) >= minAttributionScore {
 		return false
 	}
@@ -325,7 +331,7 @@ func (h *peerHistory) addExpiry(found *finding.Finding) bool {
 		maxAge = max(maxAge, other.Request.SendTime.Sub(cmp.Or(previousTime, other.Request.SendTime)))
 	}
 	age := h.shown.SendTime.Sub(last.SendTime)
-	for _, token := range graph.ListTokens(graph.ExtractText(last.Sent)) {
+	for _, token := range graph.ListTokens(getRequestIDPattern().ReplaceAll(graph.ExtractText(last.Sent), nil)) {
 		number, _ := strconv.ParseFloat(token, 64) // a word counts as 0
 		timeToLive := time.Duration(number * float64(time.Second))
 		if maxAge > 0 && 2*maxAge < age && maxAge < timeToLive && timeToLive <= age {
@@ -340,6 +346,9 @@ func (h *peerHistory) addExpiry(found *finding.Finding) bool {
 	}
 	return false
 }
+
+// getRequestIDPattern matches the members of a JSON-RPC request that have a number and are no operand.
+var getRequestIDPattern = graph.CompileLazily(`"(id|jsonrpc)"\s*:\s*"?[0-9.]+`)
 
 // addUnknownWriter matches an undecoded reply that has, in place of the value of the last change, one that no request
 // has.

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,6 +21,8 @@ func (h *peerHistory) isBystander(call *peerCall) bool {
 		return true
 	} else if !h.shown.HasReply() || h.isNamed(call.value) {
 		return false
+	} else if isRead && h.isSuperseded(call) || h.lacksElement(call) {
+		return true
 	}
 	isReplaced := isRead && h.hasUnexplainedReplacement()
 	switch {
@@ -34,6 +37,24 @@ func (h *peerHistory) isBystander(call *peerCall) bool {
 	default:
 		return !contrast.HaveSameVerb(call.Request, h.shown.Request) && !call.isUnfinished() || h.lacksQualifiedKey(call)
 	}
+}
+
+// isSuperseded reports whether call is an undecoded change without a value of the reply, and a later change of the same
+// verb has the key and such a value.
+func (h *peerHistory) isSuperseded(call *peerCall) bool {
+	return call.IsOpaque && call.value == "" && slices.ContainsFunc(h.calls, func(later *peerCall) bool {
+		return later.Position > call.Position && h.isEarlier(later) && later.isGained && len(later.value) > 1 &&
+			mayHaveChangedPeer(later) && contrast.HaveSameVerb(later.Request, call.Request) && later.tokens[call.key]
+	})
+}
+
+// lacksElement reports whether shown took the next element of an undecoded queue in a loop, as it had before, and call
+// has none of the new words of that element.
+func (h *peerHistory) lacksElement(call *peerCall) bool {
+	return h.Baseline.IsOfIterations() && h.shown.IsUndecoded && !h.shown.IsBinary() && !h.shown.IsRefused() &&
+		h.lacksOperands() && call.key == "" && len(call.value) <= 1 && len(h.counterparts) > 0 &&
+		contrast.HaveSameLayout(h.shown.Request, h.counterparts[0].Request) &&
+		slices.ContainsFunc(slices.Collect(maps.Keys(h.gained)), contrast.IsStoredWord)
 }
 
 // namesOtherAttribute returns the token after which shown, an undecoded text, selects an attribute and call stores the

@@ -49,6 +49,8 @@ type peerHistory struct {
 	variables, gained, lost contrast.TokenSet
 	// ownWords has the words of the shapes of the failing script's requests.
 	ownWords contrast.TokenSet
+	// assignedIDs is the result of listAssignedIDs.
+	assignedIDs []string
 	// lastPassingTime is when a passing start last made the request, and goodTime when one last did so with the same key.
 	lastPassingTime, goodTime time.Time
 }
@@ -65,7 +67,7 @@ func (d *FailureDetector) newPeerHistory(shown *graph.Request) *peerHistory {
 	for _, other := range d.Requests[max(shown.Position-maxEarlierCount, 0):min(shown.Position+maxLaterCount,
 		len(d.Requests))] {
 		isSession := other.IsNotification || other.IsSessionSetup() || other.IsSessionEnd() ||
-			graph.GetSessionEndPattern().Match(other.Sent)
+			len(other.Sent) > 0 && len(bytes.TrimSpace(graph.TrimSessionEnd(other.Sent))) == 0
 		if other != shown && !other.IsFile && !isSession && (isSamePeer(other, shown) || !shown.HasIndependentKeys()) {
 			h.calls = append(h.calls, h.newCall(other))
 		}
@@ -74,6 +76,7 @@ func (d *FailureDetector) newPeerHistory(shown *graph.Request) *peerHistory {
 	for _, own := range h.selectCalls(func(call *peerCall) bool { return !h.isForeign(call) }) {
 		maps.Copy(h.ownWords, contrast.NewTokenSet([]byte(own.shape)))
 	}
+	h.assignedIDs = h.listAssignedIDs()
 	h.matchKeys()
 	h.compareWithPassingStarts()
 	return h
@@ -109,11 +112,37 @@ func mayHaveChangedPeer(call *peerCall) bool {
 		(call.HasMutation() || call.Action.HasAny(protocol.ActionDefine|protocol.ActionTerminate|protocol.ActionCancel))
 }
 
+// minKeySize is that of the shortest token that two different requests do not share by accident.
+const minKeySize = 3
+
+// maxEarlierRequestCount bounds the earlier requests of a script that may have selected the key of a later one.
+const maxEarlierRequestCount = 4
+
+// listAssignedIDs returns the numbers in shown, an undecoded change without another operand, that an earlier reply gave
+// the script and that differ in some passing start. The number of a job is one.
+func (h *peerHistory) listAssignedIDs() []string {
+	if !h.shown.IsUndecoded || h.shown.IsBinary() || h.shown.LooksLikeRead() ||
+		contrast.CountOperands(h.shown.Request) > 0 {
+		return nil
+	}
+	earlier, _ := h.SelectActorRequests(h.shown.Request, maxEarlierRequestCount, func(own *graph.Request) bool {
+		return isSamePeer(own, h.shown.Request)
+	})
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.shown.tokens)), func(token string) bool {
+		wasAssigned := func(own *graph.Request) bool { return contrast.ListOwnTokens(own)[token] }
+		lacksToken := func(other contrast.Counterpart) bool { return !contrast.ListSentTokens(other.Request)[token] }
+		return !isNumber(token) || !slices.ContainsFunc(earlier, wasAssigned) ||
+			!slices.ContainsFunc(h.counterparts, lacksToken)
+	})
+}
+
 // listKeyTokens returns the operands of shown. Those that vary between starts count alone if a change has one, or if
 // they select what is read. A connection may also have selected its key by an earlier request.
 func (h *peerHistory) listKeyTokens(changes []*peerCall) (keys []string, isVariable bool) {
-	const minKeySize, maxEarlierCount = 3, 4
-	earlier, _ := h.SelectActorRequests(h.shown.Request, maxEarlierCount, func(own *graph.Request) bool {
+	if len(h.assignedIDs) > 0 {
+		return slices.Clone(h.assignedIDs), true
+	}
+	earlier, _ := h.SelectActorRequests(h.shown.Request, maxEarlierRequestCount, func(own *graph.Request) bool {
 		return isSamePeer(own, h.shown.Request) && !own.HasIndependentKeys()
 	})
 	arguments := contrast.NewTokenSet([]byte(strings.Join(h.Processes[h.GetScriptIndex(h.shown.ID.Process)].Argv, " ")))
@@ -133,9 +162,17 @@ func (h *peerHistory) listKeyTokens(changes []*peerCall) (keys []string, isVaria
 	}
 	// The decoded footprints of a key-value store already say which requests concern its constant keys.
 	return slices.DeleteFunc(slices.Collect(maps.Keys(h.shown.tokens)), func(token string) bool {
-		isVerb := !h.shown.IsBinary() && bytes.HasPrefix(h.shown.Sent, []byte(token))
-		return len(token) < minKeySize || isVerb || h.shown.HasIndependentKeys() && (!h.shown.IsSQL() || isSQLKeyword(token))
+		return len(token) < minKeySize || h.isSyntax(token) ||
+			h.shown.HasIndependentKeys() && (!h.shown.IsSQL() || isSQLKeyword(token))
 	}), false
+}
+
+// isSyntax reports whether token is the verb of shown or, in an undecoded JSON request, its method or a member's name.
+func (h *peerHistory) isSyntax(token string) bool {
+	shown := h.shown
+	isMethod := token == shown.GetVerb() || strings.HasSuffix(token, "."+shown.GetVerb())
+	return !shown.IsBinary() && bytes.HasPrefix(shown.Sent, []byte(token)) ||
+		shown.IsUndecoded && bytes.HasPrefix(shown.Sent, []byte("{")) && (isMethod || isJSONName(shown.Sent, token))
 }
 
 // matchKeys gives a key to the calls that share about as much with shown as any change does. A token counts by its
@@ -144,11 +181,9 @@ func (h *peerHistory) matchKeys() {
 	const minScoreShare = 0.8
 	changes := h.selectCalls(mayHaveChangedPeer)
 	keys, isVariable := h.listKeyTokens(changes)
-	if !isVariable {
-		h.goodTime = h.lastPassingTime
-	}
 	hasKey := func(call *peerCall, key string) bool {
-		return call.tokens[key] && (isSamePeer(call.Request, h.shown.Request) || h.isDistinctive(key))
+		return call.tokens[key] && (isSamePeer(call.Request, h.shown.Request) || h.isDistinctive(key)) &&
+			(len(h.assignedIDs) == 0 || len(key) >= minKeySize || bytes.Equal(call.Sent, h.shown.Sent))
 	}
 	weights := map[string]float64{}
 	for _, key := range keys {
@@ -160,6 +195,9 @@ func (h *peerHistory) matchKeys() {
 		return cmp.Or(cmp.Compare(weights[second], weights[first]), len(second)-len(first), cmp.Compare(first, second))
 	})
 	keys = slices.Compact(keys)
+	if !isVariable {
+		h.goodTime = h.findGoodTime(keys)
+	}
 	scores, bestScore := map[*peerCall]float64{}, 0.0
 	for _, call := range h.calls {
 		for _, key := range keys {
@@ -176,6 +214,20 @@ func (h *peerHistory) matchKeys() {
 			call.key = ""
 		}
 	}
+}
+
+// findGoodTime returns when a passing start last made the request shown with each of keys that is also an argument of
+// the failing script. Most starts may share a key that others lack.
+func (h *peerHistory) findGoodTime(keys []string) (goodTime time.Time) {
+	arguments := h.Processes[h.GetScriptIndex(h.shown.ID.Process)].Argv
+	for _, other := range h.counterparts {
+		tokens, sendTime := contrast.ListSentTokens(other.Request), other.Request.SendTime
+		isMissing := func(key string) bool { return !tokens[key] && slices.Contains(arguments, key) && !h.variables[key] }
+		if sendTime.After(goodTime) && sendTime.Before(h.shown.SendTime) && !slices.ContainsFunc(keys, isMissing) {
+			goodTime = sendTime
+		}
+	}
+	return goodTime
 }
 
 // isDistinctive reports whether a token can link requests to different peers.
@@ -297,7 +349,8 @@ func (h *peerHistory) countRequests() {
 	groups, usualCounts := groupByScript(h.Reader, calls, func(call *peerCall) int { return call.ID.Process }),
 		map[string][]int{}
 	for _, group := range groups {
-		if last := group[len(group)-1]; last.SendTime.Before(h.lastPassingTime) {
+		last := group[len(group)-1]
+		if last.SendTime.Before(h.lastPassingTime) && h.HasEndedBefore(h.GetScriptIndex(last.ID.Process), h.shown.SendTime) {
 			usualCounts[h.getProgramName(last.Request)] = append(usualCounts[h.getProgramName(last.Request)], len(group))
 		}
 	}

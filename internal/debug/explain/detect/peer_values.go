@@ -125,5 +125,17 @@ func (h *peerHistory) addProducer(found *finding.Finding) bool {
 	found.Kind, found.IsOrdered, found.Notes[push.Request] = finding.ObservedWrite, true, "adds the element"
 	found.AddStatement("%s pushed that element: %s.", h.GetActorName(push.Request, pop.Request),
 		h.FormatSent(push.Request))
+	// Another element also changes what the script goes on to read, so the trial does not tell the two apart.
+	if last := h.findLastResult(nil); last != nil && last.Position > pop.Position && !h.isElementNamed(pop) {
+		found.AddAssumption(finding.Unconfirmed, "The failure may depend on a later result instead: %s.",
+			h.FormatRequest(last))
+	}
 	return true
+}
+
+// isElementNamed reports whether the script's message has a token of the element that pop took.
+func (h *peerHistory) isElementNamed(pop *graph.Operation) bool {
+	return slices.ContainsFunc(graph.ListTokens(pop.Value.Bytes), func(token string) bool {
+		return h.isNamed(token) && !isJSONName(pop.Value.Bytes, token)
+	})
 }

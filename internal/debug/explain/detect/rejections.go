@@ -206,7 +206,8 @@ func (d *Detector) newWriteConflict(write, rejected *graph.Operation, link confl
 		conjunction = link.getConjunction()
 	}
 	found := finding.NewFinding(finding.WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.",
-		d.GetActorName(write.Request, rejected.Request), graph.DescribeChange(write, write, "changed"), d.FormatKey(write), conjunction,
+		d.GetActorName(write.Request, rejected.Request), graph.DescribeChange(write, write, "changed"),
+		d.FormatChange(write), conjunction,
 		d.GetActorName(rejected.Request, write.Request), rejected.Summary)
 	limitByLink(found, link)
 	return found
@@ -233,7 +234,7 @@ func (d *Detector) addCheck(found *finding.Finding, check *graph.Request, write,
 	}
 	name, writer := d.GetActorName(rejected.Request, write.Request), d.GetActorName(write.Request, rejected.Request)
 	found.SetStatement("%s checked with %s, but %s %s %s before %s acted.", name, check.Text.Sent, writer,
-		graph.DescribeChange(write, write, "changed"), d.FormatKey(write), name)
+		graph.DescribeChange(write, write, "changed"), d.FormatChange(write), name)
 	found.AddStatement("Its request was rejected: %s.", rejected.Summary)
 }
 

@@ -54,6 +54,17 @@ func (t *Tester) hasUnknownFraming(subject *graph.Request) bool {
 		!bytes.Contains(subject.Received, []byte("\r\x00"))
 }
 
+// shiftsLaterReplies reports whether changed has more or fewer lines than the undecoded one-line reply to subject, and
+// the connection has a further reply. The script would take a part of one reply for another.
+func (t *Tester) shiftsLaterReplies(subject *graph.Request, changed []byte) bool {
+	isOneLine := func(text []byte) bool { return len(text) > 0 && bytes.IndexByte(text, '\n') == len(text)-1 }
+	return subject.IsUndecoded && isOneLine(subject.Received) && !isOneLine(changed) &&
+		slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
+			return later.Position > subject.Position && later.HasReply() &&
+				t.GetRelation(later, subject) == graph.SameConnection
+		})
+}
+
 func newReplyChange(subject *graph.Request, old, replacement []byte) counterfactual.Changes {
 	return counterfactual.Changes{Streams: []counterfactual.StreamChange{{Access: subject.Access, Old: old, New: replacement}}}
 }
@@ -166,7 +177,7 @@ func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative
 	case other.Restored != nil && value.State != protocol.StateAbsent:
 		replies = append(replies, format.AddValue(subject.Received, listFieldValues(write, value)))
 	case other.Restored == nil && write.Kind == protocol.KindDelete:
-		replies = append(replies, format.AddValue(subject.Received, listFieldValues(write, value)))
+		replies = append(replies, format.AddValue(subject.Received, t.listDeletedValues(subject, write, value)))
 	case subject.IsWide() || len(subject.Field) == 0 && len(write.Field) > 0 && write.KeyColumns == "" || write.Kind == protocol.KindPush:
 		values := slices.Collect(maps.Values(listFieldValues(write, write.Value)))
 		replies = append(replies, format.RemoveValue(subject.Received, append(values, write.Key)...))
@@ -254,6 +265,28 @@ func listFieldValues(subject *graph.Operation, value protocol.Value) map[string]
 		values[""] = []byte("1")
 	}
 	return values
+}
+
+// listDeletedValues is listFieldValues for deletion, which removed value from the footprint of read. If that is
+// unknown, it returns the fields that had been written since the previous deletion, if any.
+func (t *Tester) listDeletedValues(read, deletion *graph.Operation, value protocol.Value) map[string][]byte {
+	before, _ := t.SplitAt(t.ListOverlapping(read), deletion.Position)
+	fields := map[string][]byte{}
+	for _, write := range before {
+		switch {
+		case write.Request == deletion.Request || !write.IsApplied() || !bytes.Equal(write.Key, deletion.Key):
+		case write.Kind == protocol.KindDelete && len(write.Field) == 0:
+			clear(fields)
+		case write.Kind == protocol.KindDelete:
+			delete(fields, string(write.Field))
+		case write.Kind == protocol.KindWrite && len(write.Field) > 0 && write.Value.State == protocol.StateKnown:
+			fields[string(write.Field)] = write.Value.Bytes
+		}
+	}
+	if value.State == protocol.StateKnown || len(deletion.Field) > 0 || deletion.IsSQL() || len(fields) == 0 {
+		return listFieldValues(deletion, value)
+	}
+	return fields
 }
 
 // findRecordedReply returns the reply that an equal request got in the state of an alternative, or nil.

@@ -246,6 +246,8 @@ func (t *Tester) searchDependence(ctx context.Context, read *graph.Operation) *d
 			continue
 		} else if t.hasUnknownFraming(read.Request) && len(mutation.Reply) != len(read.Received) {
 			continue // a binary reply of another size would shift the later ones
+		} else if t.shiftsLaterReplies(read.Request, mutation.Reply) {
+			continue
 		}
 		outcome := t.runChange(ctx, read.GetStart(), changes)
 		best.anyWrites = append(best.anyWrites, outcome.writes...)

@@ -30,7 +30,7 @@ var (
 	// GetCommitPattern matches the command that applies the staged changes of a console.
 	GetCommitPattern = CompileLazily(`(?im)^commit\b`)
 	// GetSessionEndPattern matches a last command that needs no reply.
-	GetSessionEndPattern = CompileLazily(`(?i)(^|\n)(exit|quit|logout)\s*$`)
+	GetSessionEndPattern = CompileLazily(`(?i)(^|\n)(exit|quit|logout|bye)\s*$`)
 )
 
 // IsText reports whether content is what a person could type or read on a terminal. Telnet sends NUL after a carriage

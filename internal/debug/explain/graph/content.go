@@ -26,6 +26,14 @@ func (r *Request) GetSentContent() []byte {
 	return content
 }
 
+// TrimSessionEnd returns a text without a last line that only ends the session, as `nc` needs to exit.
+func TrimSessionEnd(text []byte) []byte {
+	if match := GetSessionEndPattern().FindIndex(text); match != nil {
+		return text[:match[0]]
+	}
+	return text
+}
+
 // GetReceivedContent returns the raw content of the reply.
 func (r *Request) GetReceivedContent() []byte {
 	if r.Received != nil {

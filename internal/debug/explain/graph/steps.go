@@ -79,10 +79,12 @@ func (r *Reader) ReadAccessStep(ctx context.Context, id causal.AccessID) (*Step,
 	return r.NewAccessStep(record), err
 }
 
+const lockPrefix = "the lock of "
+
 // FormatTarget returns the masked footprint of subject.
 func (r *Reader) FormatTarget(subject *Operation) string {
 	if name, isLock := strings.CutPrefix(subject.Target, protocol.LockNamespace+":"); isLock && subject.IsOnLock() {
-		return "the lock of " + r.Formatter.FormatText(name)
+		return lockPrefix + r.Formatter.FormatText(name)
 	}
 	return r.Formatter.FormatText(subject.Target)
 }
@@ -93,6 +95,16 @@ func (r *Reader) FormatKey(subject *Operation) string {
 		return r.FormatTarget(subject)
 	}
 	return r.FormatTarget(subject) + " on " + display.Escape(subject.Channel)
+}
+
+// FormatChange is FormatKey for what write changed. The footprint of a statement such as ALTER TABLE is the lock of its
+// table.
+func (r *Reader) FormatChange(write *Operation) string {
+	name, isLock := strings.CutPrefix(r.FormatKey(write), lockPrefix)
+	if isLock && write.IsSQL() && write.Action.HasAny(protocol.ActionDefine) {
+		return "the definition of " + name
+	}
+	return r.FormatKey(write)
 }
 
 // FormatReadKey returns the part of the footprint of read that write concerns.
