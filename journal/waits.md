@@ -44,7 +44,7 @@ Timelines are read only for the processes that a chain reaches and for the clien
 ## Results
 
 Each batch was written after the fixes for the one before, with its cause stated first, and scored once from the text. A partial answer counts as a miss. The batches are
-`testbed/whycheck/waits_*.py`. They were written by the author of the model, who chose mechanisms that the earlier batches lacked, so they are neither independent nor a
+the sets `waits_*` of `testbed/whycheck/sets.toml`. They were written by the author of the model, who chose mechanisms that the earlier batches lacked, so they are neither independent nor a
 sample of real failures. All labels are model-labelled.
 
 | Batch | Scenarios | Right on the first try | A false statement |

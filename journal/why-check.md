@@ -13,7 +13,7 @@ user documentation, without reading the code of `why`. Each docstring states the
 
 ```sh
 make build
-/usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'eighth_*'     # a few minutes, as root; DIR/report.txt has the answers
+/usr/bin/python3 testbed/whycheck/check.py --output-directory DIR --set 'eighth_*'     # a few minutes, as root; DIR/report.txt has the answers
 ```
 
 It needs the Debian packages of those clients and servers, and it is not part of CI.
@@ -168,7 +168,7 @@ With 60 cases, the 95% interval of 90% reaches from about 80% to 95%, and that o
 | `OperatorOverwritesSnmpLocation` | An error in the script, unconfirmed. The writer was not recorded |
 | `NeighborRegisteredBetweenCheckAndInsert`, `WorkOrderClaimedByTwoDispatchers` | The other script, without the check that had gone stale |
 
-`testbed/whycheck/waits_*.py` holds 139 more failures, which the author of the wait-for graph wrote in batches to find its gaps. 72% of them were right on the first try; see [waits.md](waits.md).
+The sets `waits_*` of `testbed/whycheck/sets.toml` hold 139 more failures, which the author of the wait-for graph wrote in batches to find its gaps. 72% of them were right on the first try; see [waits.md](waits.md).
 
 ## All scenarios, scored again
 

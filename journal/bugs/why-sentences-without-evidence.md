@@ -1,6 +1,6 @@
 # More sentences of `why` lacked their evidence
 
-A developer compared each sentence with its condition, and then wrote the 69 failures of `testbed/whycheck/ninth_*.py` and `tenth_failures.py`, many of them against the gaps that this had shown.
+A developer compared each sentence with its condition, and then wrote the 69 failures of `rollbacks.py`, `polling_loops.py` and `compound_failures.py` in `testbed/whycheck`, many of them against the gaps that this had shown.
 They are therefore no sample of ordinary failures. An independent test of NETCONF locks found the last row.
 
 | False statement | Now required |

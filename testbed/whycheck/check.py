@@ -1,6 +1,6 @@
 """Record planted failures, run `reprise why` on each, and compare its answer with the true cause.
 
-    /usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'first_*'
+    /usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'races_*'
 
 DIR receives a cluster home, and for each scenario NAME.run with the name of its run and NAME.txt with the text of
 `why`. report.txt has the true cause and the complete text of `why` for every selected scenario. A scenario that has a
@@ -10,6 +10,7 @@ it. `--validate` checks new scenarios without running `why`. It needs root, to s
 import argparse
 import concurrent.futures
 import contextlib
+import fnmatch
 import importlib
 import inspect
 import json
@@ -20,6 +21,7 @@ import shlex
 import subprocess
 import sys
 import time
+import tomllib
 import zlib
 from typing import Any
 
@@ -163,16 +165,21 @@ def create_state(scenario: Scenario, directory: pathlib.Path, environment: dict[
     subprocess.run(["bash", "-ec", scenario.setup], env=environment, cwd=directory, check=True, capture_output=True)
 
 
-def load_scenarios(module_glob: str, name_pattern: str) -> list[Any]:
-    modules = [importlib.import_module(path.stem) for path in sorted(SOURCE_DIRECTORY.glob(module_glob + ".py"))]
-    return [value() for module in modules for name, value in vars(module).items()
-            if isinstance(value, type) and issubclass(value, Scenario) and value.error
-            and re.search(name_pattern, name)]
+def load_scenarios(module_glob: str, name_pattern: str, set_glob: str) -> list[Any]:
+    """Return the scenarios that pass all filters. Only their modules are imported, since some need further packages."""
+    sets = tomllib.loads((SOURCE_DIRECTORY / "sets.toml").read_text())
+    members = {name for set_name in fnmatch.filter(sets, set_glob) for name in sets[set_name].split()}
+    classes = [getattr(importlib.import_module(path.stem), name)
+               for path in sorted(SOURCE_DIRECTORY.glob(module_glob + ".py"))
+               for name in re.findall(r"^class (\w+)\(", path.read_text(), re.MULTILINE)
+               if (not set_glob or name in members) and re.search(name_pattern, name)]
+    return [value() for value in classes if issubclass(value, Scenario) and value.error]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("modules", help="a glob of the modules that hold the scenarios")
+    parser.add_argument("modules", nargs="?", default="*", help="a glob of the modules that hold the scenarios")
+    parser.add_argument("--set", default="", help="a glob that selects scenarios by their set in sets.toml")
     parser.add_argument("--only", default="", help="a regular expression that selects scenarios by name")
     parser.add_argument("--reprise", type=pathlib.Path, default=pathlib.Path("bin/reprise"))
     parser.add_argument("--output-directory", type=pathlib.Path, required=True)
@@ -180,7 +187,7 @@ def main() -> None:
     parser.add_argument("--record-only", action="store_true", help="plant the failures without running why")
     parser.add_argument("--validate", action="store_true", help="like --record-only, and run each control too")
     arguments = parser.parse_args()
-    scenarios = load_scenarios(arguments.modules, arguments.only)
+    scenarios = load_scenarios(arguments.modules, arguments.only, arguments.set)
     checker = Checker(arguments.reprise, arguments.output_directory)
     with contextlib.ExitStack() as stack:
         checker.run_reprise("cluster", "up")

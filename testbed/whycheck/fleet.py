@@ -1,4 +1,4 @@
-"""The noise and the helpers that the fourth and fifth sets share.
+"""FleetScenario, with its noise and its client helpers.
 
 A script `telemetry` reads the initial objects of the scenario while the failure develops, and takes part in a harmless
 lost update in the same database. A hash of the names selects the job wrapper of each other script: none, a shared log

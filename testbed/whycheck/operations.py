@@ -1,4 +1,4 @@
-"""The device model and the client helpers that the sixth and seventh sets share."""
+"""NetworkScenario, with its device model and its client helpers."""
 import copy
 import linecache
 import os
