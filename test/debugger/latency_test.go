@@ -54,7 +54,7 @@ func TestPageLatency(t *testing.T) {
 	t.Logf("scroll to new lanes: %v, %v", measureKey("ArrowDown"), measureKey("ArrowDown"))
 }
 
-// TestStepLatency is a measurement. It steps back without pauses.
+// TestStepLatency is a measurement. It steps by access and by line without pauses.
 func TestStepLatency(t *testing.T) {
 	words, stepCount := strings.Fields(*debugCommand), *debugStepCount
 	if len(words) == 0 {
@@ -81,7 +81,7 @@ func TestStepLatency(t *testing.T) {
 	}
 	t.Logf("first stop: %v", measureCommand(""))
 	t.Logf("step forward: %v", measureCommand("next"))
-	for _, line := range []string{"reverse-next", "reverse-step"} {
+	for _, line := range []string{"reverse-next", "reverse-step", "reverse-next-line", "next-line"} {
 		var latencies []time.Duration
 		for range stepCount {
 			latencies = append(latencies, measureCommand(line))
