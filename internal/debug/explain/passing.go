@@ -24,7 +24,7 @@ func (s *search) contrastWithPassingStarts(
 	ctx context.Context, known *Explanation, timeout time.Duration,
 ) (_ *Explanation, err error) {
 	isToPeer := func(own *graph.Request) bool { return !own.IsFile && s.IsOwn(own.ID.Process) }
-	if s.Failure.IsChosen || !slices.ContainsFunc(s.Observations, isToPeer) {
+	if s.Failure.IsChosen && !s.Failure.IsReported || !slices.ContainsFunc(s.Observations, isToPeer) {
 		return known, nil
 	}
 	starts, closeStarts, err := s.readPassingStarts(ctx)

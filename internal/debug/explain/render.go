@@ -117,7 +117,9 @@ func (s *search) renderBasis(found *finding.Finding, basis finding.Basis) (sente
 		templates = []string{
 			"The other replies that were tried did not end the failure, but the result of the other order could not be computed."}
 	}
-	if s.Failure.IsChosen {
+	if s.Failure.IsReported && basis == finding.BasisAvoided {
+		templates = []string{"Replayed with {change}, {script} goes on without an error message."}
+	} else if s.Failure.IsChosen {
 		failure = "this access"
 		if basis == finding.BasisLast && s.getLearningTime(found).After(s.Failure.Time) {
 			templates = []string{"It concerns the reply that the script got after this access.", noReplay}

@@ -229,11 +229,19 @@ func (k *Kernel) sendRequest(file *openFile, payload []byte) Answer {
 	index := file.findSend(payload)
 	if index < 0 || len(file.unanswered) > 0 {
 		file.unanswered = append(file.unanswered, payload...)
-		k.result.NewSendCount++
+		if k.result.NewSendCount++; k.trial.End.Access != 0 && k.result.NewSendCount > maxNewSendCount {
+			return k.StopTrial("it made %d requests that the recording lacks", maxNewSendCount)
+		}
 		if reply := k.trial.Respond(file.Remote.String(), file.unanswered); reply != nil {
 			file.available, file.unanswered = newReceives(reply, nil), nil
 		}
 		return answer
+	}
+	if end, entry := k.trial.End, file.transfers[index].entry; end.Access != 0 && entry.Thread == end.Thread {
+		if entry.Access > end.Access {
+			return k.StopTrial("it got past access %d", end.Access)
+		}
+		k.result.Stdout, k.result.Stderr = nil, nil
 	}
 	file.transferIndex = index
 	recorded := k.passTransfer(file)

@@ -19,9 +19,20 @@ type Trial struct {
 	// Descendants makes the copy continue as a child at the fork that creates the first of these processes,
 	// and so on for the others. The result is then that of the last one, up to its exit or its exec.
 	Descendants []int
+	// End, unless its Access is 0, limits the trial to the part of a loop that has that access.
+	End TrialEnd
 	// Respond returns the reply of a peer to a request that the recording lacks, or nil.
 	Respond func(peerAddress string, request []byte) []byte
 }
+
+// TrialEnd stops a trial when it makes a request that Thread had made after Access, or a further maxNewSendCount that
+// the recording lacks. The output of the trial is then what followed the last earlier request of that thread.
+type TrialEnd struct {
+	Access uint64
+	Thread uint32
+}
+
+const maxNewSendCount = 64
 
 // Changes are the inputs that differ from the recorded ones.
 type Changes struct {

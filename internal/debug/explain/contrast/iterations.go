@@ -13,14 +13,14 @@ import (
 
 const minIterationCount, maxIterationCount = 3, 10
 
-// NewLoopBaseline compares the iteration that has last, a request in requests, with the earlier ones of its actor. It
-// returns nil if fewer than minIterationCount of those got another result.
-func NewLoopBaseline(requests *graph.Graph, last *graph.Request) *Baseline {
+// NewLoopBaseline compares the iteration that has last with the earlier ones of its actor, among the requests of its
+// script in compared. It returns nil if fewer than minIterationCount of those got another result.
+func NewLoopBaseline(requests *graph.Graph, compared []*graph.Request, last *graph.Request) *Baseline {
 	script := requests.GetScriptIndex(last.ID.Process)
-	own := slices.DeleteFunc(slices.Clone(requests.ByScript[script]), func(other *graph.Request) bool {
-		return other.IsFile || other != last && !requests.IsSameActor(other, last)
+	own := slices.DeleteFunc(slices.Clone(compared), func(other *graph.Request) bool {
+		return other != last && !requests.IsSameActor(other, last)
 	})
-	ends := listIterationEnds(own[:slices.Index(own, last)], last)
+	ends := listIterationEnds(own[:max(slices.Index(own, last), 0)], last)
 	if len(ends) < minIterationCount {
 		return nil
 	}

@@ -18,8 +18,7 @@ import (
 // SetPassingStarts sets Baseline. starts are those of the failing script.
 func (d *FailureDetector) SetPassingStarts(starts []*graph.Start) {
 	script := d.GetScriptIndex(d.Failure.ID.Process)
-	requests := slices.DeleteFunc(slices.Clone(d.ByScript[script]), func(own *graph.Request) bool { return own.IsFile })
-	d.Baseline = contrast.NewBaseline(d.Processes[script].Argv, requests, starts)
+	d.Baseline = contrast.NewBaseline(d.Processes[script].Argv, d.listComparedRequests(), starts)
 }
 
 // SetEarlierIterations sets Baseline to the earlier iterations of the loop in which the script failed, and reports
@@ -27,9 +26,17 @@ func (d *FailureDetector) SetPassingStarts(starts []*graph.Start) {
 func (d *FailureDetector) SetEarlierIterations(known *finding.Finding) bool {
 	d.Baseline = nil
 	if last := d.findLastResult(known); last != nil {
-		d.Baseline = contrast.NewLoopBaseline(d.Graph, last)
+		d.Baseline = contrast.NewLoopBaseline(d.Graph, d.listComparedRequests(), last)
 	}
 	return d.Baseline != nil
+}
+
+// listComparedRequests returns the requests of the failing script to peers, up to a chosen access.
+func (d *FailureDetector) listComparedRequests() []*graph.Request {
+	requests := slices.Clone(d.ByScript[d.GetScriptIndex(d.Failure.ID.Process)])
+	return slices.DeleteFunc(requests, func(own *graph.Request) bool {
+		return own.IsFile || d.Failure.IsChosen && own.SendTime.After(d.Failure.Time)
+	})
 }
 
 // findLastResult returns the script's request to a peer in which known shows, or else its last input, or nil.

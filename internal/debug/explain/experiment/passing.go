@@ -14,7 +14,7 @@ import (
 // TestDeviations replays the script with replies of passing starts in place of the result of each of deviations, which
 // are latest first, and sets their Effect.
 func (t *Tester) TestDeviations(ctx context.Context, deviations []*contrast.Deviation, timeout time.Duration) {
-	if len(deviations) == 0 || t.newRunner == nil || !t.IsFailedExit(t.Failure.ID) {
+	if len(deviations) == 0 || !t.canRunTrials() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

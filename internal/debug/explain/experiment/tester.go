@@ -51,7 +51,7 @@ func NewTester(origin *detect.FailureDetector, newRunner func(*inspect.Analyzer)
 
 // TestCandidates runs the experiments, and returns the findings with the best supported first. timeout applies unless there is a deadline.
 func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding, timeout time.Duration) ([]*finding.Finding, error) {
-	if t.newRunner == nil || !t.IsFailedExit(t.Failure.ID) {
+	if !t.canRunTrials() {
 		return t.selectOccurrence(ctx, findings, false), nil
 	}
 	if t.Deadline.IsZero() {

@@ -91,7 +91,11 @@ func (t *Tester) runWithControl(ctx context.Context, trial counterfactual.Trial)
 		control = t.runTrial(ctx, counterfactual.Trial{Process: trial.Process, StartAccess: trial.StartAccess,
 			Descendants: trial.Descendants, Respond: t.answerRequest})
 		status := unix.WaitStatus(t.Processes[processIndex].WaitStatus)
-		if control != nil && (control.HasExited && control.ExitCode != status.ExitStatus() ||
+		if control != nil && t.isReporter(processIndex) {
+			if !(&comparison{result: control}).hasPrinted(t.getReportedLine()) {
+				t.TrialProblem, control = "a replay without any change did not write the message", nil
+			}
+		} else if control != nil && (control.HasExited && control.ExitCode != status.ExitStatus() ||
 			t.IsInChain(processIndex) && (!control.HasExited && control.Arguments == nil || t.hasOtherError(processIndex, control))) {
 			t.TrialProblem, control = "a replay without any change did not end as recorded, so none with a change could be trusted", nil
 		}
@@ -130,11 +134,17 @@ func (t *Tester) runTrial(ctx context.Context, trial counterfactual.Trial) *coun
 		defer t.mutex.Unlock()
 		return respond(peerAddress, sent)
 	}
+	isReporter := t.isReporter(trial.Process) && len(trial.Descendants) == 0
+	if isReporter {
+		trial.End = counterfactual.TrialEnd{Access: t.Failure.Access, Thread: t.Failure.Chain[0].Last.Access.Entry.Thread}
+	}
 	t.mutex.Unlock()
 	result, err := ctx.Value(runnerKey{}).(TrialRunner).RunTrial(ctx, &trial)
 	t.mutex.Lock()
 	if err != nil {
 		t.TrialProblem = t.Formatter.FormatText(err.Error())
+	} else if isReporter {
+		return t.convertReportToExit(result)
 	}
 	return result
 }

@@ -1,10 +1,12 @@
 package graph
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -34,6 +36,8 @@ type Failure struct {
 	message `json:"-"`
 	// IsKilled marks the end of a process by a signal, and IsChosen an access that is not a failed end.
 	IsKilled, IsChosen bool `json:"-"`
+	// IsReported marks a chosen access that writes the end of an error message to the script's output.
+	IsReported bool `json:"-"`
 	// Chain holds the traces from the process down to the descendant whose failure it passed on.
 	Chain []*Trace `json:"-"`
 }
@@ -212,7 +216,7 @@ func (r *Reader) isChosen(id causal.AccessID) bool {
 	return id.Number < recording.GetLastAccess(&r.Processes[id.Process]) || r.Processes[id.Process].WaitStatus == 0
 }
 
-// IsFailedExit reports whether an access is the last of a process that exited with a code other than 0. Only that has experiments.
+// IsFailedExit reports whether an access is the last of a process that exited with a code other than 0.
 func (r *Reader) IsFailedExit(id causal.AccessID) bool {
 	return !r.isChosen(id) && r.Processes[id.Process].WaitStatus > 0 && !IsSignaled(&r.Processes[id.Process])
 }
@@ -238,11 +242,28 @@ func (r *Reader) ReadFailure(ctx context.Context, id causal.AccessID) (*Failure,
 	if last := failure.Chain[0].Last; last != nil && (failure.IsChosen || process.WaitStatus == event.UnknownStatus) {
 		failure.Time, failure.Description = last.GetTime(), r.FormatRecord(last)
 	}
-	failure.Time = failure.Time.UTC()
+	failure.Time, failure.IsReported = failure.Time.UTC(), failure.IsChosen && failure.endsErrorMessage()
 	if earliestTime := failure.Chain[0].EarliestEndTime; !earliestTime.IsZero() && earliestTime.Before(failure.Time) && !failure.IsChosen {
 		failure.EarliestTime = earliestTime.UTC()
 	}
 	return failure, nil
+}
+
+// endsErrorMessage reports whether the access of f completes a line of output, which reports an error or is the
+// exception of a traceback.
+func (f *Failure) endsErrorMessage() bool {
+	own := f.Chain[0]
+	if len(own.Lines) == 0 || own.Last == nil || own.Last.AccessNumber != f.Access || own.Last.GetStreamName() == "" {
+		return false
+	}
+	line := own.Lines[len(own.Lines)-1]
+	return strings.Contains(f.Summary, strings.TrimSpace(string(line.Payload))) && !isBlank(line) &&
+		(IsOnStderr(line) || ReportsError(line.Payload))
+}
+
+// ReportsError reports whether output has a traceback or a word such as "error".
+func ReportsError(output []byte) bool {
+	return getErrorPattern().Match(output) || bytes.Contains(output, []byte("Traceback (most recent call last)"))
 }
 
 // MayPrecede reports whether f may have happened before other, although it was noticed later.
