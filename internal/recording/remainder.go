@@ -103,9 +103,11 @@ func listLatestScripts(manifest *Manifest) []string {
 	return names
 }
 
-// SelectRemainders returns the objects of the starts all of whose scripts have been removed, except those of combinations for which
-// keepsRuns holds. isPending says that such a start is still growing.
-func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run, keepsRuns func(*Summary) bool) (_ []quorum.Object, isPending bool, _ error) {
+// SelectRemovedScriptObjects returns the objects of the starts all of whose scripts have been removed,
+// except those of combinations for which keepsRuns holds. isPending says that such a start is still growing.
+func (c *Catalog) SelectRemovedScriptObjects(
+	ctx context.Context, run *quorum.Run, keepsRuns func(*Summary) bool,
+) (_ []quorum.Object, isPending bool, _ error) {
 	isRemoved, err := c.findRemovedScripts(ctx, run)
 	if err != nil || len(isRemoved) == 0 {
 		return nil, false, err

@@ -33,8 +33,8 @@ func listAbsentWitnessedStreams(run *quorum.Run) (names []string) {
 	return names
 }
 
-// SaveWitnesses saves the witnesses that a run lacks.
-func (c *Catalog) SaveWitnesses(ctx context.Context, run *quorum.Run) error {
+// SaveStreamMarkers saves the witnesses that a run lacks.
+func (c *Catalog) SaveStreamMarkers(ctx context.Context, run *quorum.Run) error {
 	if !c.hasSeveralGroups() {
 		return nil
 	}
@@ -54,12 +54,12 @@ func (c *Catalog) SaveWitnesses(ctx context.Context, run *quorum.Run) error {
 		streams = run.Streams[:1]
 	}
 	isWitnessed := func(name string) bool { return hasWitness[name] }
-	if err := c.client.SaveWitnesses(ctx, streams, isWitnessed); err != nil {
+	if err := c.client.SaveStreamMarkers(ctx, streams, isWitnessed); err != nil {
 		return err
 	}
 	// The witness of a script that was recorded does not show the loss of a later refusal.
 	refusals := slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool { return !strings.Contains(stream.Name, storerpc.RefusalStreamPrefix) })
-	return c.client.SaveWitnesses(ctx, refusals, isWitnessed)
+	return c.client.SaveStreamMarkers(ctx, refusals, isWitnessed)
 }
 
 // selectStreamsOfKeptScripts returns the first stream of each failed script of a sealed run, and that of its first script if a user has kept it.

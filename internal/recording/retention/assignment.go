@@ -59,7 +59,7 @@ func (m *Maintainer) assignRuns(ctx context.Context) assignment {
 		probes.Go(func() { statuses[index], _ = m.client.GetStatus(ctx, name) })
 	}
 	probes.Wait()
-	lowSpaceCount := countStatuses(statuses, func(status *quorum.Status) bool { return !status.HasSpareSpace })
+	lowSpaceCount := countStatuses(statuses, func(status *quorum.Status) bool { return !status.IsBelowHalfCapacity })
 	m.isSpaceLow.Store(lowSpaceCount >= m.minLowSpaceCount)
 	result := assignment{client: m.client, isFull: true}
 	for first := 0; first < len(names); first += quorum.GroupSize {

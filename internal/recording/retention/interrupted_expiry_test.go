@@ -3,8 +3,6 @@ package retention
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"testing"
 
 	"reprise/internal/fleet/pki"
@@ -100,36 +98,4 @@ func TestRepeatedCombinationCompletesAnInterruptedOne(t *testing.T) {
 	combineRuns()
 	f.expireRuns()
 	requireEqual(t, "runs", f.listRunNames(f.newCatalog(), recording.Filter{}), []string{"failed", "passed"})
-}
-
-// In a rolling upgrade, a group of release 0.1.0 accepts the unsigned tombstone of an expiry, and an upgraded one refuses it.
-func TestUnsignedExpiryThatOneGroupRefusedIsFinished(t *testing.T) {
-	f := startGroups(t, 2)
-	for index := range 32 { // some streams are in each group
-		f.saveScript("run", fmt.Sprint("job", index), 0, 0)
-	}
-	f.saveScript("other", "job", 0, 0)
-	f.interruptExpiry()
-	f.runMaintenance()
-	requireEqual(t, "script count with only the intent", len(f.listScripts(f.newCatalog(), "run")), 32)
-
-	dialer := f.NewDialer(f.IssueIdentity("old", pki.RoleAdmin))
-	expirer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
-		if slices.Contains(f.Groups[0].Stores[:], endpoint) {
-			return tombstoneDropper{dialer(endpoint)}
-		}
-		return dialer(endpoint)
-	}})
-	snapshot, err := expirer.GetRun(f.ctx, "run")
-	requireNoError(t, err)
-	for _, listed := range snapshot.ListObjects() {
-		if listed.Kind != object.KindExpiry {
-			if err := expirer.RemoveObjects(f.ctx, []quorum.Object{listed}); !errors.Is(err, quorum.ErrDenied) {
-				requireNoError(t, err)
-			}
-		}
-	}
-	f.runMaintenance()
-	f.requireRuns("other")
-	f.requireCode("other")
 }

@@ -350,7 +350,8 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 		return false, m.classifyError(notes, m.client.Expire(ctx, run, remainders))
 	case look.rank == 0:
 		isCurrent, codeErr := m.checkCode(ctx, look, run)
-		isPending, err = isPending || !isCurrent, cmp.Or(codeErr, m.saveWitnesses(ctx, look.next, run), m.catalog.SaveDeltas(ctx, run))
+		isPending = isPending || !isCurrent
+		err = cmp.Or(codeErr, m.saveStreamMarkers(ctx, look.next, run), m.catalog.SaveDeltas(ctx, run))
 	}
 	var isLost bool
 	if err == nil && len(run.Streams) == 0 && !isAlias {

@@ -231,12 +231,12 @@ func (m *Maintainer) CheckRemoval(ctx context.Context, name string, removals []o
 		func() ([]quorum.Object, error) { return m.planExpiry(ctx, current, run) },
 		func() ([]quorum.Object, error) { return m.planGarbage(ctx, current, run) },
 		func() ([]quorum.Object, error) {
-			remainders, _, err := m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name))
+			remainders, _, err := m.catalog.SelectRemovedScriptObjects(ctx, run, current.newKeepsRunsTest(run.Name))
 			return remainders, cmp.Or(err, current.getError())
 		},
 		func() ([]quorum.Object, error) { return m.planRevivedExpiry(ctx, current.findEntry(run.Name), run) },
 		func() ([]quorum.Object, error) {
-			remains, _, err := m.client.SelectRemains(ctx, run)
+			remains, _, err := m.client.SelectPartlyExpiredObjects(ctx, run)
 			return remains, err
 		},
 	} {

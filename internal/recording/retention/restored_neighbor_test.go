@@ -17,7 +17,7 @@ func TestRestoredRunsWaitForTheOtherGroups(t *testing.T) {
 	for _, name := range []string{"complete", "held"} {
 		run, err := f.client.GetRun(f.ctx, name)
 		requireNoError(t, err)
-		requireNoError(t, f.client.SaveWitnesses(f.ctx, run.Streams, func(string) bool { return false }))
+		requireNoError(t, f.client.SaveStreamMarkers(f.ctx, run.Streams, func(string) bool { return false }))
 	}
 	_, err := f.newCatalog().SaveHolds(f.ctx, "held", []recording.Hold{{Owner: []byte("failed"), Intervals: []recording.Interval{{}}}})
 	requireNoError(t, err)

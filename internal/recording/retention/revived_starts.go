@@ -59,18 +59,20 @@ func (m *Maintainer) updateMinExpiryTime(known, next *entry, run *quorum.Run) {
 	}
 }
 
-// saveWitnesses omits an old run that only MinExpiryTime keeps. With a new witness, a store that sees it later would not postpone its expiry.
-func (m *Maintainer) saveWitnesses(ctx context.Context, known *entry, run *quorum.Run) error {
+// saveStreamMarkers omits an old run that only MinExpiryTime keeps.
+// With a new witness, a store that sees it later would not postpone its expiry.
+func (m *Maintainer) saveStreamMarkers(ctx context.Context, known *entry, run *quorum.Run) error {
 	status, now := &known.Status, m.getTime()
 	isExpirable := m.retention > 0 && status.IsClean() && !status.IsKept() && len(status.Combinations) == 0 && len(status.Holds) == 0
 	if isExpirable && now.Before(known.MinExpiryTime) && now.Sub(getLater(status.EndTime, known.OldestTime)) > m.retention/2 {
 		return nil
 	}
-	return m.catalog.SaveWitnesses(ctx, run)
+	return m.catalog.SaveStreamMarkers(ctx, run)
 }
 
-// planCollection returns the garbage of run, or else the results of recording.Catalog.SelectRemainders. It omits what a backup has
-// brought back until the RestoreDeadline, which it maintains in known: the tombstones that justify the removal may go with the restore of the next group.
+// planCollection returns the garbage of run, or else the results of recording.Catalog.SelectRemovedScriptObjects.
+// It omits what a backup has brought back until the RestoreDeadline, which it maintains in known: the tombstones that
+// justify the removal may go with the restore of the next group.
 func (m *Maintainer) planCollection(ctx context.Context, current *index, known *entry, run *quorum.Run) (garbage, remainders []quorum.Object, isPending bool, err error) {
 	if garbage, err = m.planGarbage(ctx, current, run); err != nil {
 		return nil, nil, false, err
@@ -81,7 +83,8 @@ func (m *Maintainer) planCollection(ctx context.Context, current *index, known *
 	}
 	hasRestored, isPostponed := len(isRestored) > 0, known.RestoreDeadline.IsZero() || m.awaitsRestore(known)
 	if garbage = slices.DeleteFunc(garbage, func(listed quorum.Object) bool { return isPostponed && isRestored[listed.Key] }); len(garbage) == 0 {
-		if remainders, isPending, err = m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name)); err == nil {
+		remainders, isPending, err = m.catalog.SelectRemovedScriptObjects(ctx, run, current.newKeepsRunsTest(run.Name))
+		if err == nil {
 			isRestored, err = m.findRestoredKeys(ctx, slices.DeleteFunc(slices.Clone(remainders), func(listed quorum.Object) bool { return listed.Kind != object.KindStream }))
 		}
 		if hasRestored = hasRestored || len(isRestored) > 0; isPostponed && len(isRestored) > 0 { // the streams need the other objects

@@ -91,7 +91,7 @@ func (i *index) searchRuns(search *recording.Search, limit int) (result recordin
 			result.LacksRelations = isBounded && time.Now().After(deadline)
 			return result.LacksRelations
 		})
-		result.Names = append(result.Names, i.listFailuresBeside(result.Unindexed)...)
+		result.Names = append(result.Names, i.listFailuresNearChanges(result.Unindexed)...)
 	}
 	result.IsIndexed, result.Names = true, slices.Compact(slices.Sorted(slices.Values(slices.Concat(result.Names, result.Unindexed, matches))))
 	return result, i.getError()
@@ -205,8 +205,9 @@ func (i *index) listRelations(names []string, isLate func() bool) map[string]rec
 
 func getLater(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
-// listFailuresBeside returns the failed runs that may overlap what the named runs have done since they were indexed.
-func (i *index) listFailuresBeside(names []string) []string {
+// listFailuresNearChanges returns the failed runs that may overlap what the named runs have done since
+// they were indexed.
+func (i *index) listFailuresNearChanges(names []string) []string {
 	if len(names) == 0 {
 		return nil
 	}

@@ -9,7 +9,7 @@
 //  1. Fetch the lists of all groups that any list or file names. Each must give a verified answer,
 //     so a group that does not exist is never saved.
 //  2. If its own group is empty and not active, copy the revocations, and save the union in every
-//     group. From then on no verified listing omits the group, and none is served to release 0.1.0.
+//     group. From then on no verified listing omits the group.
 //  3. Save the union with its own group marked active and with its own address.
 //
 // An empty store refuses data until step 3 has reached it, and clients that learn of a group write
@@ -17,8 +17,7 @@
 // and the next pass of any of its stores continues. Two groups that join at once may miss each
 // other, but both are saved in the earlier groups, through which every client finds both.
 //
-// A group that holds data of release 0.1.0 skips step 2, because it has to go on confirming writes
-// while the other groups cannot save a list yet. A fleet of one group saves none.
+// A group that holds data of release 0.1.0, which saved no list, skips step 2. A fleet of one group saves none.
 package membership
 
 import (
@@ -83,7 +82,7 @@ func runPass(ctx context.Context, local *store.Store, client *quorum.Client) err
 		if err := cmp.Or(revocationErr, CheckRetention(ctx, client, configured, status.Retention)); err != nil {
 			return err
 		}
-		list.RefusesOldClients, isReplicated = true, false
+		isReplicated = false
 		if err := client.SaveGroupList(ctx, list, status.Name); err != nil {
 			return err
 		}

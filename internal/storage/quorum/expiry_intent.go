@@ -112,45 +112,29 @@ func (c *Client) ResolveIntents(ctx context.Context, run *Run) error {
 	return nil
 }
 
-// SelectRemains returns what an expiry that has won has left of a run, and the intents that keep a pin from being confirmed on that.
-// It is the copies that CancelExpiry had made, or the part in an upgraded group, which refuses the unsigned tombstone of version 0.1.0.
-func (c *Client) SelectRemains(ctx context.Context, run *Run) (remains, intents []Object, err error) {
+// SelectPartlyExpiredObjects returns the copies that CancelExpiry has made in run for an expiry that has won
+// nevertheless, and the intents that keep a pin from being confirmed on them.
+func (c *Client) SelectPartlyExpiredObjects(ctx context.Context, run *Run) (remains, intents []Object, err error) {
 	for _, intent := range run.selectObjects(object.KindExpiry) {
+		if !isIntentCopy(intent) {
+			continue
+		}
 		data, err := c.readData(ctx, intent.Key)
 		if err != nil {
 			return nil, nil, err
 		}
 		entries, _ := object.DecodeRemovals(data) // the stores have checked it
-		isUnsigned := len(data) == len(entries)*object.RemovalSize
-		if !isIntentCopy(intent) && !isUnsigned || run.countPresent(entries, getLastGeneration(intent), 0) == len(entries) {
+		if run.countPresent(entries, getLastGeneration(intent), 0) == len(entries) {
 			continue
 		}
-		named := selectNamed(run.selectObjects(copiedKinds...), entries, getLastGeneration(intent))
-		hasWon := isUnsigned && c.isRemovedInOneGroup(ctx, data, named)
-		if !hasWon && isIntentCopy(intent) {
-			if hasWon, err = c.confirmRemoval(ctx, data); err != nil {
-				return nil, nil, err
-			}
-		}
-		if hasWon {
+		if hasWon, err := c.confirmRemoval(ctx, data); err != nil {
+			return nil, nil, err
+		} else if hasWon {
+			named := selectNamed(run.selectObjects(copiedKinds...), entries, getLastGeneration(intent))
 			remains, intents = append(remains, named...), append(intents, intent)
 		}
 	}
 	return remains, intents, nil
-}
-
-// isRemovedInOneGroup reports whether some group has removed its part of the entries in data, of which remaining still exist.
-// Version 0.1.0 gives each group a tombstone of that part only.
-func (c *Client) isRemovedInOneGroup(ctx context.Context, data []byte, remaining []Object) bool {
-	return slices.ContainsFunc(c.getGroups(), func(group *group) bool {
-		witnessCount := 0
-		for _, member := range group.members {
-			if found, _ := c.findRemoved(ctx, member, data, 0); len(found) > 0 { // a store that fails is no witness
-				witnessCount++
-			}
-		}
-		return witnessCount >= 2 && !slices.Contains(listGroupsOf(remaining), group)
-	})
 }
 
 // selectNamed returns those of objects that entries remove, and their copies in later generations.
@@ -169,7 +153,7 @@ func selectNamed(objects []Object, entries []object.Removal, lastGeneration uint
 // removeRemains is an expiry of its own, because a copy that looked incomplete may be finished and pinned meanwhile.
 // That withdraws the old intents, so they take the role of the absence of a pin.
 func (c *Client) removeRemains(ctx context.Context, run *Run) error {
-	remains, intents, err := c.SelectRemains(ctx, run)
+	remains, intents, err := c.SelectPartlyExpiredObjects(ctx, run)
 	if err == nil && len(remains) > 0 {
 		err = c.removeUnderIntent(ctx, run, remains, func(current *Run) error {
 			if !current.includesObjects(intents) {

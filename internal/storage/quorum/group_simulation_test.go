@@ -108,9 +108,8 @@ func (s *groupSimulation) isOldStore(name string) bool {
 // versionedConnection adds addresses and release 0.1.0 to a connection of the simulation.
 type versionedConnection struct {
 	storerpc.Connection
-	simulation  *groupSimulation
-	endpoint    quorum.Endpoint
-	isOldClient bool
+	simulation *groupSimulation
+	endpoint   quorum.Endpoint
 }
 
 func (c versionedConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
@@ -119,24 +118,17 @@ func (c versionedConnection) Send(request *storerpc.Request, onResponse func(*st
 		go onResponse(nil, errSimulatedFailure)
 	case c.simulation.isOldStore(c.endpoint.Name) && (request.Key.Kind == object.KindGroupList || request.Method == storerpc.MethodListRevocations):
 		go onResponse(&storerpc.Response{Code: storerpc.CodeDenied}, nil)
-	case c.isOldClient:
-		c.Connection.Send(request.WithGroupCount(0), func(response *storerpc.Response, err error) {
-			if err == nil && request.Method != storerpc.MethodAppend && request.Method != storerpc.MethodAppendBatch && request.Method != storerpc.MethodFindRemoved {
-				response.Payload = nil
-			}
-			onResponse(response, err)
-		})
 	default:
 		c.Connection.Send(request, onResponse)
 	}
 }
 
-func (s *groupSimulation) newGroupClient(groups []quorum.Group, dialer storerpc.Dialer, isOldClient bool) *quorum.Client {
+func (s *groupSimulation) newGroupClient(groups []quorum.Group, dialer storerpc.Dialer) *quorum.Client {
 	client, err := quorum.NewClient(quorum.Config{Groups: groups, Signer: simulatedSigner{Name: "admin", Role: pki.RoleAdmin}, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 		if missingGroup.HasStore(endpoint.Name) {
 			return immediateConnection{}
 		}
-		return versionedConnection{dialer(endpoint), s, endpoint, isOldClient}
+		return versionedConnection{dialer(endpoint), s, endpoint}
 	}})
 	if err != nil {
 		panic(err)
@@ -163,7 +155,7 @@ func (s *groupSimulation) startGroupStore(storeIndex int) {
 	if !s.isOldStore(node.name) {
 		options.Groups = groups
 	}
-	client := s.newGroupClient(groups, options.Dialer, false)
+	client := s.newGroupClient(groups, options.Dialer)
 	s.tasks.Go(func() {
 		process, err := store.Open(options)
 		if err != nil {

@@ -61,19 +61,17 @@ type groupActor struct {
 	random *rand.Rand
 }
 
-func (a groupActor) newActor(mayBeOld bool) actor {
-	// Nothing can tell the stores of a group, whose files all lack the others, that an old client knows more.
-	isOldClient := mayBeOld && a.mode != secondGroupLacksFirst && a.random.IntN(3) == 0
+func (a groupActor) newActor() actor {
 	dialer := a.newDialer(pki.Principal{Name: a.name, Role: pki.RoleAdmin})
-	client := a.newGroupClient(a.drawFile(a.random, 0), dialer, isOldClient)
+	client := a.newGroupClient(a.drawFile(a.random, 0), dialer)
 	if a.partialCount != nil {
 		client = client.AllowAbsentGroups()
 	}
 	return actor{simulation: a.simulation, random: a.random, client: client}
 }
 
-func (a groupActor) retryWithNewFile(mayBeOld bool, operation func(*quorum.Client) error, finalErrors ...error) bool {
-	return a.newActor(false).retry(func() error { return operation(a.newActor(mayBeOld).client) }, finalErrors...)
+func (a groupActor) retryWithNewFile(operation func(*quorum.Client) error, finalErrors ...error) bool {
+	return a.newActor().retry(func() error { return operation(a.newActor().client) }, finalErrors...)
 }
 
 func (a groupActor) promiseRun(update func(*runPromise)) {
@@ -86,7 +84,8 @@ func (a groupActor) promiseRun(update func(*runPromise)) {
 
 func (s *groupSimulation) startGroupWorkload() {
 	s.promises.runs = map[string]runPromise{}
-	s.agent = s.newGroupClient([]quorum.Group{s.getGroup(0)}, s.newDialer(pki.Principal{Name: "agent", Role: pki.RoleAgent}), false)
+	s.agent = s.newGroupClient([]quorum.Group{s.getGroup(0)},
+		s.newDialer(pki.Principal{Name: "agent", Role: pki.RoleAgent}))
 	startActor := func(name string, run func(groupActor)) {
 		started := groupActor{s, name, rand.New(rand.NewPCG(s.random.Uint64(), 0))}
 		s.updatePromises(func(promised *groupPromises) { promised.runningCount++ })
@@ -116,7 +115,8 @@ func (s *groupSimulation) probeStores() {
 // addGroups is 'cluster add-group', which dies when its list has reached one store.
 func (a groupActor) addGroups() {
 	for ; a.ctx.Err() == nil && !a.isHealed.Load(); time.Sleep(time.Second) {
-		if list, isReplicated, err := a.newActor(false).client.FetchGroupList(a.ctx); err == nil && !isReplicated && len(list.Groups) > 1 {
+		list, isReplicated, err := a.newActor().client.FetchGroupList(a.ctx)
+		if err == nil && !isReplicated && len(list.Groups) > 1 {
 			data, stores := list.Encode(), list.Groups[a.random.IntN(len(list.Groups))].Stores
 			entry, _ := object.EncodeEntry(object.Position{}, object.Entry{Data: data, IsFinal: true})
 			if endpoint := stores[a.random.IntN(len(stores))]; !a.isOldStore(endpoint.Name) {
@@ -128,14 +128,14 @@ func (a groupActor) addGroups() {
 }
 
 func (a groupActor) revokeSerial() {
-	isRevoked := a.retryWithNewFile(false, func(client *quorum.Client) error { return client.Revoke(a.ctx, revokedSerial) })
+	isRevoked := a.retryWithNewFile(func(client *quorum.Client) error { return client.Revoke(a.ctx, revokedSerial) })
 	a.updatePromises(func(promised *groupPromises) { promised.isRevoked = isRevoked })
 }
 
 // saveScript gives each attempt a new stream, as an agent does.
 func (a groupActor) saveScript(prefix string) bool {
 	time.Sleep(time.Duration(a.random.IntN(3000)) * time.Millisecond)
-	return a.retryWithNewFile(true, func(client *quorum.Client) error {
+	return a.retryWithNewFile(func(client *quorum.Client) error {
 		name := fmt.Sprint(prefix, a.random.Uint32())
 		writer, _ := client.OpenUniqueStream(a.name, name)
 		defer writer.Close()
@@ -151,7 +151,7 @@ func (a groupActor) saveScript(prefix string) bool {
 }
 
 func (a groupActor) recordRun(finishRun func(groupActor)) {
-	if a.saveScript("passing") && a.retryWithNewFile(false, func(client *quorum.Client) error {
+	if a.saveScript("passing") && a.retryWithNewFile(func(client *quorum.Client) error {
 		return client.SaveBlobs(a.ctx, a.name, "owner", []quorum.Blob{newBlob([]byte(a.name))})
 	}) {
 		a.promiseRun(func(run *runPromise) { run.hasBlob = true })
@@ -166,14 +166,17 @@ func (a groupActor) failRun() {
 }
 
 func (a groupActor) markRun() {
-	isSaved := a.retryWithNewFile(false, func(client *quorum.Client) error { return client.PutRecord(a.ctx, a.name, "mark", nil) })
+	isSaved := a.retryWithNewFile(func(client *quorum.Client) error {
+		return client.PutRecord(a.ctx, a.name, "mark", nil)
+	})
 	a.promiseRun(func(run *runPromise) { run.isMarked, run.isDue = isSaved, isSaved })
 }
 
 func (a groupActor) pinRun() {
 	isRacing := a.random.IntN(2) == 0
 	a.promiseRun(func(run *runPromise) { run.isDue, run.mayBeRemoved = isRacing, isRacing })
-	if a.retryWithNewFile(false, func(client *quorum.Client) error { return client.Pin(a.ctx, a.name) }, quorum.ErrExpiring, quorum.ErrNotFound) {
+	if a.retryWithNewFile(func(client *quorum.Client) error { return client.Pin(a.ctx, a.name) },
+		quorum.ErrExpiring, quorum.ErrNotFound) {
 		a.promiseRun(func(run *runPromise) { run.isPinned, run.isDue, run.mayBeRemoved = true, true, false })
 	}
 }
@@ -181,7 +184,8 @@ func (a groupActor) pinRun() {
 func (a groupActor) removeRun() {
 	if a.saveScript("passing") {
 		a.promiseRun(func(run *runPromise) { run.mayBeRemoved = true })
-		isRemoved := a.retryWithNewFile(false, func(client *quorum.Client) error { return client.Remove(a.ctx, a.name) }, quorum.ErrNotFound)
+		isRemoved := a.retryWithNewFile(func(client *quorum.Client) error { return client.Remove(a.ctx, a.name) },
+			quorum.ErrNotFound)
 		a.promiseRun(func(run *runPromise) { run.isRemoved = isRemoved })
 	}
 }
@@ -189,7 +193,7 @@ func (a groupActor) removeRun() {
 // expireRuns is the maintenance of a store. It also checks its listings, which overlap the other clients' operations.
 func (a groupActor) expireRuns() {
 	for ; a.ctx.Err() == nil && !a.isHealed.Load(); time.Sleep(500 * time.Millisecond) {
-		promised, client := a.getPromises(), a.newActor(false).client
+		promised, client := a.getPromises(), a.newActor().client
 		runs, isVerified, err := client.ListRuns(a.ctx)
 		if a.checkPartialListing(client, runs, isVerified); err != nil || !isVerified {
 			continue
@@ -230,13 +234,13 @@ func checkGroupListing(runs []*quorum.Run, before, after groupPromises) error {
 }
 
 // newStaleChecker returns a client that reaches every store at once, except the excluded one.
-func (s *groupSimulation) newStaleChecker(groupIndex int, excluded *simulatedStore, isOldClient bool) *quorum.Client {
+func (s *groupSimulation) newStaleChecker(groupIndex int, excluded *simulatedStore) *quorum.Client {
 	return s.newGroupClient([]quorum.Group{s.getGroup(groupIndex)}, func(endpoint quorum.Endpoint) storerpc.Connection {
 		if target := s.findStore(endpoint.Name); target != excluded {
 			return immediateConnection{target}
 		}
 		return immediateConnection{}
-	}, isOldClient)
+	})
 }
 
 // checkStaleClient requires that a client whose file lists one group fails or finds everything.
@@ -246,14 +250,13 @@ func (s *groupSimulation) checkStaleClient() error {
 	if process := s.stores[groupIndex*quorum.GroupSize].process.Load(); process == nil || !process.HasRuns() || s.mode == secondGroupIsOld {
 		groupIndex = 0 // a group that is not in use, or is old, need not know the others
 	}
-	isOldClient := s.mode != secondGroupIsOld && groupIndex == 0 && s.random.IntN(4) == 0
-	if runs, isVerified, err := s.newStaleChecker(groupIndex, excluded, isOldClient).ListRuns(s.ctx); err == nil && isVerified {
+	if runs, isVerified, err := s.newStaleChecker(groupIndex, excluded).ListRuns(s.ctx); err == nil && isVerified {
 		if err := checkGroupListing(runs, promised, s.getPromises()); err != nil {
-			return fmt.Errorf("file with group%d, old client %t: %w", groupIndex+1, isOldClient, err)
+			return fmt.Errorf("file with group%d: %w", groupIndex+1, err)
 		}
 	}
 	for name, run := range promised.runs {
-		err := s.newStaleChecker(groupIndex, excluded, false).ReadBlob(s.ctx, newBlob([]byte(name)).Hash, io.Discard)
+		err := s.newStaleChecker(groupIndex, excluded).ReadBlob(s.ctx, newBlob([]byte(name)).Hash, io.Discard)
 		if run.hasBlob && !run.mayBeRemoved && !s.getPromises().runs[name].mayBeRemoved && errors.Is(err, quorum.ErrNotFound) {
 			return fmt.Errorf("%w: the blob of run %s is reported absent", errDataLoss, name)
 		}
@@ -276,7 +279,7 @@ func (s *groupSimulation) checkJoinOrder() error {
 		lackingCount := 0
 		for _, witness := range s.stores[:quorum.GroupSize] {
 			if process := witness.process.Load(); process != nil {
-				if status := process.GetStatus(); status.IsCaughtUp && (status.SavedGroups.FindGroup(group).Revision == 0 || !status.SavedGroups.RefusesOldClients) {
+				if status := process.GetStatus(); status.IsCaughtUp && status.SavedGroups.FindGroup(group).Revision == 0 {
 					lackingCount++
 				}
 			}
@@ -316,7 +319,7 @@ func (s *groupSimulation) checkGroupConvergence() error {
 			return fmt.Errorf("the agent has the addresses %v, expected %v", group.Stores, expected.Stores)
 		}
 	}
-	if _, isVerified, err := s.newStaleChecker(0, nil, false).ListRuns(s.ctx); err != nil || !isVerified {
+	if _, isVerified, err := s.newStaleChecker(0, nil).ListRuns(s.ctx); err != nil || !isVerified {
 		return errors.Join(errors.New("a stale client gets no verified listing"), err)
 	}
 	return s.checkRemovedStreams(promised)
@@ -329,7 +332,7 @@ func (s *groupSimulation) checkRemovedStreams(promised groupPromises) error {
 			if !run.isRemoved {
 				break
 			}
-			if isRemoved, err := s.newStaleChecker(0, nil, false).IsStreamRemoved(s.ctx, name, streamName); !isRemoved {
+			if isRemoved, err := s.newStaleChecker(0, nil).IsStreamRemoved(s.ctx, name, streamName); !isRemoved {
 				return errors.Join(fmt.Errorf("stream %s of run %s is not reported as removed", streamName, name), err)
 			}
 		}

@@ -54,9 +54,7 @@ func (c *Client) collectQuarantined(ctx context.Context, runName string) ([]Quar
 func (c *Client) listQuarantinedOn(ctx context.Context, member *member, runName string) (runs []QuarantinedRun, err error) {
 	for after, hasMore := (object.Key{}), true; hasMore; {
 		response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodListQuarantined, Run: runName, Key: after})
-		if errors.Is(err, storerpc.CodeInvalid) { // its release has no quarantine
-			return nil, nil
-		} else if err != nil {
+		if err != nil {
 			return nil, member.wrapError(err)
 		}
 		for _, listed := range response.Objects {

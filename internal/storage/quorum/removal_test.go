@@ -50,9 +50,11 @@ func TestStoreNeedsASecondOneToRemoveData(t *testing.T) {
 	run := getRun(t, proposer, "run")
 	requireError(t, proposer.ExpireRun(t.Context(), run), quorum.ErrNotApproved)
 	requireError(t, proposer.RemoveObjects(t.Context(), run.Streams), storerpc.CodeFenced)
-	// Version 0.1.0 signs nothing, and stops if its intent is refused.
-	oldStore := cluster.NewConfiguredClient(quorum.Config{Groups: cluster.Groups, Dialer: storerpc.NewDialer(identities[0], nil), Timeout: storetest.Timeout})
-	requireError(t, oldStore.ExpireRun(t.Context(), getRun(t, oldStore, "run")), quorum.ErrDenied)
+	// An intent without a signature is refused.
+	unsigned := cluster.NewConfiguredClient(quorum.Config{
+		Groups: cluster.Groups, Dialer: storerpc.NewDialer(identities[0], nil), Timeout: storetest.Timeout,
+	})
+	requireError(t, unsigned.ExpireRun(t.Context(), getRun(t, unsigned, "run")), quorum.ErrDenied)
 
 	removals := object.AppendRemoval(nil, object.NewRemoval(run.Streams[0].Info))
 	message := storerpc.GetApprovalMessage(removals)

@@ -24,7 +24,7 @@ const (
 func (c *Client) addRemovals(ctx context.Context, listings, previous []listing) (completed []listing, failures []error) {
 	alignListings(listings)
 	var reported []byte
-	for removal := range countWitnesses(previous) {
+	for removal := range countTombstoneReplicas(previous) {
 		reported = object.AppendRemoval(reported, removal)
 	}
 	removals, errs := make([][]object.Removal, len(listings)), make([]error, len(listings))
@@ -42,8 +42,8 @@ func (c *Client) addRemovals(ctx context.Context, listings, previous []listing) 
 	return completed, failures
 }
 
-// countWitnesses returns how many stores have reported each removal.
-func countWitnesses(listings []listing) map[object.Removal]int {
+// countTombstoneReplicas returns how many stores have reported each removal.
+func countTombstoneReplicas(listings []listing) map[object.Removal]int {
 	counts := map[object.Removal]int{}
 	for _, answer := range listings {
 		for fingerprint, length := range object.NewRemovals(answer.removals) {
@@ -61,7 +61,7 @@ func mergeRemovals(listings []listing) (confirmed, disputed object.Removals) {
 	for index, source := range listings {
 		reported[index] = object.NewRemovals(source.removals)
 	}
-	for removal := range countWitnesses(listings) {
+	for removal := range countTombstoneReplicas(listings) {
 		var witnessCount, lackingCount int
 		for index, other := range listings {
 			if _, isReported := reported[index][removal.Fingerprint]; isReported {

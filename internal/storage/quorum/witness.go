@@ -21,9 +21,12 @@ func (c *Client) selectWitnessGroup(stream object.Key, streamGroup *group) (obje
 	return key, selectGroupAmong(slices.DeleteFunc(slices.Clone(c.listGroupsWithRoom()), isUnsuitable), key)
 }
 
-// SaveWitnesses makes the loss of any one group that has some of streams, which belong to one run, detectable. For each such
-// group it saves the witness of a stream in another group, unless hasWitness holds for one of its streams.
-func (c *Client) SaveWitnesses(ctx context.Context, streams []Object, hasWitness func(streamName string) bool) error {
+// SaveStreamMarkers makes the loss of any one group that has some of streams, which belong to one run, detectable.
+// For each such group it saves the witness of a stream in another group, unless hasWitness
+// holds for one of its streams.
+func (c *Client) SaveStreamMarkers(
+	ctx context.Context, streams []Object, hasWitness func(streamName string) bool,
+) error {
 	isWitnessed := map[*group]bool{}
 	for _, stream := range streams {
 		isWitnessed[stream.group] = isWitnessed[stream.group] || hasWitness(stream.Name)

@@ -85,8 +85,7 @@ func (e *engine) readCoverage(run string, removed object.Removals) (coverage [][
 	return coverage
 }
 
-// checkApproval refuses a store's tombstone, or its intent to save one, that lacks approval. Refusing the
-// intent stops a store of version 0.1.0, which expires runs by itself, before it deletes its own copy.
+// checkApproval refuses a store's tombstone, or its intent to save one, that lacks approval.
 func (e *engine) checkApproval(caller pki.Principal, operation appendOperation) error {
 	key := operation.key
 	isIntent := key.Kind == object.KindExpiry && !strings.HasSuffix(key.Name, storerpc.IntentCopySuffix)
@@ -139,7 +138,7 @@ func (p *peer) acceptTombstone(item *backlogItem, operation appendOperation) (bo
 }
 
 // confirmRemovals returns those of the encoded removals that the peer has made, and those whose object neither
-// it nor this store has. A store of version 0.1.0 leaves one of the latter for each intent that was refused.
+// it nor this store has. A disk of release 0.1.0 may have tombstones of the latter.
 func (p *peer) confirmRemovals(encoded []byte) (object.Removals, error) {
 	confirmed, err := p.findRemoved(encoded, 0)
 	var absent []byte

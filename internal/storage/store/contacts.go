@@ -161,7 +161,7 @@ func (p *peer) prepareRecognition(incarnation uint64) bool {
 	payload, _ := json.Marshal(p.engine.contacts.cloneFile().Contacts) // cannot fail for this type
 	response, err := p.callPeer(&storerpc.Request{Method: storerpc.MethodSaveContacts, Incarnation: incarnation, Payload: [][]byte{payload}})
 	p.hasSavedContact.Store(err == nil)
-	return response != nil && response.View.Own == incarnation // also if it is full, or of an earlier release
+	return response != nil && response.View.Own == incarnation // also if it is full
 }
 
 // checkTombstoneSource precedes the acceptance of a tombstone from the peer, which has the given view. The peer may have
@@ -257,9 +257,7 @@ func (p *peer) listLackingTombstones(incarnation uint64, timeout time.Duration) 
 	startTime := e.contacts.cloneFile().CaughtUp[e.options.Name]
 	for after, hasMore := (object.Key{}), startTime != 0; hasMore; {
 		response, err := p.callPeerWithin(&storerpc.Request{Method: storerpc.MethodListUnseenTombstones, Key: after, Cursor: uint64(startTime)}, timeout)
-		if errors.Is(err, storerpc.CodeInvalid) { // it runs an earlier release
-			return nil, nil
-		} else if err != nil || response.View.Own != incarnation {
+		if err != nil || response.View.Own != incarnation {
 			return nil, cmp.Or(err, errPeerChanged)
 		}
 		for _, listed := range response.Objects {

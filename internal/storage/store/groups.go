@@ -66,14 +66,6 @@ func (e *engine) attachGroupReport(response *storerpc.Response) {
 	response.Payload, _ = json.Marshal(e.getGroupReport()) // cannot fail for this type
 }
 
-// checkListingClient refuses a listing to a client of release 0.1.0 once a group has joined, since it would miss the pins of that group.
-func (e *engine) checkListingClient(request *storerpc.Request) error {
-	if request.GetGroupCount() == 0 && e.getGroupReport().SavedGroups.RefusesOldClients {
-		return storerpc.CodeDenied.Errorf("a group of stores has been added, which this version of reprise may not see: upgrade it")
-	}
-	return nil
-}
-
 // checkJoined refuses the first data of a group until the other groups have saved that it exists.
 // A group needs no list while its stores and the writer, which knows writerGroupCount groups, know no other.
 func (e *engine) checkJoined(writerGroupCount uint64) error {

@@ -228,9 +228,6 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		if request.Method == storerpc.MethodFindRemoved {
 			return e.findRemoved(request, response)
 		}
-		if err := e.checkListingClient(request); err != nil {
-			return err
-		}
 		e.contacts.waitForCopies()
 		defer e.attachGroupReport(response)
 		return e.listObjects(request, response)
@@ -288,6 +285,7 @@ func (e *engine) getStatus() storerpc.Status {
 		MinRetention: e.options.MinRetention, Growth: e.growth.getGrowth(time.Now(), e.storedBytes, availableBytes),
 		SegmentVersion: segment.TemplatedVersion,
 		DiskError:      diskError, CopyWarning: e.store.copyWarning, DerivedSpace: derivedSpace,
-		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(), HasSpareSpace: e.hasSpareSpace(e.storedBytes),
+		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(),
+		IsBelowHalfCapacity: e.isBelowHalfCapacity(e.storedBytes),
 	}
 }

@@ -82,8 +82,8 @@ func (r *repository) checkFreeSpace(kind object.Kind) error {
 	return r.checkFreeBytes()
 }
 
-// hasSpareSpace returns storerpc.Status.HasSpareSpace for storedBytes, which excludes the quarantine.
-func (r *repository) hasSpareSpace(storedBytes uint64) bool {
+// isBelowHalfCapacity returns storerpc.Status.IsBelowHalfCapacity for storedBytes, which excludes the quarantine.
+func (r *repository) isBelowHalfCapacity(storedBytes uint64) bool {
 	quota := r.options.MaxStoredBytes
 	return storedBytes+r.options.MinFreeBytes < r.freeBytes.Load()+r.getTemporaryBytes() &&
 		(quota == 0 || 2*storedBytes+r.quarantine.storedBytes.Load() < quota)

@@ -1,6 +1,6 @@
 package storerpc
 
-// The methods that a store calls before it recognizes an incarnation of a peer. Earlier releases answer them with CodeInvalid.
+// The methods that a store calls before it recognizes an incarnation of a peer.
 const (
 	// MethodListUnseenTombstones returns the tombstones after Key that the disk had before its first contact with
 	// the caller's incarnation whose LineageEntry.StartTime is Cursor, or with a later one.

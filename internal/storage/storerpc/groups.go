@@ -61,14 +61,11 @@ func compareDefinitions(a, b Group) int {
 // associative and idempotent, so concurrent and repeated changes need no agreement on their order.
 type GroupList struct {
 	Groups []Group `json:"groups,omitempty"`
-	// RefusesOldClients is set once a group has joined. A client of release 0.1.0 cannot learn
-	// of that group, and a store cannot tell whether that client's file lists it.
-	RefusesOldClients bool `json:"refuses_old_clients,omitempty"`
 }
 
 // Merge returns the union of l and other. Of two definitions of one group, the higher revision wins.
 func (l GroupList) Merge(other GroupList) GroupList {
-	merged := GroupList{RefusesOldClients: l.RefusesOldClients || other.RefusesOldClients}
+	var merged GroupList
 	for _, group := range slices.Concat(l.Groups, other.Groups) {
 		group.Stores = slices.SortedFunc(slices.Values(group.Stores), compareEndpoints)
 		index := slices.IndexFunc(merged.Groups, group.IsSameGroup)
@@ -177,6 +174,7 @@ func DecodeGroupReport(payload []byte) (report GroupReport, err error) {
 }
 
 // hasGroupCount reports whether Cursor is the number of groups in which the caller places data.
+// A store of release 0.4.0 refuses a listing without it.
 func (r *Request) hasGroupCount() bool {
 	return r.Method == MethodAppend || r.Method == MethodAppendBatch || r.Method == MethodList || r.Method == MethodListRuns
 }
@@ -191,5 +189,5 @@ func (r *Request) WithGroupCount(groupCount int) *Request {
 	return &counted
 }
 
-// GetGroupCount returns the argument of WithGroupCount for an append or a listing. It is 0 from a client of release 0.1.0.
+// GetGroupCount returns the argument of WithGroupCount.
 func (r *Request) GetGroupCount() uint64 { return r.Cursor }

@@ -8,7 +8,7 @@ import (
 )
 
 func generateGroupList(random *rand.Rand) GroupList {
-	list := GroupList{RefusesOldClients: random.IntN(4) == 0}
+	var list GroupList
 	for _, index := range random.Perm(4)[:random.IntN(5)] {
 		group := Group{Name: fmt.Sprint("group", random.IntN(2)), Revision: 1 + random.Uint64N(2), IsActive: random.IntN(2) == 0}
 		for _, storeIndex := range random.Perm(GroupSize) {

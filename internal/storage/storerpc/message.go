@@ -141,9 +141,9 @@ type Status struct {
 	ObjectCount  int    `json:"object_count"`
 	DamagedCount int    `json:"damaged_count"`
 	StoredBytes  uint64 `json:"stored_bytes"`
-	// HasSpareSpace says that the disk and the quota have room for StoredBytes once more.
-	HasSpareSpace bool         `json:"spare_space,omitempty"`
-	DerivedSpace  DerivedSpace `json:"derived_space,omitzero"`
+	// IsBelowHalfCapacity says that the disk and the quota have room for StoredBytes once more.
+	IsBelowHalfCapacity bool         `json:"spare_space,omitempty"`
+	DerivedSpace        DerivedSpace `json:"derived_space,omitzero"`
 	// MonotonicTime is the store's CLOCK_MONOTONIC in nanoseconds. Values are
 	// comparable only within one incarnation.
 	MonotonicTime int64 `json:"monotonic_time"`

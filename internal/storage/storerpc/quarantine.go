@@ -1,6 +1,6 @@
 package storerpc
 
-// The methods for the objects that a store has quarantined. Earlier releases answer them with CodeInvalid.
+// The methods for the objects that a store has quarantined.
 const (
 	// MethodListQuarantined is MethodList for the quarantine, without a GroupReport.
 	MethodListQuarantined Method = iota + 17

@@ -17,7 +17,7 @@ const (
 	MethodSearchRuns
 )
 
-// MethodFindUnlinked returns those of the hashes in Payload that no link on the store names. Earlier releases answer it with CodeInvalid.
+// MethodFindUnlinked returns those of the hashes in Payload that no link on the store names.
 const MethodFindUnlinked Method = 16
 
 // The values of Response.Generation for a request with a ChangeCursor.
