@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -8,8 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // listIgnoredPaths returns what git ignores below root, each directory with a final slash. It returns nothing unless
@@ -145,11 +148,36 @@ func isVersionOf(content, original []byte) bool {
 	return balance > 0
 }
 
+// isVersionOfFile is false if this machine cannot read originalPath.
+func isVersionOfFile(content []byte, originalPath string) bool {
+	original, err := os.ReadFile(originalPath)
+	return err == nil && (bytes.Equal(content, original) || isVersionOf(content, original))
+}
+
+// getModuleRootPattern matches a path up to its last directory in which an interpreter searches for packages.
+var getModuleRootPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^.*(?:-packages|/node_modules|/perl5(?:/[\d.]+)?|/(?:site|vendor)_(?:perl|ruby))/`)
+})
+
+// mayBeDeployedAt judges two files of the same name by their paths alone. A module of an installed package must have
+// the same import path. The standard library is never deployed.
+func (c *checkout) mayBeDeployedAt(localPath, recordedPath string) bool {
+	moduleRoot := getModuleRootPattern().FindString(recordedPath)
+	if moduleRoot == "" {
+		return !getInstalledPattern().MatchString(recordedPath) || !getLibraryPatterns().standard.MatchString(recordedPath)
+	}
+	absolutePath, err := filepath.Abs(filepath.Join(c.root, localPath))
+	return err != nil || !getInstalledPattern().MatchString(recordedPath) ||
+		strings.HasSuffix(absolutePath, recordedPath[len(moduleRoot)-1:])
+}
+
 // classifyNamesakes returns the files of source that are versions of a recorded file, and those that may be rewrites
 // of it.
 func (s *Scenario) classifyNamesakes(source *checkout, recordedPath string) (versions, rewrites []string) {
-	isInstalled, originals := getInstalledPattern().MatchString(recordedPath), s.originals[recordedPath]
-	isCode := getLibraryPatterns().source.MatchString(recordedPath) && len(slices.Concat(originals...)) > 0
+	originals := s.originals[recordedPath]
+	// The recording lacks the text of a module that was loaded from its cache.
+	isCached := filepath.Ext(recordedPath) == ".py" && len(originals) > 0 && originals[0] == nil
+	isCode := getLibraryPatterns().source.MatchString(recordedPath) && (isCached || len(slices.Concat(originals...)) > 0)
 	for _, localPath := range source.namesakes[filepath.Base(recordedPath)] {
 		if getInstalledPattern().MatchString("/" + localPath) { // a virtual environment
 			continue
@@ -161,7 +189,10 @@ func (s *Scenario) classifyNamesakes(source *checkout, recordedPath string) (ver
 		case isGeneric && !hasSameParent:
 		case slices.ContainsFunc(originals, func(original []byte) bool { return isVersionOf(content, original) }):
 			versions = append(versions, localPath)
-		case isCode && !isInstalled:
+		case !isCode || !source.mayBeDeployedAt(localPath, recordedPath):
+		case isCached && isVersionOfFile(content, recordedPath): // the sandbox would load that file
+			versions = append(versions, localPath)
+		default:
 			rewrites = append(rewrites, localPath)
 		}
 	}

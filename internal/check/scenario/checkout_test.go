@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,6 +12,12 @@ import (
 func TestEveryDeployedDirectoryOfACheckoutIsFound(t *testing.T) {
 	const job, library = "import locks\nupdate()\nreport()\n", "def hold():\n  acquire()\n  release()\n"
 	const edited, rewritten, packages = library + "  expire()\n", "hold = None\n", "/usr/lib/python3/dist-packages"
+	const cached = ""
+	installedPath := filepath.Join(t.TempDir(), "site-packages", "locks.py")
+	if err := errors.Join(os.Mkdir(filepath.Dir(installedPath), 0o700),
+		os.WriteFile(installedPath, []byte(library), 0o600)); err != nil {
+		t.Fatal(err)
+	}
 	jobs := map[string]string{"/opt/jobs/a.py": job, "/opt/jobs/b.py": job}
 	for name, test := range map[string]struct {
 		recorded, local map[string]string
@@ -27,6 +34,26 @@ func TestEveryDeployedDirectoryOfACheckoutIsFound(t *testing.T) {
 			recorded: map[string]string{packages + "/net/locks.py": library, packages + "/net/api.py": job},
 			local:    map[string]string{"src/net/locks.py": rewritten, "src/net/api.py": job},
 			expected: map[string]string{packages + "/net/locks.py": rewritten},
+		},
+		"installed package that is all rewritten": {
+			recorded: map[string]string{packages + "/net/locks.py": library},
+			local:    map[string]string{"src/net/locks.py": rewritten}, expectedError: packages + "=",
+		},
+		"installed module that was loaded from its cache": {
+			recorded: map[string]string{"/usr/local/lib/python3.11/dist-packages/locks.py": cached},
+			local:    map[string]string{"src/locks.py": edited}, expectedError: "dist-packages=",
+		},
+		"cached module that this machine has": {
+			recorded: map[string]string{installedPath: cached},
+			local:    map[string]string{"src/locks.py": edited}, expected: map[string]string{installedPath: edited},
+		},
+		"rewritten shell library of a system package": {
+			recorded: map[string]string{"/usr/share/net/locks.sh": library},
+			local:    map[string]string{"common/locks.sh": rewritten}, expectedError: "/usr/share/net=",
+		},
+		"namesakes of cached modules": {
+			recorded: map[string]string{"/usr/lib/python3.11/types.py": cached, packages + "/a/util/__init__.py": cached},
+			local:    map[string]string{"src/types.py": rewritten, "src/util/__init__.py": rewritten},
 		},
 		"unrelated namesakes": {
 			recorded: map[string]string{"/etc/hosts": "127.0.0.1 localhost\n", packages + "/redis/lock.py": library},
@@ -50,7 +77,7 @@ func TestEveryDeployedDirectoryOfACheckoutIsFound(t *testing.T) {
 			recorded.Scripts = append(recorded.Scripts, recordedScript{}.Script)
 			maps.Copy(test.recorded, jobs)
 			for path, content := range test.recorded {
-				recorded.originals[path] = [][]byte{[]byte(content)}
+				recorded.originals[path] = [][]byte{append([]byte(nil), content...)}
 			}
 			test.local["bin/a.py"], test.local["bin/b.py"] = job, job
 			for path, content := range test.local {
