@@ -74,6 +74,7 @@ func startTrailingJob(ctx context.Context, request trailingRequest) (trailer.Out
 	var result trailingResult
 	child := newChildCommand(ctx, "worker", "--"+trailFlag)
 	child.Stdin, child.Stdout, child.Stderr = &input, &output, os.Stderr
+	child.WaitDelay = time.Second // a descendant of a killed job may hold its output open
 	err := gob.NewEncoder(&input).Encode(request)
 	if err == nil {
 		err = child.Run()
@@ -104,6 +105,8 @@ func serveTrailingJob(ctx context.Context, configuration *config.Config, input i
 
 func runTrailingJob(ctx context.Context, configuration *config.Config, request trailingRequest) (trailer.Outcome, error) {
 	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
+	defer cancel()
 	client, err := dialQuorumAs(configuration, config.WorkerName)
 	if err != nil {
 		return trailer.Outcome{}, err
@@ -130,7 +133,9 @@ func runTrailingJob(ctx context.Context, configuration *config.Config, request t
 	}
 	openTime := time.Since(startTime)
 	outcome, err := job.RunJob(ctx)
-	outcome.OpenTime = openTime
+	if outcome.OpenTime = openTime; errors.Is(err, context.DeadlineExceeded) && outcome.CheckpointCount > 0 {
+		return outcome, nil // it is slow, and the next job continues
+	}
 	return outcome, err
 }
 

@@ -3,6 +3,7 @@ package trailer
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -33,6 +34,10 @@ const (
 	sealAgeDivisor = 2
 	// After maxFailureCount jobs have failed, the node has no share for absenceFactor intervals.
 	maxFailureCount, absenceFactor = 2, 10
+	// jobTimeout is Request.Timeout. The next job continues from the checkpoints that one has saved by then.
+	jobTimeout = 10 * time.Minute
+	// killDelay is how long after its timeout a job that has not returned counts as hung.
+	killDelay = time.Minute
 )
 
 // Service runs one job at a time.
@@ -60,6 +65,8 @@ type Request struct {
 	Lag   time.Duration
 	// MaxSealAge is the age up to which the job takes the recording that another has sealed.
 	MaxSealAge time.Duration
+	// Timeout ends the job, which has failed then unless it has saved a checkpoint.
+	Timeout time.Duration
 }
 
 // IsWorking is false for a while after several jobs have failed in a row. The node then leaves its share to others.
@@ -101,29 +108,42 @@ func (s *Service) Serve(ctx context.Context) {
 		runs.observeRuns(listed, s.Address, workers, time.Now())
 		// The workers may change meanwhile, so the listing is repeated after an interval of jobs.
 		for endTime := time.Now().Add(s.Interval); ctx.Err() == nil && time.Now().Before(endTime); {
-			startTime, lag := time.Now(), s.Interval/lagDivisor
-			run := runs.takeRun(startTime)
+			run := runs.takeRun(time.Now())
 			if run == nil {
 				break
 			}
-			name := run.Name
-			outcome, err := s.RunJob(ctx, Request{name, run.share, lag, s.Interval / sealAgeDivisor})
+			outcome, err := s.trailRun(ctx, runs, run)
 			checkpoints.Add(float64(outcome.CheckpointCount))
 			halts.Add(float64(outcome.HaltCount))
-			if err == nil {
-				s.failureCount.Store(0)
-				s.Logger.Info("run trailed", "run", name, "checkpoint_count", outcome.CheckpointCount,
-					"worker_count", max(1, len(run.share.Members)), "open_time", outcome.OpenTime,
-					"over_budget_count", outcome.OmittedCount, "lag", lag+time.Since(startTime))
-			} else if ctx.Err() == nil {
+			if err != nil && ctx.Err() == nil {
 				failures.Inc()
-				s.retryTime.Store(new(time.Now().Add(absenceFactor * s.Interval)))
-				s.failureCount.Add(1)
-				s.Logger.Warn("trailing a run failed", "run", name, "error", err)
-				runs.repeatLater(name, time.Now().Add(s.Interval+errorPauseFactor*time.Since(startTime)))
 			}
 		}
 	}
+}
+
+// trailRun runs one job, and counts and logs its result. After a job that has hung, the node has no share at once.
+func (s *Service) trailRun(ctx context.Context, runs *schedule, run *scheduledRun) (Outcome, error) {
+	startTime, lag := time.Now(), s.Interval/lagDivisor
+	jobContext, cancel := context.WithTimeout(ctx, jobTimeout+killDelay)
+	defer cancel()
+	outcome, err := s.RunJob(jobContext, Request{run.Name, run.share, lag, s.Interval / sealAgeDivisor, jobTimeout})
+	if err == nil {
+		s.failureCount.Store(0)
+		s.Logger.Info("run trailed", "run", run.Name, "checkpoint_count", outcome.CheckpointCount,
+			"worker_count", max(1, len(run.share.Members)), "open_time", outcome.OpenTime,
+			"over_budget_count", outcome.OmittedCount, "lag", lag+time.Since(startTime))
+	} else if ctx.Err() == nil {
+		s.retryTime.Store(new(time.Now().Add(absenceFactor * s.Interval)))
+		pause := errorPauseFactor * time.Since(startTime)
+		if s.failureCount.Add(1); time.Since(startTime) >= jobTimeout {
+			s.failureCount.Store(maxFailureCount)
+			pause, err = jobTimeout, fmt.Errorf("the job has exceeded its timeout of %v: %w", jobTimeout, err)
+		}
+		s.Logger.Warn("trailing a run failed", "run", run.Name, "error", err)
+		runs.repeatLater(run.Name, time.Now().Add(s.Interval+pause))
+	}
+	return outcome, err
 }
 
 // schedule is the policy of a Service. It has no I/O and no clock.

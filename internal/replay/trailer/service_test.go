@@ -1,10 +1,14 @@
 package trailer
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"reprise/internal/model/event"
@@ -110,4 +114,30 @@ func TestFailedJobIsRepeatedWithoutGrowth(t *testing.T) {
 	requireRun(4*time.Minute, false)
 	requireRun(5*time.Minute, true)
 	requireRun(time.Hour, false)
+}
+
+func TestNodeLeavesItsShareAfterTwoFailuresOrOneHungJob(t *testing.T) {
+	for name, test := range map[string]struct {
+		runJob           func(ctx context.Context) error
+		expectedJobCount int
+	}{
+		"failure": {func(context.Context) error { return errors.New("failure") }, maxFailureCount},
+		"hang":    {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			service := &Service{Logger: slog.New(slog.DiscardHandler), Interval: time.Minute,
+				RunJob: func(ctx context.Context, _ Request) (Outcome, error) { return Outcome{}, test.runJob(ctx) }}
+			runs := newSchedule(time.Minute)
+			runs.observeRuns([]recording.LongRun{{Name: "run"}}, "", nil, time.Now())
+			for jobCount := 1; jobCount <= test.expectedJobCount; jobCount++ {
+				_, err := service.trailRun(t.Context(), runs, runs.runs["run"])
+				if err == nil || service.IsWorking() != (jobCount < test.expectedJobCount) {
+					t.Fatalf("%s: job %d ended with %v, and IsWorking is %t", name, jobCount, err, service.IsWorking())
+				}
+			}
+			if time.Sleep(absenceFactor*time.Minute + time.Second); !service.IsWorking() {
+				t.Errorf("%s: the node does not return after %d intervals", name, absenceFactor)
+			}
+		})
+	}
 }
