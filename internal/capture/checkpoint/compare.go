@@ -10,7 +10,8 @@ import (
 
 // CompareScripts returns an error that names the first difference between two checkpoints from which a replay could
 // take another course. It ignores how they are stored: as deltas, with pages of zeros, or with mappings that a restore
-// has merged. It also ignores what listUnused returns, and the free part of each process's first stack.
+// has merged. It also ignores what listUnused returns. Memory below a stack pointer is compared, since it may hold
+// the suspended frames of a coroutine or of a handler on an alternate stack.
 func CompareScripts(actual, expected *Script, listUnused func(*Process) []Mapping) error {
 	isSameEnded := slices.Equal(slices.Sorted(slices.Values(actual.EndedNumbers)),
 		slices.Sorted(slices.Values(expected.EndedNumbers)))
@@ -90,18 +91,6 @@ func mergeFiles(files []FileRange) (merged []FileRange) {
 
 type page [pageSize]byte
 
-// findFreeStack returns what lies below the red zone of the first stack, which a signal may overwrite at any time.
-func (p *Process) findFreeStack() (free Mapping) {
-	const redZoneSize = 128
-	for _, thread := range p.Threads {
-		end := thread.Context.Frame.StackPointer - redZoneSize
-		if p.Layout.StackStart <= end && end < p.Layout.StackEnd && (free.End == 0 || end < free.End) {
-			free = Mapping{Start: p.Layout.StackStart, End: end}
-		}
-	}
-	return free
-}
-
 // readPages returns the pages that a restore writes, with zeros in ignored. It omits pages of zeros outside of files.
 func (p *Process) readPages(ignored []Mapping) (map[uint64]*page, error) {
 	pages := map[uint64]*page{}
@@ -129,7 +118,6 @@ func (p *Process) readPages(ignored []Mapping) (map[uint64]*page, error) {
 }
 
 func compareMemory(actual, expected *Process, unused []Mapping) error {
-	unused = append(unused, actual.findFreeStack())
 	first, err := actual.readPages(unused)
 	if err != nil {
 		return err
