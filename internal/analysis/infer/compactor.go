@@ -62,10 +62,10 @@ type Compactor struct {
 	MayLag  []bool
 	Dropped *DroppedValues
 
-	bounds   []operationBounds
-	isKept   []bool
-	isSeen   map[actorField]bool
-	hasHosts bool
+	bounds, remaining []operationBounds
+	isKept            []bool
+	isSeen            map[actorField]bool
+	hasHosts          bool
 }
 
 // isRegister reports whether an operation depends on no more than the state that the last mutation left.
@@ -186,7 +186,7 @@ func (c *Compactor) dropExcess(operations []Operation, keptTime int64) (forgotte
 			forgotten = bounds
 		}
 	}
-	var remaining []operationBounds
+	remaining := c.remaining[:0]
 	for region := range c.listRegions {
 		readCount, mutationCount, unansweredCount := maxKeptReadCount, maxKeptMutationCount, maxKeptUnansweredCount
 		for _, bounds := range region {
@@ -211,8 +211,11 @@ func (c *Compactor) dropExcess(operations []Operation, keptTime int64) (forgotte
 			}
 		}
 	}
+	if c.remaining = remaining; len(remaining) <= maxKeptCount {
+		return forgotten
+	}
 	slices.SortStableFunc(remaining, func(first, second operationBounds) int { return cmp.Compare(second.start, first.start) })
-	for _, bounds := range remaining[min(len(remaining), maxKeptCount):] {
+	for _, bounds := range remaining[maxKeptCount:] {
 		dropOperation(bounds)
 	}
 	return forgotten
@@ -348,7 +351,7 @@ type actorField struct {
 
 // loadBounds sorts by address and field, and then from the latest start to the earliest.
 func (c *Compactor) loadBounds(operations []Operation) {
-	c.bounds, c.isKept = c.bounds[:0], append(c.isKept[:0], make([]bool, len(operations))...)
+	c.bounds, c.isKept = slices.Grow(c.bounds[:0], len(operations)), append(c.isKept[:0], make([]bool, len(operations))...)
 	firstClock := c.GetClock(operations[0].Process).HostClock
 	c.hasHosts = slices.ContainsFunc(operations, func(operation Operation) bool {
 		return c.GetClock(operation.Process).HostClock != firstClock

@@ -2,6 +2,7 @@ package build
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -40,7 +41,7 @@ func (p *period) compactState() {
 	var carrying sync.WaitGroup
 	carrying.Go(func() { p.kernelPass.Carry(settledTimes) })
 	compactor := p.newHistoryCompactor(p.endTime - margin)
-	parallel.RunForEach(historyShardCount, func(shard int) { compactor.compactShard(&p.owner.history.shards[shard], &p.openShards[shard]) })
+	compactor.compactShards()
 	p.keepSpanning()
 	compactor.saveConclusions()
 	p.owner.history.paths.dropUnused(&p.owner.history)
@@ -153,12 +154,24 @@ func (c *historyCompactor) isServed(operation infer.Operation) bool {
 	return c.results[operation.Address].isRecorded
 }
 
-func (c *historyCompactor) compactShard(shard, open *historyShard) {
+// compactShards starts with the largest, which has the busiest key.
+func (c *historyCompactor) compactShards() {
+	shards, workers := &c.owner.history.shards, c.owner.scan.workers
+	tasks := listLargestFirst(historyShardCount, func(shard int) int { return len(shards[shard].keys.operations) })
+	compactors := make([]*infer.Compactor, len(workers))
+	_ = runTasks(context.Background(), workers, len(tasks), func(w *worker, task int) error { // nothing can fail
+		compactors[w.index] = cmp.Or(compactors[w.index], &infer.Compactor{MayLag: c.mayLag})
+		c.compactShard(compactors[w.index], &shards[tasks[task]], &c.openShards[tasks[task]])
+		return nil
+	})
+}
+
+func (c *historyCompactor) compactShard(compactor *infer.Compactor, shard, open *historyShard) {
 	clocks := c.newHostClocks()
-	compactor := infer.Compactor{GetClock: clocks.getClock, SettledTime: c.settledTime, MayLag: c.mayLag, Dropped: &shard.dropped}
+	compactor.GetClock, compactor.Dropped = clocks.getClock, &shard.dropped
 	c.compactTable(&shard.keys, func(key *keyHistory, operations []infer.Operation) ([]infer.Operation, bool) {
 		compactor.SettledTime = min(c.settledTime, c.findSpanStart(operations, open.keys.findOperations(key.hash), clocks))
-		kept, staysActive := c.compactKey(&compactor, operations, &key.past)
+		kept, staysActive := c.compactKey(compactor, operations, &key.past)
 		return kept, staysActive || compactor.SettledTime < c.settledTime
 	})
 	compactor.SettledTime = c.settledTime

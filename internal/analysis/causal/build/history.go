@@ -360,8 +360,10 @@ func (p *period) loadHistory(ctx context.Context) error {
 		loaders[index] = historyLoader{period: p, worker: &p.workers[index], clocks: p.newHostClocks(), preparer: preparer,
 			frontier: frontier}
 	}
-	err := p.runParallel(ctx, historyShardCount, func(w *worker, shard int) error {
-		loaders[w.index].loadShard(shard)
+	shards := &p.owner.history.shards
+	tasks := listLargestFirst(historyShardCount, func(shard int) int { return len(shards[shard].keys.operations) })
+	err := p.runParallel(ctx, len(tasks), func(w *worker, task int) error {
+		loaders[w.index].loadShard(tasks[task])
 		return nil
 	})
 	p.markSpanning(loaders)

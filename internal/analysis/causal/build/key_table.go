@@ -96,12 +96,17 @@ func (t *keyTable) addOperations(batches [][]infer.Operation, salts keySalts) {
 			offsets[index]++
 		}
 	}
-	merged, first := make([]infer.Operation, len(t.operations)+addedCount), int32(0)
-	for index := range t.keys {
+	// The keys move up in place, the last one first.
+	end := len(t.operations) + addedCount
+	if end > cap(t.operations) {
+		t.operations = append(make([]infer.Operation, 0, end+end/8), t.operations...)
+	}
+	merged := t.operations[:end]
+	for index := range slices.Backward(t.keys) {
 		key, count := &t.keys[index], offsets[index]
-		offsets[index] = first + int32(copy(merged[first:], t.getOperations(key)))
-		key.first, key.count, key.isActive = first, key.count+count, key.isActive || count > 0
-		first += key.count
+		end -= int(key.count + count)
+		offsets[index] = int32(end + copy(merged[end:], t.getOperations(key)))
+		key.first, key.count, key.isActive = int32(end), key.count+count, key.isActive || count > 0
 	}
 	for _, batch := range batches {
 		for position := range batch {
@@ -116,16 +121,12 @@ func (t *keyTable) addOperations(batches [][]infer.Operation, salts keySalts) {
 // removeUnused follows changes that have lowered keyHistory.count. It removes the keys that have no operation left.
 func (t *keyTable) removeUnused() {
 	t.keys, t.indexes = slices.DeleteFunc(t.keys, func(key keyHistory) bool { return key.count == 0 }), nil
-	operationCount := 0
-	for index := range t.keys {
-		operationCount += int(t.keys[index].count)
-	}
-	kept := make([]infer.Operation, 0, operationCount)
+	kept := t.operations[:0]
 	for index := range t.keys {
 		key, first := &t.keys[index], int32(len(kept))
 		kept, key.first = append(kept, t.getOperations(key)...), first
 	}
-	t.operations = kept
+	t.operations = dropPrefix(kept, 0)
 }
 
 // evictKeys empties the selected inactive keys of the earliest periods, until maxCount operations of such keys are

@@ -24,12 +24,17 @@ type section struct {
 	firstAccess, lastAccess uint32
 	// footprints has results of indexfile.AppendFootprint, each after its size as a uvarint. Some may be repeated.
 	footprints []byte
+	// previousSize is that of footprints in the previous section.
+	previousSize int
 }
 
 // addFootprint takes the worker that has called startSection last for this section.
 func (s *section) addFootprint(w *worker, channelID uint64, operation *protocol.Operation) {
 	w.footprint = indexfile.AppendFootprint(w.footprint[:0], channelID, operation)
 	if w.recentFootprints.addHash(xxhash.Sum64(w.footprint) + w.sectionCount<<8) {
+		if s.footprints == nil {
+			s.footprints = make([]byte, 0, s.previousSize+s.previousSize/8)
+		}
 		s.footprints = append(binary.AppendUvarint(s.footprints, uint64(len(w.footprint))), w.footprint...)
 	}
 }
@@ -124,6 +129,9 @@ func (p *period) saveResumePoints() {
 	parallel.RunForEach(len(p.numbers), func(index int) {
 		process := p.getFollowed(index)
 		process.section = section{}
+		if !process.hasEnded {
+			process.section.previousSize = len(p.footprints[index])
+		}
 		if process.scanner == nil || process.hasEnded || len(process.marks) == 0 {
 			return
 		}
