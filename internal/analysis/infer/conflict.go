@@ -127,10 +127,11 @@ func (o *Orderer) isOverlapMarked(current *region) bool {
 	})
 }
 
-// undoCulprit refutes and undoes the latest run that changed a marked region. It reports whether there is one.
-func (o *Orderer) undoCulprit() bool {
+// undoLatestConflictingRun refutes and undoes the latest run that changed a marked region. It reports whether there is
+// one.
+func (o *Orderer) undoLatestConflictingRun() bool {
 	s, g := &o.search, &o.group
-	isCulprit := func(position int) bool {
+	isConflicting := func(position int) bool {
 		operation, current := &g.operations[s.order[position]], &g.regions[g.entries[s.order[position]].region]
 		if operation.IsMutation() {
 			return current.mark == s.mark || !operation.isSpeculative() && o.isOverlapMarked(current)
@@ -143,7 +144,7 @@ func (o *Orderer) undoCulprit() bool {
 		culprit := s.runs[runIndex]
 		for range culprit.count {
 			position, s.work = position-1, s.work+1
-			if !isCulprit(position) {
+			if !isConflicting(position) {
 				continue
 			}
 			if o.undoRuns(runIndex); s.refutations == nil {

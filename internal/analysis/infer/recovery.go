@@ -58,7 +58,7 @@ func (o *Orderer) attributeToUnansweredWrite(index int32, canBeInitial bool) boo
 	if source < 0 && (!canBeInitial || h.isInitialObserved) {
 		source = o.findUncertainWrite(operation, digestUnknown, true)
 	}
-	rivals := current.rivals | o.listCommonRivals(index)
+	rivals := current.rivals | o.listCommonAlternatives(index)
 	if source < 0 || rivals&(rivalOtherFootprint|rivalExpiry) != 0 && o.hasWriteSince(source, index) {
 		return false
 	}

@@ -45,10 +45,11 @@ func (r *rivalSet) addIf(rival rivalSet, isPossible bool) {
 	}
 }
 
-// listRivalsOfWrite takes an operation with one candidate.
-func (o *Orderer) listRivalsOfWrite(index int32) rivalSet {
+// listAlternativeSources returns the kinds of sources that could also explain the value that the operation at index
+// observed. That operation must have exactly one candidate write.
+func (o *Orderer) listAlternativeSources(index int32) rivalSet {
 	h, observer, current := &o.history, &o.operations[index], &o.history.entries[index]
-	write, rivals := &o.operations[current.candidates.write], o.listCommonRivals(index)
+	write, rivals := &o.operations[current.candidates.write], o.listCommonAlternatives(index)
 	rivals.addIf(rivalTrigger, o.isDoubtfulSource(write, observer) || o.hasCascadeRival(index))
 	if len(h.uncertainWrites) == 0 {
 		return rivals
@@ -65,8 +66,8 @@ func (o *Orderer) listRivalsOfWrite(index int32) rivalSet {
 	return rivals
 }
 
-// listCommonRivals returns the rivals that an answered and an unanswered source have alike.
-func (o *Orderer) listCommonRivals(index int32) (rivals rivalSet) {
+// listCommonAlternatives returns the rivals that an answered and an unanswered source have alike.
+func (o *Orderer) listCommonAlternatives(index int32) (rivals rivalSet) {
 	h, observer, current := &o.history, &o.operations[index], &o.history.entries[index]
 	if current.candidates.canBeInitial {
 		rivals.addIf(rivalInitial, !h.isInitialObserved || matchDigests(h.initial, observer.Observed))

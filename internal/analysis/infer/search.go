@@ -162,7 +162,7 @@ func (o *Orderer) runSearch() (forcedCount int) {
 			continue
 		}
 		s.saveDeepest()
-		if s.work < workLimits[s.level] && o.undoCulprit() {
+		if s.work < workLimits[s.level] && o.undoLatestConflictingRun() {
 			continue
 		}
 		o.restoreDeepest()

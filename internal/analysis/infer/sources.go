@@ -185,7 +185,7 @@ func (o *Orderer) selectSource(index int32) {
 			current.rivals = 0 // the evidence is the refusal, and not a value
 		}
 	case found.count == 1:
-		current.rivals |= o.listRivalsOfWrite(index)
+		current.rivals |= o.listAlternativeSources(index)
 		if current.rivals&plausibleRivals == 0 {
 			current.source = found.write
 		}

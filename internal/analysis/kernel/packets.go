@@ -28,8 +28,9 @@ const (
 	maxForeignTableCount = 32
 )
 
-// showsPacketFate reports whether the result of an access can depend on the tables. A send on a connection only fills a buffer.
-func (s *Scanner) showsPacketFate(exited *access.Access) bool {
+// dependsOnNetworkTables reports whether the result of an access can depend on the tables. A send on a connection only
+// fills a buffer.
+func (s *Scanner) dependsOnNetworkTables(exited *access.Access) bool {
 	call, errno, isDelayed := exited.Entry.Call, exited.GetErrno(), exited.Exit.Time-exited.Entry.Time >= minDelayedTime
 	switch socket := exited.Description; {
 	case !traffic.IsNetworkSocket(socket):
@@ -44,7 +45,7 @@ func (s *Scanner) showsPacketFate(exited *access.Access) bool {
 
 // addPacketSignal takes any access. The signal has the host as its key, and the inode of the namespace as its pathHash.
 func (s *Scanner) addPacketSignal(made *access.Access) {
-	if made.Exit == nil || !s.showsPacketFate(made) {
+	if made.Exit == nil || !s.dependsOnNetworkTables(made) {
 		return
 	}
 	network := s.reader.GetTable().GetNetworkNamespace()

@@ -186,7 +186,7 @@ func (s *search) renderFindings(ctx context.Context, findings []*finding.Finding
 	if err := s.addSteps(ctx, explanation); err != nil {
 		return nil, err
 	}
-	s.addBlindSpots(ctx, explanation)
+	s.addCoverageWarnings(ctx, explanation)
 	return explanation, s.GetReadError(ctx)
 }
 

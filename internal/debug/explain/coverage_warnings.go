@@ -33,9 +33,9 @@ func (n *NextStep) FormatCommand(run string) string {
 	return strings.Join(words, " ")
 }
 
-// addBlindSpots names the scripts of an explanation and their gaps. It also says what could not be seen or was not searched, if that can
-// change the explanation.
-func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
+// addCoverageWarnings names the scripts of an explanation and their gaps. It also says what could not be seen or was
+// not searched, if that can change the explanation.
+func (s *search) addCoverageWarnings(ctx context.Context, explanation *Explanation) {
 	s.addScripts(ctx, explanation)
 	if len(s.ClockSkews) > 0 {
 		explanation.Caveats = append(explanation.Caveats,
