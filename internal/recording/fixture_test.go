@@ -14,14 +14,10 @@ import (
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
+	"reprise/testbed/require"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func requireEqual[T any](t testing.TB, description string, actual, expected T) {
 	t.Helper()

@@ -10,6 +10,7 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
+	"reprise/testbed/require"
 )
 
 // statefulScripts each print something that depends on state which a careless copy would lose.
@@ -80,12 +81,7 @@ func listStopTimes(t *testing.T, log event.Log, count int) (stopTimes []int64) {
 	return stopTimes
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func holdFrom(stopTime *int64) func(int, *event.Event) replay.Decision {
 	return func(_ int, e *event.Event) replay.Decision {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/require"
 	"reprise/testbed/services"
 )
 
@@ -50,12 +51,7 @@ type fixture struct {
 	maxPause                             time.Duration
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func newFixture(t *testing.T, started service) *fixture {
 	t.Helper()

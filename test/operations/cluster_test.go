@@ -19,14 +19,10 @@ import (
 	"reprise/internal/admin/cluster"
 	"reprise/internal/fleet/node"
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/require"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 // requireState checks the output of 'cluster status' and returns the PIDs.
 func requireState(t *testing.T, home *testcluster.Cluster, expected string) []int {

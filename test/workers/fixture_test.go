@@ -17,6 +17,7 @@ import (
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 	"reprise/testbed/loadgen"
+	"reprise/testbed/require"
 	"reprise/testbed/tracecheck"
 )
 
@@ -42,12 +43,7 @@ type fleet struct {
 	addresses []string
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func startFixture(t *testing.T) *fixture {
 	t.Helper()

@@ -20,16 +20,12 @@ import (
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
+	"reprise/testbed/require"
 )
 
 const database = "10.0.0.9:6379"
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 // fixture is stores with their indexers.
 type fixture struct {

@@ -11,6 +11,7 @@ import (
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/debug/player"
 	"reprise/internal/debug/timeline"
+	"reprise/testbed/require"
 )
 
 func TestMain(m *testing.M) { shimtest.RunMain(m) }
@@ -27,12 +28,7 @@ func startPlayer(t *testing.T) *player.Player {
 	return started
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func requireValue(t *testing.T, replayer *player.Player, expression, expected string) {
 	t.Helper()

@@ -26,18 +26,14 @@ import (
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
+	"reprise/testbed/require"
 )
 
 const testRetention = 72 * time.Hour
 
 var testPolicy = policy{retention: testRetention}
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func requireError(t testing.TB, err error, expected string) {
 	t.Helper()

@@ -24,6 +24,7 @@ import (
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
+	"reprise/testbed/require"
 )
 
 const testScope pki.Scope = "host=edge-* label=team=access"
@@ -40,12 +41,7 @@ type fixture struct {
 	indexed recording.SearchResult
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()

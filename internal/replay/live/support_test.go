@@ -12,6 +12,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/replay"
+	"reprise/testbed/require"
 	"reprise/testbed/services"
 )
 
@@ -75,12 +76,7 @@ func (r scratchRedis) runCommand(t *testing.T, command string) string {
 	return strings.TrimSpace(string(output))
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 func newOptions(t *testing.T, log event.Log, scratch string, selected ...int) Options {
 	t.Helper()

@@ -17,16 +17,12 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/replay"
+	"reprise/testbed/require"
 )
 
 const modelScriptCount = 4
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 // modelWrite is a line of output. past has, by script, the last access that precedes its Entry or is that.
 type modelWrite struct {

@@ -20,16 +20,12 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
+	"reprise/testbed/require"
 )
 
 func TestMain(m *testing.M) { shimtest.RunMain(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = require.NoError
 
 // scriptLogs is a recording with one process for each element.
 type scriptLogs []*shimtest.Log

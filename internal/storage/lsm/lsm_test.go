@@ -11,14 +11,10 @@ import (
 
 	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/store/storetest"
+	"reprise/testbed/require"
 )
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireSuccess = require.NoError
 
 func newOptions(disk *storetest.MemoryDisk) lsm.Options {
 	return lsm.Options{Disk: disk, Directory: "index", FilteredPrefixes: "f", AddedPrefixes: "a", GetGroup: getGroup}

@@ -9,14 +9,10 @@ import (
 	"testing"
 
 	"reprise/internal/storage/quorum"
+	"reprise/testbed/require"
 )
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireSuccess = require.NoError
 
 func requireError(t testing.TB, actual, expected error) {
 	t.Helper()

@@ -13,14 +13,10 @@ import (
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
+	"reprise/testbed/require"
 )
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireSuccess = require.NoError
 
 func connect(t *testing.T, endpoint quorum.Endpoint, identity *pki.Identity) storerpc.Connection {
 	connection := storerpc.NewDialer(identity, nil)(endpoint)

@@ -24,6 +24,7 @@ import (
 	"reprise/internal/capture/shim"
 	"reprise/internal/capture/sites"
 	"reprise/internal/model/processor"
+	"reprise/testbed/require"
 )
 
 const ringVariable, deniedVariable = "SHIMTEST_RING", "SHIMTEST_DENIED"
@@ -173,9 +174,4 @@ func hasExited(pid int) bool {
 	return err != nil || bytes.Contains(status, []byte("(zombie)")) && bytes.Contains(status, []byte("Threads:\t1\n"))
 }
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireSuccess = require.NoError
