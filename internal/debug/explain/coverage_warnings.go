@@ -89,9 +89,13 @@ func (s *search) addCoverageWarnings(ctx context.Context, explanation *Explanati
 	if s.TrialProblem != "" {
 		addCaveat("An experiment could not run: %s.", s.TrialProblem)
 	}
-	if explanation.involvesOtherActor() && explanation.Cause.Confidence != finding.Unconfirmed {
-		return
+	if !explanation.involvesOtherActor() || explanation.Cause.Confidence == finding.Unconfirmed {
+		s.addNextSteps(ctx, explanation)
 	}
+}
+
+// addNextSteps describes the last request of the failing script, and suggests commands with which to investigate.
+func (s *search) addNextSteps(ctx context.Context, explanation *Explanation) {
 	name := s.Processes[s.Failure.ID.Process].Name
 	if last := s.findLastRequest(); last != nil {
 		if read := graph.FindLast(last.Operations, func(own *graph.Operation) bool {
@@ -108,8 +112,8 @@ func (s *search) addCoverageWarnings(ctx context.Context, explanation *Explanati
 				statements, _ = s.DescribePredecessors(ctx, s.Failure.GetOrigin().ID)
 			}
 			if len(statements) > 0 {
-				addCaveat("The last reply to %s came from %s. %s", display.Escape(name), display.Escape(last.Channel),
-					joinStatements(statements))
+				explanation.Caveats = append(explanation.Caveats, fmt.Sprintf("The last reply to %s came from %s. %s",
+					display.Escape(name), display.Escape(last.Channel), joinStatements(statements)))
 			}
 		}
 		if !last.IsFile {
