@@ -67,8 +67,10 @@ func TestFileThatIsBehindHoldsUpNoOtherPublication(t *testing.T) {
 	t.Parallel()
 	run := newGrowingRun(t)
 	follower, slow := run.startLateFollower()
-	first, second := run.requestRecording(follower, ""), run.requestRecording(follower, "")
-	packOnly := run.requestRecording(follower, packOnlySuffix)
+	first := run.requestRecording(follower, "")
+	requireNoError(t, follower.serveRequests(run.ctx))
+	// These arrive while the first request waits for the late file.
+	second, packOnly := run.requestRecording(follower, ""), run.requestRecording(follower, packOnlySuffix)
 	requireNoError(t, follower.serveRequests(run.ctx))
 	hasFile := func(id event.Hash, name string) bool {
 		return hasRecord(run.listRun(), getDerivedRecordPrefix(id, name))
