@@ -31,6 +31,7 @@ type judge struct {
 	mutex                    sync.Mutex
 	savedCount, droppedCount int
 	gapCounts, replayCounts  map[string]int
+	unknownScriptCount       int               // of those for which lostHostProcess stands
 	completeOutputs          map[string]string // of the scripts that have no gap
 	longestTail              time.Duration
 	longestDelays            Delays
@@ -74,7 +75,8 @@ func (r Reader) Judge(ctx context.Context, expectation Expectation) (*Verdict, e
 		confirmedCount += count
 	}
 	j.verdict.setEvidence(Durability, "%d recordings sealed during the run confirmed %d accesses", len(snapshots), confirmedCount)
-	j.verdict.setEvidence(Accounting, "%d processes, %d accesses saved, %d in gaps", recording.ProcessCount, j.savedCount, j.droppedCount)
+	j.verdict.setEvidence(Accounting, "%d processes, %d accesses saved, %d in gaps, %d unknown scripts",
+		recording.ProcessCount, j.savedCount, j.droppedCount, j.unknownScriptCount)
 	j.verdict.setEvidence(NoLoss, "gaps %v", j.gapCounts)
 	j.verdict.setEvidence(Tail, "longest %v", j.longestTail)
 	j.verdict.setEvidence(Delay, "longest %v; with steal time %v", j.longestDelays, j.longestRawDelays)
@@ -134,6 +136,7 @@ func (j *judge) checkScripts(ctx context.Context) error {
 			j.verdict.addViolation(Accounting, "the recording has a process that never ran: %+v", process)
 		}
 	}
+	j.unknownScriptCount = len(hasAccessLog)
 	for name := range hasAccessLog {
 		if err := j.checkUnknownScript(name, hasLostHost); err != nil {
 			return err

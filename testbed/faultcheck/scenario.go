@@ -35,6 +35,9 @@ func permitGaps(kinds ...string) Expectation { return Expectation{PermittedGaps:
 
 var expiringRuns = &SmallRuns{IsExpiring: true, hasNeighbors: true}
 
+// lostBacklog permits the loss of all that the host has recorded during an outage.
+var lostBacklog = Expectation{LostHosts: map[string]time.Duration{localHost: recoveryTimeout}}
+
 // Scenarios are the faults that one machine can inject.
 var Scenarios = []Scenario{
 	{Name: "store", listFaults: listStoreFaults},
@@ -47,6 +50,7 @@ var Scenarios = []Scenario{
 	{Name: "full-rings", Expectation: permitGaps(gapRefused, gapOverflow), NeedsRoot: true, listFaults: listFullRingFaults},
 	{Name: "lost-spool", Expectation: permitGaps(gapRefused, gapDataLoss, gapLostTail), listFaults: listLostSpoolFaults},
 	{Name: "lost-host", Expectation: Expectation{LostHosts: map[string]time.Duration{localHost: 250 * time.Millisecond}}, listFaults: listLostHostFaults},
+	{Name: "lost-host-in-outage", Expectation: lostBacklog, listFaults: listLostHostInOutageFaults},
 	{Name: "two-groups", Expectation: permitGaps(gapRefused), extraGroupCount: 1, workerCount: 3, listFaults: listTwoGroupFaults},
 	{Name: "retention", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, listFaults: listRetentionFaults},
 	{Name: "add-group", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, listFaults: listAddGroupFaults},
@@ -162,9 +166,18 @@ func listLostSpoolFaults(i *injector) []fault {
 }
 
 func listLostHostFaults(i *injector) []fault {
+	return []fault{newFault("destroy the host", i.wait, i.destroyHost)}
+}
+
+// listLostHostInOutageFaults destroys the only copy of the scripts that have started since the stores were killed.
+func listLostHostInOutageFaults(i *injector) []fault {
+	return []fault{newFault("kill all stores and destroy the host", i.killStores, i.wait, i.wait, i.destroyHost)}
+}
+
+func (i *injector) destroyHost() error {
 	killScripts := func() error { i.killScripts(); return nil }
 	eraseRings := func() error { return eraseDirectory(i.ringDirectory) }
-	return []fault{newFault("destroy the host", i.wait, i.agent.freeze, killScripts, i.agent.kill, eraseRings, i.eraseDisk(i.agent))}
+	return runSteps([]step{i.agent.freeze, killScripts, i.agent.kill, eraseRings, i.eraseDisk(i.agent)})
 }
 
 // listTwoGroupFaults restarts the agent with each fault, because each start's stream may go to the other group.
