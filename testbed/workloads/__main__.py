@@ -1,20 +1,25 @@
 """Records a workload on an emulated fleet, and checks the recordings against what the scripts did."""
 import argparse
 import concurrent.futures
+import contextlib
 import dataclasses
 import json
 import os
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
+from typing import Callable, Iterator, TypeVar
 
-from . import cron, cron_checks, faults, measure, mixed, mixed_checks, services
+from . import cron, cron_checks, cron_listings, faults, measure, mixed, mixed_checks, mixed_readers, services
 from .fleet import Fleet, get_address
 from .machine import READERS
 from .namespaces import DIRECTORY_VARIABLE, run_in_namespaces
 from .report import Report
+
+Result = TypeVar("Result")
 
 
 def parse_options() -> argparse.Namespace:
@@ -29,7 +34,7 @@ def parse_options() -> argparse.Namespace:
     recording = argparse.ArgumentParser(add_help=False)
     recording.add_argument("--hosts", type=int, choices=range(2, 251), metavar="2..250", default=20, help="host count")
     recording.add_argument("--groups", type=int, choices=range(1, 9), metavar="1..8", default=2, help="store groups")
-    recording.add_argument("--faults", choices=faults.SCHEDULES, default="crashes", help="faults of stores and agents")
+    recording.add_argument("--faults", choices=faults.SCHEDULES, default="crashes", help="the schedule of faults")
     recording.add_argument("--seed", type=int, default=1, help="of the faults and of the cron fleet's starts")
     recording.add_argument("--agent-setting", action="append", default=[], metavar="LINE", help="a line of [agent]")
     recording.add_argument("--store-setting", action="append", default=[], metavar="LINE", help="a line of [store]")
@@ -50,6 +55,11 @@ def parse_options() -> argparse.Namespace:
     added.add_argument("--rate", type=float, default=20, help="starts per second in the fleet")
     added.add_argument("--keys", type=int, choices=range(2, 1001), metavar="2..1000", default=1000,
                        help="fewer give more failures")
+    job_names = sorted(path.stem for path in cron.list_jobs())
+    added.add_argument("--jobs", nargs="+", choices=job_names, default=job_names, metavar="JOB",
+                       help="fewer give more failures at a low --rate")
+    added.add_argument("--retention", type=int, metavar="SECONDS",
+                       help="let passing runs expire, and check that each failure keeps its other side")
     added = add_workload("mixed", "record the mixed run", recording, measuring)
     added.add_argument("--rate", type=float, default=45, help="requests per second of the busiest scripts")
     added.add_argument("--speedup", type=int, default=1, help="multiplies the rates of requests and of new processes")
@@ -68,19 +78,38 @@ def parse_options() -> argparse.Namespace:
         parser.error(f"--speedup {options.speedup} must be at least 1, and --tail {options.tail} at least 0")
     if options.round_trip < 0 or options.link_rate < 0:
         parser.error(f"--round-trip {options.round_trip} and --link-rate {options.link_rate} must not be negative")
+    if options.workload == "cron" and options.retention is not None:
+        if options.retention <= options.duration / 3:
+            parser.error(f"--retention {options.retention} must exceed the audit's delay, a third of --duration")
+        options.store_setting += [f'{key} = "{options.retention}s"' for key in ("retention", "minimum_retention")]
     if os.geteuid() != 0:
         parser.error("the emulated hosts are network namespaces, which need root")
     return options
+
+
+@contextlib.contextmanager
+def run_in_background(function: Callable[[threading.Event], Result]) -> Iterator[concurrent.futures.Future[Result]]:
+    """Sets the function's argument at the end of the body, and then waits for it."""
+    is_finished = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        try:
+            yield executor.submit(function, is_finished)
+        finally:
+            is_finished.set()
 
 
 def measure_commands(fleet: Fleet, run: str, options: argparse.Namespace) -> list[measure.Measurement]:
     return measure.measure_commands(fleet, run, 0, options.measure, READERS[:options.readers], float("inf"))
 
 
+def read_originals(fleet: Fleet) -> dict[str, bytes]:
+    return {path.name: path.read_bytes() for path in (fleet.directory / "original").iterdir()}
+
+
 def check_mixed_run(fleet: Fleet, schedule: mixed.Schedule, measurements: list[measure.Measurement],
                     options: argparse.Namespace, report: Report) -> None:
     outcomes = json.loads((fleet.directory / "results" / "outcomes.json").read_text())
-    originals = {path.name: path.read_bytes() for path in (fleet.directory / "original").iterdir()}
+    originals = read_originals(fleet)
     measure.check_measurements(measurements, schedule, outcomes, originals, report)
     if options.no_checks:
         return
@@ -107,14 +136,21 @@ def record_mixed_run(fleet: Fleet, injector: faults.Injector, options: argparse.
     mixed.write_json(fleet.directory / "results" / "fleet.json",
                      {"group_count": options.groups, "schedule": dataclasses.asdict(schedule)})
     mixed.start_unrecorded_script(fleet, schedule)
+    has_readers = options.faults == "all-roles"
+
+    def replay_during_faults(is_finished: threading.Event) -> list[measure.Measurement]:
+        return mixed_readers.replay_until(fleet, schedule.run, is_finished) if has_readers else []
     with concurrent.futures.ThreadPoolExecutor() as executor:
         recording = executor.submit(mixed.record_scripts, fleet, schedule, fleet.hosts, fleet.hosts)
         mixed.sleep_until(schedule.get_load_time())
-        with injector.run_schedule():
+        with injector.run_schedule(), run_in_background(replay_during_faults) as replays:
             if options.measure:
                 mixed.sleep_until(schedule.get_failure_time(0) + measure.REACTION_DELAY)
             measurements = measure_commands(fleet, schedule.run, options)
             recording.result()
+    if has_readers:
+        mixed_readers.check_replays(replays.result(), read_originals(fleet), injector, report)
+        mixed_readers.check_index(fleet, schedule.run, report)
     check_mixed_run(fleet, schedule, measurements, options, report)
 
 
@@ -135,10 +171,11 @@ def record_workload(directory: Path, options: argparse.Namespace, report: Report
     if options.workload == "mixed":
         record_mixed_run(fleet, injector, options, report)
     else:
-        starts = cron.plan_starts(fleet.hosts, options.duration, options.rate, options.keys, options.seed)
-        cron.record_starts(fleet, injector, options.duration, starts)
+        starts = cron.plan_starts(fleet.hosts, options.duration, options.rate, options.keys, options.seed, options.jobs)
+        with run_in_background(lambda is_finished: cron_listings.list_until(fleet, is_finished)) as listings:
+            cron.record_starts(fleet, injector, options.duration, starts)
         if not options.no_checks:
-            cron_checks.check_starts(fleet, starts, injector, report)
+            cron_checks.check_starts(fleet, starts, listings.result(), options.retention, injector, report)
     return fleet
 
 

@@ -4,8 +4,11 @@ import unittest
 from pathlib import Path
 
 from . import measure
+from .cron_listings import Listing, list_contradictions
 from .distributed.counters import get_rate, sum_metrics
 from .distributed.inventory import read_inventory
+from .distributed.starts_report import list_losable_runs
+from .mixed_readers import classify_replay
 from .outputs import compute_digest
 
 ORIGINALS = {"race_loser.stdout": b"one\ntwo\n", "race_loser.stderr": b"VLAN 120 is missing\n",
@@ -35,6 +38,35 @@ class ComparisonsTest(unittest.TestCase):
         for script, exit_status, expected in [("poller", 3, True), ("poller", 1, False), ("race_loser", 3, False)]:
             row = {"arguments": [f"-p{script}"], "start_time": 100, "exit_status": exit_status}
             self.assertEqual(measure.has_succeeded(row, OUTCOMES), expected)
+
+    def test_replay_during_faults(self):
+        for output, exit_status, is_in_outage, expected in [
+                (b"same\n", 4, True, "correct error while a group had no quorum"),
+                (b"third\n", 4, True, "wrong output"),
+                (b"same\n", 4, False, "exit status 4"), (b"same\n", 1, True, "exit status 1"),
+                (b"same\n", 3, False, "missing streams")]:
+            row = {"arguments": [], "exit_status": exit_status, "digests": {"poller.stdout": compute_digest(output)}}
+            self.assertEqual(classify_replay(row, ORIGINALS, is_in_outage), expected)
+
+    def test_listings_contradict_earlier_ones(self):
+        """The listings are 10 s apart. A row is "absent", or absent from a listing that "warns"."""
+        for true_state, retention, states, expected in [
+                ("failed", 1, ["running", "failed", "warns", "failed"], []),
+                ("failed", 1, ["succeeded"], ["job is succeeded at 0"]),
+                ("failed", 1, ["failed", "absent"], ["job is missing at 10"]),
+                ("succeeded", 60, ["succeeded", "absent"], ["job is missing at 10"]),
+                ("succeeded", 1, ["succeeded", "absent"], []),
+                ("succeeded", 1, ["succeeded", "absent", "succeeded"], ["job has returned at 20"])]:
+            listings = [Listing(10 * index, 10 * index + 1, 0, "warning" * (state == "warns"),
+                                {"job": {"state": state, "expires": None}} if state not in ("absent", "warns") else {},
+                                0)
+                        for index, state in enumerate(states)]
+            self.assertEqual(list_contradictions(listings, {"job": true_state}, retention), expected)
+
+    def test_power_loss_excuses_only_the_last_starts(self):
+        machine = {"jobs": [{"run": f"run{end_time}", "end_time": end_time} for end_time in (1, 8, 10, 31)],
+                   "events": [{"kind": "crash", "time": 2}, {"kind": "power_loss", "time": 30, "max_loss": 3}]}
+        self.assertEqual(list_losable_runs(machine), {"run8", "run10"})
 
     def test_cause_must_be_the_planted_one(self):
         self.assertEqual(measure.describe_cause("Probable cause: lost update (confirmed)\n  of trunks\n"), "confirmed")

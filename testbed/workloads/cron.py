@@ -38,9 +38,14 @@ class Start:
         return (fleet.directory / "original" / f"{self.job}.{stream}").read_text()
 
 
-def plan_starts(hosts: list[str], duration: int, rate: float, key_count: int, seed: int) -> list[Start]:
+def list_jobs() -> list[Path]:
+    return [path for path in SCRIPT_DIRECTORY.glob("*.*") if os.access(path, os.X_OK)]
+
+
+def plan_starts(hosts: list[str], duration: int, rate: float, key_count: int, seed: int,
+                job_names: list[str]) -> list[Start]:
     generator = random.Random(seed)
-    scripts = sorted(path.name for path in SCRIPT_DIRECTORY.glob("*.*") if os.access(path, os.X_OK))
+    scripts = sorted(path.name for path in list_jobs() if path.stem in job_names)
     starts = []
     for index in range(round(duration * rate)):
         offset = generator.uniform(0, duration)

@@ -4,35 +4,58 @@ import concurrent.futures
 import json
 import os
 import re
+import time
 from typing import Any
 
 from .cron import Start
 from .cron_bugs import find_cause
-from .faults import Injector
+from .cron_listings import FINAL_STATES, LISTING_INTERVAL, Listing, check_listings, find_first_results, read_listing
+from .faults import Injector, Interval, overlaps_any
 from .fleet import Fleet
 from .outputs import list_different_outputs
-from .processes import wait_until
 from .report import Report
 
+# Seconds for which record waits for an agent that restarts.
+RESTART_TIMEOUT = 2
+DEFAULT_RETENTION = 72 * 3600
+# Seconds for the runs to end, and with a short retention to expire after two periods.
+SETTLE_TIMEOUT = 120
 
-def classify_row(start: Start, row: dict[str, Any] | None, outages: list[tuple[float, float]]) -> str:
-    """Only an outage excuses a refusal, and even then the run must be listed, with a gap."""
+
+def classify_row(start: Start, row: dict[str, Any] | None, outages: list[Interval]) -> str:
+    """Only an outage of the agent excuses a refusal, and even then the run must be listed, with a gap."""
     if row is None:
         return "missing"
     if row["gap_count"] and row["state"] == "unknown" and not row["access_count"]:
-        is_excused = any(begin < start.end_time and start.start_time < end for begin, end in outages)
+        long_outages = [(begin, end) for begin, end in outages if end - begin >= RESTART_TIMEOUT]
+        is_excused = overlaps_any(long_outages, start.start_time, start.end_time)
         return "refused in an outage" if is_excused else "refused"
     if row["state"] != ("failed" if start.exit_status else "succeeded"):
         return f"wrongly {row['state']}"
     return "with a gap" if row["gap_count"] else "recorded"
 
 
-def check_listing(fleet: Fleet, starts: list[Start], injector: Injector, report: Report) -> None:
-    """Sets the run of each start that was admitted."""
-    wait_until(lambda: all(row["state"] != "running" for row in list(fleet.read_rows("ls"))), 120)
-    rows = list(fleet.read_rows("ls"))
-    rows_by_label = {label: row for row in rows for label in row["labels"]}
-    report.add_result(len(rows) == len(rows_by_label), f"{len(rows)} runs with {len(rows_by_label)} labels")
+def list_until_settled(fleet: Fleet, listings: list[Listing], retention: int | None, report: Report) -> None:
+    """Appends listings until no run is running and, with a retention, none is left to expire."""
+    deadline = time.time() + SETTLE_TIMEOUT + 2 * (retention or 0)
+    while True:
+        listings.append(listing := read_listing(fleet))
+        pending = [row["run"] for row in listing.rows_by_label.values()
+                   if row["state"] in ("running", "lost") or retention and row["expires"]]
+        if listing.is_complete() and not pending or time.time() > deadline:
+            break
+        time.sleep(LISTING_INTERVAL)
+    report.add_result(listing.is_complete() and not pending and listing.row_count == len(listing.rows_by_label),
+                      f"{listing.row_count} runs with {len(listing.rows_by_label)} labels;"
+                      f" yet to end or to expire: {pending[:3]} {listing.warnings}")
+
+
+def check_states(listings: list[Listing], starts: list[Start], may_expire: bool, injector: Injector,
+                 report: Report) -> None:
+    """Sets the run of each start that was admitted and has not expired."""
+    last_rows = listings[-1].rows_by_label
+    rows_by_label = {label: row for listing in listings if may_expire and listing.is_complete()
+                     for label, row in listing.rows_by_label.items() if row["state"] in FINAL_STATES} | last_rows
     labels_by_class = collections.defaultdict(list)
     for start in starts:
         hosts_by_label = {f"job={start.job}": start.target_host}
@@ -40,7 +63,7 @@ def check_listing(fleet: Fleet, starts: list[Start], injector: Injector, report:
             hosts_by_label[f"runner={start.job}"] = start.host
         for label, host in hosts_by_label.items():
             labels_by_class[classify_row(start, rows_by_label.get(label), injector.outages[host])].append(label)
-        row = rows_by_label.get(f"job={start.job}")
+        row = last_rows.get(f"job={start.job}")
         start.run = row["run"] if row and row["access_count"] else None
     for name, labels in labels_by_class.items():
         report.add_result(name in ("recorded", "refused in an outage"), f"{len(labels)} {name}, such as {labels[0]}")
@@ -59,6 +82,20 @@ def check_failures(fleet: Fleet, starts: list[Start], report: Report) -> None:
             row = {"run": failure.run, "bug": bug.name, "other_runs": [start.run for start in other_starts]}
             print(json.dumps(row), file=file)
     print(f"{counts.total()} failures by bug: {dict(counts)}", flush=True)
+
+
+def check_causal_sets(fleet: Fleet, starts: list[Start], listings: list[Listing], report: Report) -> None:
+    """Some start of each failure's other side must stay, if all were still listed together with the failure."""
+    first_listings, unkept, checked_count = find_first_results(listings), [], 0
+    for failure in (start for start in starts if start.exit_status and start.run):
+        others, listing = find_cause(fleet, failure, starts)[1], first_listings.get(f"job={failure.job}")
+        if others and listing and all(f"job={other.job}" in listing.rows_by_label for other in others):
+            checked_count += 1
+            unkept += [] if any(f"job={other.job}" in listings[-1].rows_by_label for other in others) else [failure.run]
+    expired_count = len(first_listings.keys() - listings[-1].rows_by_label.keys())
+    report.add_result(bool(checked_count and expired_count) and not unkept,
+                      f"{expired_count} runs have expired, and {len(unkept)} of {checked_count} failures have lost"
+                      f" their other side {unkept[:3]}")
 
 
 def replay_start(fleet: Fleet, start: Start) -> str | None:
@@ -92,7 +129,12 @@ def check_replays(fleet: Fleet, starts: list[Start], report: Report) -> None:
                                       f" replay identically {errors[:3]}")
 
 
-def check_starts(fleet: Fleet, starts: list[Start], injector: Injector, report: Report) -> None:
-    check_listing(fleet, starts, injector, report)
+def check_starts(fleet: Fleet, starts: list[Start], listings: list[Listing], retention: int | None,
+                 injector: Injector, report: Report) -> None:
+    list_until_settled(fleet, listings, retention, report)
+    check_listings(listings, starts, retention or DEFAULT_RETENTION, injector, report)
+    check_states(listings, starts, bool(retention), injector, report)
     check_failures(fleet, starts, report)
+    if retention:
+        check_causal_sets(fleet, starts, listings, report)
     check_replays(fleet, starts, report)

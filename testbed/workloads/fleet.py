@@ -4,13 +4,12 @@ The caller's private network namespace routes between the nodes, and holds the h
 """
 import contextlib
 import os
-import shutil
 import signal
 import uuid
 from pathlib import Path
 
 from .machine import METRICS_PORT, READERS, STORE_PORT, WORKER_PORT, Machine, fetch_url
-from .processes import list_child_pids, wait_until
+from .processes import find_child_pids, list_child_pids, wait_until
 
 SUBNETS = {"store": 1, "host": 2, "worker": 4, "services": 5, "engineer": 6}
 GATEWAY = "10.88.0.1"
@@ -64,10 +63,14 @@ class Fleet(Machine):
         self.signal_node(node, signal.SIGKILL)
         self.daemons[node].wait()
 
-    def wipe_store(self, store: str) -> None:
-        self.kill_node(store)
-        for name in ("data", "cache"):
-            shutil.rmtree(self.directory / store / name, ignore_errors=True)
+    def wipe_node(self, node: str) -> None:
+        self.kill_node(node)
+        self.erase_disk(node)
+
+    def find_store_children(self, argument_prefix: str) -> dict[str, list[int]]:
+        """Returns the PIDs by store, for the stores that have such a child."""
+        return {store: pids for store in self.stores
+                if (pids := find_child_pids(self.daemons[store].pid, argument_prefix))}
 
     def write_configuration(self, agent_settings: list[str], store_settings: list[str]) -> None:
         addresses = {store: f"{get_address(store)}:{STORE_PORT}" for store in self.stores}

@@ -59,6 +59,10 @@ class Machine:
                                                   stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                                   start_new_session=True)
 
+    def erase_disk(self, home: str) -> None:
+        for name in ("data", "cache"):
+            shutil.rmtree(self.directory / home / name, ignore_errors=True)
+
     def get_namespace_prefix(self, node: str) -> list[str]:
         return []
 

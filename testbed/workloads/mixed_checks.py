@@ -131,7 +131,9 @@ class Observer:
 
 class Checker:
     def __init__(self, schedule: Schedule, store_count: int, outcomes: Outcomes, originals: dict[str, bytes],
-                 report: Report) -> None:
+                 report: Report, has_lost_host: bool = False) -> None:
+        """A lost host must be one that has run none of the scripts."""
+        self.expected_gaps = ["lost_host"] if has_lost_host else []
         self.scripts, self.store_count, self.originals = schedule.list_scripts(), store_count, originals
         self.exit_statuses = {script.name: outcomes.get(script.name, {}).get("exit_status") for script in self.scripts}
         self.add_result = report.add_result
@@ -159,7 +161,7 @@ class Checker:
             print(name, self.originals.get(f"{name}.stderr", b"").decode()[-1000:])
         wrong = [name for name, status in self.exit_statuses.items() if observed["exit_statuses"][name] != status]
         self.add_result(not wrong, f"{len(self.scripts)} scripts; missing or with another exit status: {wrong[:5]}")
-        self.add_result(not observed["with_gaps"], f"{observed['process_count']} processes,"
+        self.add_result(observed["with_gaps"] == self.expected_gaps, f"{observed['process_count']} processes,"
                         f" {observed['access_count']} accesses; with gaps: {observed['with_gaps']}")
 
     def check_logs(self, digests: dict[str, Digest]) -> None:

@@ -23,6 +23,16 @@ def list_child_pids(pid: int) -> list[int]:
     return pids
 
 
+def find_child_pids(pid: int, argument_prefix: str) -> list[int]:
+    """Returns the children that have an argument which starts with argument_prefix."""
+    pids = []
+    for child in list_child_pids(pid):
+        with contextlib.suppress(OSError):
+            if "\0" + argument_prefix in Path(f"/proc/{child}/cmdline").read_text():
+                pids.append(child)
+    return pids
+
+
 def read_memory_mib(pid: int) -> float:
     """Returns the anonymous resident memory."""
     with contextlib.suppress(OSError):

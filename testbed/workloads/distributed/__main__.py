@@ -40,7 +40,9 @@ def create_parser() -> argparse.ArgumentParser:
     added.add_argument("--agent-setting", action="append", default=[], metavar="LINE", help="a line of [agent]")
     added.add_argument("--store-setting", action="append", default=[], metavar="LINE", help="a line of [store]")
     added.add_argument("--no-packages", action="store_true", help="the machines have scripts/packages.txt")
-    add_step("install", steps.install_node, "start this machine's daemons")
+    added = add_step("install", steps.install_node, "start this machine's daemons")
+    added.add_argument("--disk", type=Path, help="has the home of a store, agent or worker, so that faults of that disk"
+                                                 " spare the results in --state")
     added = add_step("status", steps.print_status, "print this machine's state, and fail unless it is ready")
     added.add_argument("--timeout", type=float, default=0, help="seconds to wait")
     added.add_argument("--wait-for-end", action="store_true", help="also wait until its part of the run has ended")
@@ -51,6 +53,7 @@ def create_parser() -> argparse.ArgumentParser:
     added.add_argument("--tail", type=int, default=420, help="seconds for which the scripts outlast the last failure")
     added.add_argument("--sites", type=int, help="each has 20 scripts, and the whole fleet has 150;"
                                                  " without it, 20 or the host count")
+    added.add_argument("--hosts", type=int, metavar="COUNT", help="only the first COUNT hosts run its scripts")
     added.add_argument("--rate", type=float, default=45, help="requests per second of the busiest scripts")
     added.add_argument("--speedup", type=int, default=1, help="multiplies the rates of requests and of new processes")
     mixed.add_burst_options(added)
@@ -62,6 +65,10 @@ def create_parser() -> argparse.ArgumentParser:
     added.add_argument("--if-follower", action="store_true", help="only if it is the store that follows the run")
     added.add_argument("--downtime", type=int, default=0, help="in seconds")
     added.add_argument("--reprise", type=Path, help="a binary to use from now on")
+    added = add_step("recover", steps.recover_node, "start this machine's store, agent or worker after a power loss")
+    added.add_argument("--empty-disk", action="store_true", help="erase its data and its cache first")
+    added.add_argument("--max-loss", type=float, default=3, metavar="SECONDS",
+                       help="of a host's starts before the power loss that may have been neither saved nor spooled")
     added = add_step("measure", steps.repeat_measurements, "time the engineer's commands again")
     add_measure_options(added, 1)
     added.add_argument("--failure", type=int, metavar="NUMBER", help="counted from 1; without it, the last")
@@ -76,6 +83,7 @@ def create_parser() -> argparse.ArgumentParser:
     added.add_argument("--run-only", action="store_true", help="only those of the run, so that another can start")
     added = add_step("report", table.print_report, "print where the time goes, and the checks' verdicts", False)
     added.add_argument("results", type=Path, help="has a subdirectory with the results of each machine")
+    added.add_argument("--only-checks", action="store_true", help="leave out the tables")
     return parser
 
 

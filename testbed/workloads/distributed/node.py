@@ -1,7 +1,9 @@
 """One machine of the list. Its daemons outlive the step that started them, and are known by their PID files."""
 import contextlib
+import hashlib
 import json
 import os
+import shutil
 import signal
 import sys
 import time
@@ -11,7 +13,7 @@ from typing import Callable
 
 from ..machine import METRICS_PORT, WORKER_PORT, Machine, fetch_url
 from ..mixed import Schedule
-from ..processes import list_child_pids, read_status_fields, wait_until
+from ..processes import find_child_pids, list_child_pids, read_status_fields, wait_until
 from .inventory import read_inventory
 
 LIST_NAME = "machines.txt"
@@ -92,11 +94,12 @@ class Node(Machine):
         return fetch_url("127.0.0.1", METRICS_PORT, path)
 
     def has_follower(self, run: str) -> bool:
-        for child in list_child_pids(self.find_pid("reprise") or 0):
-            with contextlib.suppress(OSError):
-                if f"--follow={run}" in Path(f"/proc/{child}/cmdline").read_text().split("\0"):
-                    return True
-        return False
+        return bool(find_child_pids(self.find_pid("reprise") or 0, f"--follow={run}\0"))
+
+    def erase_rings(self) -> None:
+        """Deletes what the home has in shared memory, as a reboot does."""
+        digest = hashlib.sha256(bytes((self.directory / self.name).resolve())).hexdigest()
+        shutil.rmtree(f"/dev/shm/reprise-{digest[:16]}")
 
     def restart_reprise(self, downtime: float) -> None:
         self.append_row("events.jsonl", kind="crash", time=time.time(), downtime=downtime)

@@ -9,6 +9,7 @@ import sys
 import time
 from pathlib import Path
 
+from ..fault_kinds import partition_nodes
 from ..fleet import Fleet, get_address
 from ..mixed_checks import CHECKS
 from ..namespaces import DIRECTORY_VARIABLE, run_in_namespaces
@@ -46,6 +47,35 @@ def rehearse_starts(fleet: Fleet) -> int:
     return subprocess.call([*STARTS_COMMAND, "report", str(fleet.directory / "results")])
 
 
+def rehearse_faults(fleet: Fleet, checks: list[str], run_arguments: list[str]) -> int:
+    """Runs both loads at once. The step stop stands for a power loss, although it drops no write."""
+    run_step(fleet, NODES, "install", f"--disk={fleet.directory}/disks")
+    run_step(fleet, NODES, "status", "--timeout=120")
+    run_step(fleet, NODES, "agents", "--warm-up=1", command=STARTS_COMMAND)
+    start_time = time.time() + 2 * START_DELAY
+    load = [f"--start-time={start_time}", "--rate=1.5", "--duration=60", "--failure-interval=10"]
+    run_step(fleet, NODES, "run", load[0], "--hosts=2", *run_arguments)
+    run_step(fleet, NODES, "run", *load, command=STARTS_COMMAND)
+    time.sleep(max(0, start_time + 15 - time.time()))
+    run_step(fleet, ["store1", "worker1"], "recover", "--empty-disk")
+    for flags in (["--max-loss=3"], ["--empty-disk", "--max-loss=20"]):
+        with partition_nodes(fleet, ["host3"], NODES[:3]):
+            time.sleep(12)
+            run_step(fleet, ["host3"], "stop")
+        run_step(fleet, ["host3"], "recover", *flags)
+        run_step(fleet, ["host3"], "run", *load, "--resume", command=STARTS_COMMAND)
+        time.sleep(8)
+    run_step(fleet, NODES[:3], "recover")
+    run_step(fleet, NODES, "status", "--timeout=7200", "--wait-for-end")
+    run_step(fleet, NODES, "wait", command=STARTS_COMMAND)
+    run_step(fleet, ["engineer1"], "check", "--checks", *checks)
+    run_step(fleet, NODES, "observe", "--sample=4", command=STARTS_COMMAND)
+    run_step(fleet, NODES, "collect", f"{fleet.directory}/results/NODE")
+    run_step(fleet, NODES, "stop")
+    return max(subprocess.call([*STEP_COMMAND, "report", "--only-checks", str(fleet.directory / "results")]),
+               subprocess.call([*STARTS_COMMAND, "report", str(fleet.directory / "results")]))
+
+
 def rehearse_steps(directory: Path, options: argparse.Namespace, run_arguments: list[str]) -> int:
     fleet = Fleet(directory, 0, 0)
     fleet.create_router()
@@ -60,6 +90,8 @@ def rehearse_steps(directory: Path, options: argparse.Namespace, run_arguments: 
                     '--agent-setting=admission_timeout = "1m"'], check=True)
     if options.starts:
         return rehearse_starts(fleet)
+    if options.power_loss:
+        return rehearse_faults(fleet, options.checks, run_arguments)
     run_step(fleet, NODES, "install")
     run_step(fleet, NODES, "status", "--timeout=120")
     run_step(fleet, NODES, "run", f"--start-time={time.time() + START_DELAY}", *run_arguments)
@@ -79,6 +111,7 @@ def main() -> int:
     parser.add_argument("--directory", type=Path, help="keep the machines' files in this directory")
     parser.add_argument("--checks", nargs="+", default=CHECKS, choices=CHECKS, help="of the step check")
     parser.add_argument("--starts", action="store_true", help="run the steps of the module starts instead")
+    parser.add_argument("--power-loss", action="store_true", help="run both loads, and recover each kind of node")
     options, run_arguments = parser.parse_known_args()
     if DIRECTORY_VARIABLE not in os.environ:
         return run_in_namespaces(f"{__package__}.rehearsal", options.directory)

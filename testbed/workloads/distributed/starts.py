@@ -85,6 +85,8 @@ def record_starts(node: Node, options: argparse.Namespace) -> None:
     if options.rate:
         numbers = range(hosts.index(node.name), int(options.rate * options.duration), len(hosts))
         offsets = [number / options.rate for number in numbers]
+    if options.resume:
+        offsets = [offset for offset in offsets if options.start_time + offset > time.time()]
     with concurrent.futures.ThreadPoolExecutor(max(len(homes), 4 * len(os.sched_getaffinity(0)))) as executor:
         list(executor.map(lambda index: record_start(node, homes[index % len(homes)],
                                                      options.start_time + offsets[index], options),
@@ -92,10 +94,10 @@ def record_starts(node: Node, options: argparse.Namespace) -> None:
 
 
 def start_load(node: Node, options: argparse.Namespace) -> None:
-    if options.start_time < time.time() or node.find_pid("schedule"):
+    if options.start_time < time.time() and not options.resume or node.find_pid("starts"):
         raise ValueError(f"--start-time {options.start_time} has passed, or the previous load has not ended")
     if node.role == "host":
-        node.fork_daemon("schedule", lambda: record_starts(node, options))
+        node.fork_daemon("starts", lambda: record_starts(node, options))
 
 
 def count_unsaved_files(node: Node) -> int:
@@ -107,7 +109,7 @@ def count_unsaved_files(node: Node) -> int:
 def wait_for_load(node: Node, options: argparse.Namespace) -> None:
     """Returns once the load has ended, and each agent has saved all of it."""
     start_time = time.time()
-    if not wait_until(lambda: not node.find_pid("schedule") and count_unsaved_files(node) == 0, options.timeout):
+    if not wait_until(lambda: not node.find_pid("starts") and count_unsaved_files(node) == 0, options.timeout):
         raise ValueError(f"{node.name} has {count_unsaved_files(node)} rings and spool files, or still starts jobs")
     if node.role == "host":
         print(f"{node.name}: all saved after {time.time() - start_time:.1f} s")
@@ -186,6 +188,7 @@ def create_parser() -> argparse.ArgumentParser:
     added.add_argument("--rate", type=float, help="starts per second in the fleet; without it, all agents start once")
     added.add_argument("--duration", type=float, default=60, help="seconds for which --rate applies")
     added.add_argument("--name", default="job", help="of this load, and the start of its runs' names")
+    added.add_argument("--resume", action="store_true", help="leave out the starts whose time has passed")
     added.add_argument("--failure-interval", type=int, default=2000, help="one of so many starts fails")
     added = add_step("wait", wait_for_load, "wait until the load has ended and is saved")
     added.add_argument("--timeout", type=float, default=500, help="in seconds")

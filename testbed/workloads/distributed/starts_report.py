@@ -51,15 +51,29 @@ def classify_job(job: dict[str, Any], listings: list[dict[str, Any]]) -> str:
     return "not listed before its expiry" if later else "not observed"
 
 
-def check_jobs(jobs: list[dict[str, Any]], engineer: Results, report: Report) -> None:
+def list_losable_runs(machine: Results) -> set[str]:
+    """A power loss is dated by the end of the last job before the host's recovery."""
+    runs = set()
+    for event in (row for row in machine.get("events", []) if row["kind"] == "power_loss"):
+        earlier = [job for job in machine.get("jobs", []) if job["end_time"] < event["time"]]
+        loss_time = max((job["end_time"] for job in earlier), default=0)
+        runs |= {job["run"] for job in earlier if job["end_time"] >= loss_time - event["max_loss"]}
+    return runs
+
+
+def check_jobs(jobs: list[dict[str, Any]], losable_runs: set[str], engineer: Results, report: Report) -> None:
     runs_by_class = collections.defaultdict(list)
     for job in jobs:
-        runs_by_class[classify_job(job, engineer.get("listings", []))].append(job["refusal"] or job["run"])
+        label = classify_job(job, engineer.get("listings", []))
+        if job["run"] in losable_runs and (label == "missing" or label.endswith("with a gap")):
+            label = "lost with its host"
+        runs_by_class[label].append(job["refusal"] or job["run"])
     for label, runs in sorted(runs_by_class.items()):
-        is_correct = label in ("recorded", "not listed before its expiry")
+        is_correct = label in ("recorded", "not listed before its expiry", "lost with its host")
         report.add_result(is_correct, f"{len(runs)} of {len(jobs)} starts: {label} {'' if is_correct else runs[:3]}")
     report.add_result("recorded" in runs_by_class, "some start was checked")
-    outputs = {job["run"]: job["output"] for job in jobs}
+    lost_runs = set(runs_by_class["lost with its host"])
+    outputs = {job["run"]: job["output"] for job in jobs if job["run"] not in lost_runs}
     replays = [replay for replay in engineer.get("replays", []) if replay["run"] in outputs]
     errors = [replay for replay in replays if replay["error"] or replay["output"] != outputs[replay["run"]]]
     report.add_result(bool(replays) and not errors,
@@ -80,5 +94,5 @@ def print_report(options: Namespace) -> None:
         print(f"| {row['label']} | {row['time'] - min(job['time'] for job in jobs):.0f} | {row['seconds']}"
               f" | {row['row_count']} | {row['exit_status']} |")
     print()
-    check_jobs(jobs, engineer, report)
+    check_jobs(jobs, set().union(*map(list_losable_runs, machines)), engineer, report)
     sys.exit(bool(report.violation_count))

@@ -48,12 +48,17 @@ def install_node(node: Node, options: Namespace) -> None:
     if node.list_daemons():
         raise ValueError(f"--state {node.directory} is already installed; run the step stop and delete it")
     homes = [*READERS, CHECK_READER] if node.role == "engineer" else [node.name] if node.role in DAEMON_ROLES else []
+    if options.disk and node.role in DAEMON_ROLES:
+        (options.disk / node.name).mkdir(parents=True)
+        (node.directory / node.name).symlink_to((options.disk / node.name).resolve())
     for name in ["bin", "scripts", *homes]:
         shutil.copytree(options.fleet / name, node.directory / name, dirs_exist_ok=True)
     for name in ("api.crt", "api.key"):
         shutil.copy(options.fleet / name, node.directory)
     if node.role in ("host", "services"):
         packages.unpack_missing_packages(options.fleet / "debs")
+    if options.disk and node.role in DAEMON_ROLES:
+        node.run_shell(f"sync --file-system {node.name}/")
     node.fork_daemon("sampler", lambda: sampler.sample_forever(node))
     if node.role in DAEMON_ROLES:
         node.start_reprise()
@@ -65,7 +70,7 @@ def install_node(node: Node, options: Namespace) -> None:
 
 def list_problems(node: Node) -> list[str]:
     problems = [f"{name} is not running" for name in node.list_daemons()
-                if name not in ("schedule", "unrecorded") and not node.find_pid(name)]
+                if name not in ("schedule", "starts", "unrecorded") and not node.find_pid(name)]
     if not node.list_daemons():
         problems.append("not installed")
     if node.role in DAEMON_ROLES and node.fetch_page("/health") is None:
@@ -115,7 +120,7 @@ def time_starts(node: Node, schedule: mixed.Schedule) -> None:
 def run_host(node: Node, schedule: mixed.Schedule, options: Namespace) -> None:
     with concurrent.futures.ThreadPoolExecutor() as executor:
         probes = executor.submit(time_starts, node, schedule)
-        mixed.record_scripts(node, schedule, node.inventory.list_nodes("host"), [node.name])
+        mixed.record_scripts(node, schedule, node.inventory.list_nodes("host")[:options.hosts], [node.name])
         probes.result()
 
     def is_saved() -> bool:
@@ -165,8 +170,8 @@ def run_engineer(node: Node, schedule: mixed.Schedule, options: Namespace) -> No
 
 
 def start_run(node: Node, options: Namespace) -> None:
-    hosts = list(node.inventory.addresses["host"].values())
-    site_count = options.sites or node.inventory.get_default_site_count()
+    hosts = list(node.inventory.addresses["host"].values())[:options.hosts]
+    site_count = options.sites or min(len(hosts), node.inventory.get_default_site_count())
     schedule = mixed.Schedule(options.run, site_count, options.start_time, options.failures, options.tail, options.rate,
                               options.speedup, min(site_count, len(hosts)), options.burst, options.burst_keys)
     results = node.directory / "results"
@@ -201,6 +206,21 @@ def restart_node(node: Node, options: Namespace) -> None:
             node.install_binary(options.reprise, "reprise")
         node.restart_reprise(options.downtime)
         print(f"{node.name} was killed, and started again after {options.downtime} s.")
+
+
+def recover_node(node: Node, options: Namespace) -> None:
+    """The rings of a host are lost with its power, so the last --max-loss seconds of its starts may be too."""
+    if node.role not in DAEMON_ROLES:
+        return
+    for name in node.list_daemons():
+        node.kill_daemon(name)
+    node.append_row("events.jsonl", kind="power_loss", time=time.time(), max_loss=options.max_loss)
+    if node.role == "host":
+        node.erase_rings()
+    if options.empty_disk:
+        node.erase_disk(node.name)
+    node.fork_daemon("sampler", lambda: sampler.sample_forever(node))
+    node.start_reprise()
 
 
 def repeat_measurements(node: Node, options: Namespace) -> None:
@@ -255,7 +275,7 @@ def collect_results(node: Node, options: Namespace) -> None:
 
 
 def stop_node(node: Node, options: Namespace) -> None:
-    for name in ["schedule"] if options.run_only else node.list_daemons():
+    for name in ["schedule", "starts"] if options.run_only else node.list_daemons():
         node.kill_daemon(name)
     node.kill_daemon("unrecorded")
     if node.name == "services1" and not options.run_only:

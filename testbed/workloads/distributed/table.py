@@ -40,7 +40,7 @@ def format_quantiles(values: list[float], fractions: Iterable[float]) -> str:
 class Run:
     def __init__(self, machines: list[Results]) -> None:
         self.machines = sorted(machines, key=lambda machine: (machine["role"], len(machine["name"]), machine["name"]))
-        self.schedule = mixed.Schedule(**machines[0]["schedule"])
+        self.schedule = mixed.Schedule(**self.list_machines("host")[0]["schedule"])
         self.interval: Interval = (self.schedule.get_load_time(), self.schedule.get_end_time())
         self.hosts, self.stores = self.list_machines("host"), self.list_machines("store")
         self.outcomes = {name: outcome for host in self.hosts for name, outcome in host.get("outcomes", {}).items()}
@@ -221,7 +221,9 @@ class Run:
                       if row["metrics"].get("caught_up") and not row["metrics"].get("writable")}
         report.add_result(not unwritable, f"stores that refused writes: {sorted(unwritable)}")
         measure.check_measurements(self.measurements, self.schedule, self.outcomes, self.originals, report)
-        checker = mixed_checks.Checker(self.schedule, node_counts["store"], self.outcomes, self.originals, report)
+        has_lost_host = any(row["machine"].startswith("host") for row in self.list_events("power_loss"))
+        checker = mixed_checks.Checker(self.schedule, node_counts["store"], self.outcomes, self.originals, report,
+                                       has_lost_host)
         observations = self.list_rows("observations")
         for observation in observations:
             checker.check_observation(observation)
@@ -235,18 +237,20 @@ def print_report(options: Namespace) -> None:
     machines = [json.loads(lzma.decompress(path.read_bytes())) for path in options.results.glob(f"*/{RESULTS_NAME}")]
     if not any(machine["role"] == "host" for machine in machines):
         raise ValueError(f"no file {options.results}/*/{RESULTS_NAME} has the results of a host")
-    schedules = {json.dumps(machine.get("schedule")) for machine in machines}
+    schedules = {json.dumps(machine.get("schedule")) for machine in machines
+                 if "schedule" in machine or machine["role"] == "host"}  # a replaced machine has none
     if len(schedules) > 1 or "null" in schedules:
         raise ValueError(f"the machines were not given the same run: {sorted(schedules)}")
     run, report = Run(machines), Report()
     print(f"# Where the time goes: the run {run.schedule.run}\n\n{len(run.schedule.list_scripts())} scripts on"
           f" {len(run.hosts)} hosts for {run.interval[1] - run.interval[0]} s, with --rate {run.schedule.rate:g} and"
           f" --speedup {run.schedule.speedup}.")
-    run.print_commands()
-    run.print_phases()
-    run.print_machines()
-    run.print_requests()
-    run.print_stores()
-    run.print_stored_bytes()
+    if not options.only_checks:
+        run.print_commands()
+        run.print_phases()
+        run.print_machines()
+        run.print_requests()
+        run.print_stores()
+        run.print_stored_bytes()
     run.check_results(report)
     sys.exit(1 if report.violation_count else 0)
