@@ -170,7 +170,9 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		summary.addGap(&processes[divergence.Process], *divergence.Gap, true, true)
 	}
 	for _, index := range options.Selected {
-		if process := &processes[index]; !process.Recorded {
+		process := &processes[index]
+		step := steps[launcherKey{process.Key.Script, process.PID}]
+		if !process.Recorded && (step == nil || step.PID != process.PID) { // otherwise the step is its continuation
 			summary.UnrecordedProcesses = append(summary.UnrecordedProcesses, process.Name)
 		}
 	}

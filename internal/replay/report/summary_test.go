@@ -90,6 +90,24 @@ func TestSummaryNamesUnrecordedChildren(t *testing.T) {
 	}
 }
 
+func TestProcessThatContinuesAsAStepIsNotCalledUnrecorded(t *testing.T) {
+	caller := event.ScriptID{1}
+	for stepPID, expected := range map[uint32][]string{7: nil, 8: {"push/1"}} { // the latter is a child of sudo
+		log := processLog{processes: []event.Process{
+			{Name: "push", Parent: event.NoParent, Recorded: true},
+			{Name: "push/1", Key: event.ProcessKey{Script: caller}, PID: 7},
+			{Name: "push.gzip", Parent: event.NoParent, Recorded: true, PID: stepPID,
+				Script: &event.Script{Caller: caller, PID: stepPID, AncestorPIDs: []uint32{7}}},
+		}}
+		summary := report.NewSummary(log, &replay.Options{Plan: &plan.Plan{}, Selected: []int{0, 1, 2}},
+			&replay.Result{Status: replay.StatusReproduced}, &display.Formatter{})
+		if !slices.Equal(summary.UnrecordedProcesses, expected) {
+			t.Errorf("UnrecordedProcesses is %v for a step with PID %d, expected %v",
+				summary.UnrecordedProcesses, stepPID, expected)
+		}
+	}
+}
+
 // rejectionSource has that many rejected edges in each of the processes 0 and 1.
 type rejectionSource int
 
