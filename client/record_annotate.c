@@ -151,6 +151,8 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   size_t size = (uint64_t)status.st_size > offset
                     ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset)
                     : 0;
+  if (is_equal(last_path, IO_URING_PATH)) // its file has no size
+    size = length;
   struct process *process = ((struct record_thread *)thread)->process;
   int actions = decide_mapping(process, call, size);
   bool is_data = auxiliary_start && (call->arguments[2] & (PROT_READ | PROT_EXEC)) == PROT_READ &&

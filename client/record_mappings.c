@@ -79,10 +79,21 @@ OUT_OF_LINE long execute_shared_mmap(struct record_thread *thread, struct call *
   return invoke_call(thread);
 }
 
-// .NET maps each page of its code twice, unless it cannot extend the file that holds them.
+// A policy such as systemd's MemoryDenyWriteExecute forbids that.
+static bool may_map_writable_code(void) {
+  long address = INVOKE(SYS_mmap, 0, PAGE_SIZE, PROT_READ | PROT_WRITE | PROT_EXEC,
+                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return !is_error(address) && !INVOKE(SYS_munmap, address, PAGE_SIZE);
+}
+
+// .NET and Erlang map each page of their code twice, unless they cannot extend the file that holds
+// them. They then map it once, both writable and executable.
 OUT_OF_LINE long execute_memfd_create(struct record_thread *thread, uint64_t text, uint64_t flags) {
   char name[sizeof DOUBLE_MAPPED_FILE];
-  if (copy_checked(name, (void *)text, sizeof name) < 0 || !is_equal(name, DOUBLE_MAPPED_FILE))
+  bool is_erlang = has_prefix(get_file_name(executable_path), ERLANG_PROGRAM_PREFIX);
+  if (copy_checked(name, (void *)text, sizeof name) < 0 ||
+      !is_equal(name, is_erlang ? ERLANG_CODE_FILE : DOUBLE_MAPPED_FILE) ||
+      !may_map_writable_code())
     return invoke_call(thread);
   long descriptor = INVOKE(SYS_memfd_create, name, flags | MFD_ALLOW_SEALING);
   INVOKE(SYS_fcntl, descriptor, F_ADD_SEALS, F_SEAL_GROW);

@@ -35,6 +35,9 @@ func isEqualCall(recorded, actual *event.Event, ignoresAddresses bool) bool {
 }
 
 func hasEqualArguments(recorded, actual *event.Event, ignoresAddresses bool) bool {
+	if recorded.Call == unix.SYS_IO_URING_SETUP { // up to release 0.4.0 it was recorded without its pointer
+		return true
+	}
 	// The registers that an unsupported call or cpuid does not use hold arbitrary values, and a fault's frame depends on the processor.
 	ignoresAddresses = ignoresAddresses || recorded.Call == event.CallUnsupported || recorded.Call == event.CallInstruction || recorded.Call == event.CallFault
 	for index, argumentType := range []byte(recorded.GetSpec().Arguments) {

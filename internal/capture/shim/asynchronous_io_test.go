@@ -14,7 +14,9 @@ import (
 const asynchronousPrefix = `
 import ctypes, os, select
 call = ctypes.CDLL(None).syscall
-def create_ring(entry_count): return call(425, entry_count, ctypes.create_string_buffer(120)) > 0
+def create_ring(entry_count, flags=0):
+    ring = call(425, entry_count, ctypes.create_string_buffer(bytes(8) + bytes([flags]), 120))
+    return ring > 0 and (flags > 0 or call(426, ring, 0, 0, 0, None, None) == 0)
 `
 
 func TestAsynchronousIOWorksWithAGap(t *testing.T) {
@@ -22,6 +24,7 @@ func TestAsynchronousIOWorksWithAGap(t *testing.T) {
 	for _, expression := range []string{
 		"call(206, 1, ctypes.byref(ctypes.c_long())) == 0",
 		"create_ring(256)",
+		"create_ring(8, flags=2)", // IORING_SETUP_SQPOLL, which needs no io_uring_enter
 		"(select.epoll(), create_ring(8))[1]",
 		"(select.epoll(), os.eventfd(0), create_ring(256))[2]",
 	} {

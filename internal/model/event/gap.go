@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -181,8 +182,10 @@ func classifyInput(e *Event) (GapKind, string) {
 			"and runs unrecorded from here on"
 	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
 		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[0]))
-	case e.Call == unix.SYS_IO_URING_SETUP || e.Call == unix.SYS_IO_SETUP:
+	case e.Call == unix.SYS_IO_URING_SETUP && !isPassiveRing(e), e.Call == unix.SYS_IO_SETUP:
 		return GapUnsupportedCall, fmt.Sprintf("the asynchronous I/O that follows %v is not recorded", e.Call)
+	case e.Call == CallUnsupported && e.Arguments[0] == unix.SYS_IO_URING_ENTER:
+		return GapUnsupportedCall, "the asynchronous I/O of io_uring_enter is not recorded"
 	case isUnknownEthtoolCommand(e):
 		return GapUnsupportedCall, "a command of SIOCETHTOOL is not supported"
 	case (e.Call == unix.SYS_UNSHARE || e.Call == unix.SYS_SETNS) && e.Buffers.Find(RoleWatchedNamespace) != nil:
@@ -210,6 +213,25 @@ func classifyInput(e *Event) (GapKind, string) {
 		}
 	}
 	return 0, ""
+}
+
+// The size of struct io_uring_params, and the offset of its flags.
+const sizeRingParameters, ringFlagsOffset = 120, 8
+
+// passiveRingFlags are the IORING_SETUP flags with which the kernel writes no memory of the process before an
+// io_uring_enter or io_uring_register. They lack SQPOLL, with which a kernel thread takes the requests, and NO_MMAP.
+const passiveRingFlags = 1<<0 | // IOPOLL
+	1<<3 | 1<<4 | // CQSIZE, CLAMP
+	1<<7 | 1<<8 | 1<<9 | // SUBMIT_ALL, COOP_TASKRUN, TASKRUN_FLAG
+	1<<10 | 1<<11 | // SQE128, CQE32
+	1<<12 | 1<<13 | 1<<16 // SINGLE_ISSUER, DEFER_TASKRUN, NO_SQARRAY
+
+// isPassiveRing reports whether the ring of an io_uring_setup does no I/O without a later call, which is then the gap.
+// QEMU's tools create rings that they seldom use.
+func isPassiveRing(e *Event) bool {
+	parameters := e.Buffers.Find(RoleStruct)
+	return len(parameters) == sizeRingParameters &&
+		binary.LittleEndian.Uint32(parameters[ringFlagsOffset:])&^passiveRingFlags == 0
 }
 
 func checkMapping(e *Event) string {

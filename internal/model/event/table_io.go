@@ -43,8 +43,8 @@ func defineTransfers() {
 	defineAccess(unix.SYS_TEE, "tee", "ddli", 0)
 	defineAccess(unix.SYS_VMSPLICE, "vmsplice", "dpii", FlagSend, sentVector)
 	defineDisabled(unix.SYS_COPY_FILE_RANGE, "copy_file_range", unix.ENOSYS)
-	// These are gaps if they succeed. Up to release 0.4.0 they failed with ENOSYS.
-	defineInput(unix.SYS_IO_URING_SETUP, "io_uring_setup", "")
+	// These are gaps if they succeed, except for isPassiveRing. Up to release 0.4.0 they failed with ENOSYS.
+	defineInput(unix.SYS_IO_URING_SETUP, "io_uring_setup", "_p", describeOutput(1, sizeRingParameters))
 	defineInput(unix.SYS_IO_SETUP, "io_setup", "")
 }
 

@@ -57,6 +57,7 @@ var kernelTypes = map[string]string{
 	"struct timezone":               "gettimeofday:1",
 	"struct tms":                    "times:0",
 	"struct winsize":                "ioctl/TIOCGWINSZ:2",
+	"struct io_uring_params":        "io_uring_setup:1",
 	"struct mq_attr":                "mq_getsetattr:2",
 	"struct shmid64_ds":             "shmctl:2",
 	"struct shminfo64":              "shmctl/IPC_INFO:2",
@@ -84,7 +85,7 @@ struct sockaddr { unsigned short family; char data[14]; };
 
 var kernelHeaders = strings.Fields(`asm/ioctls asm/siginfo asm/signal asm/stat asm/statfs asm/termios linux/capability linux/ethtool linux/eventpoll linux/fcntl
 	linux/fs linux/if_arp linux/if_tun linux/mqueue linux/msg linux/shm linux/poll linux/prctl linux/resource linux/seccomp linux/sem linux/serial linux/sockios asm/sockios linux/stat
-	linux/sysinfo linux/times linux/timex linux/utsname`)
+	linux/io_uring linux/sysinfo linux/times linux/timex linux/utsname`)
 
 // getExpectedSize returns a C expression for the size of the buffer at argument, in the variant with selector.
 func getExpectedSize(name string, selector uint32, argument uint8) string {

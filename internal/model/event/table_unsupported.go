@@ -18,6 +18,7 @@ func init() {
 		unix.SYS_PROCESS_VM_WRITEV: "process_vm_writev", unix.SYS_PTRACE: "ptrace", unix.SYS_QUOTACTL: "quotactl",
 		unix.SYS_QUOTACTL_FD: "quotactl_fd", unix.SYS_REBOOT: "reboot", unix.SYS_REMAP_FILE_PAGES: "remap_file_pages",
 		unix.SYS_SET_MEMPOLICY_HOME_NODE: "set_mempolicy_home_node", unix.SYS_SHMAT: "shmat", unix.SYS_SHMDT: "shmdt", unix.SYS_SYSFS: "sysfs",
+		unix.SYS_IO_URING_ENTER: "io_uring_enter", unix.SYS_IO_URING_REGISTER: "io_uring_register",
 		unix.SYS_USERFAULTFD: "userfaultfd", unix.SYS_USTAT: "ustat", unix.SYS_VHANGUP: "vhangup",
 	} {
 		specs[call] = Spec{Name: name, Flags: FlagUnsupported}

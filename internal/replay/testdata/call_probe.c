@@ -322,6 +322,7 @@ static void probe_queues(void) {
   PROBE(shmctl, 0, SHM_STAT, OUTPUT(0));
   PROBE(shmctl, 0, IPC_INFO, OUTPUT(0));
   PROBE(shmctl, 0, SHM_INFO, OUTPUT(0));
+  PROBE(io_uring_setup, 8, INPUT(0, char[120], 0));
   PROBE(get_robust_list, 0, OUTPUT(0), OUTPUT(1));
   int posix_queue = PROBE(mq_open, "queue", O_RDWR | O_CREAT, 0600, INPUT(0, long[8], 0, 1, 16));
   PROBE(mq_timedsend, posix_queue, "text", 4, 3, NULL);

@@ -32,6 +32,9 @@ var texts = []struct{ name, value string }{
 	{"SEMAPHORE_PATH_PREFIX", event.SemaphorePathPrefix},
 	{"SQLITE_HEADER", "SQLite format 3"},
 	{"DOUBLE_MAPPED_FILE", "doublemapper"},
+	{"ERLANG_CODE_FILE", "vmem"},
+	{"ERLANG_PROGRAM_PREFIX", "beam."},
+	{"IO_URING_PATH", "anon_inode:[io_uring]"},
 	{"WAL_INDEX_SUFFIX", "-shm"},
 	{"WAL_SUFFIX", "-wal"},
 }
