@@ -166,7 +166,8 @@ func (s *sealer) loadCheckpoints(ctx context.Context, runs []*quorum.Run) ([]*qu
 // saveCheckpoint replaces the run's checkpoints if the scans have advanced far beyond them.
 func (s *runScanner) saveCheckpoint(ctx context.Context, interval uint64) error {
 	scannedSize := s.getScannedSize()
-	if scannedSize < s.checkpointSize+interval || !s.run.IsVerified {
+	// The stores refuse the checkpoint of a limited reader, and would log a denial.
+	if scannedSize < s.checkpointSize+interval || !s.run.IsVerified || s.client.GetScope() != "" {
 		return nil
 	}
 	encoded, err := s.encodeCheckpoint(ctx)

@@ -201,3 +201,24 @@ func TestStoresLogReadsRemovalsAndDenials(t *testing.T) {
 		t.Errorf("a reader has read the audit log: %+v", result)
 	}
 }
+
+func TestAuditLogHasOnlyTheDenialsThatAReaderSees(t *testing.T) {
+	t.Parallel()
+	admin, _ := startNamedStores(t, "a", "b", "c", "d", "e", "f")
+	host, reader := startFleetHost(t, admin, "edge-1"), issueLimitedReader(t, admin, "team", "--label", "team")
+	for range 6 {
+		recordShellScript(t, host, "large", "head -c 4000000 /dev/urandom >/dev/null", "--label", "team=a")
+	}
+	for _, arguments := range [][]string{{"ls"}, {"failures"}, {"replay", "large"}, {"edges", "large"}} {
+		reader.RequireSuccess(arguments...)
+	}
+	if table := admin.RequireSuccess("cluster", "audit", "--caller", "team"); strings.Contains(table, "denied") {
+		t.Fatalf("commands that succeeded have left a denial:\n%s", table)
+	}
+	if result := reader.RunCommand("replay", "large", "--workers"); !strings.Contains(result.Stderr, "is limited to") {
+		t.Fatalf("replay --workers: %+v, expected a refusal", result)
+	}
+	if table := admin.RequireSuccess("cluster", "audit", "--caller", "team"); !strings.Contains(table, "denied") {
+		t.Errorf("the refusal of --workers is not logged:\n%s", table)
+	}
+}

@@ -12,7 +12,7 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-// unauditedMethods return nothing that was recorded. Any other query is logged.
+// unauditedMethods return nothing that was recorded, so only their denials are logged. Any other query is logged.
 var unauditedMethods = []storerpc.Method{
 	storerpc.MethodGetStatus, storerpc.MethodFindRevocation, storerpc.MethodFindRemoved, storerpc.MethodFindAbsentBlobs,
 	storerpc.MethodGetStreamAges, storerpc.MethodListLeases, storerpc.MethodReadAuditLog, storerpc.MethodAnnounceWorker,
@@ -24,8 +24,7 @@ func (e *engine) auditRequest(
 	caller pki.Principal, request *storerpc.Request, entries []byte, respond func(*storerpc.Response),
 ) func(*storerpc.Response) {
 	log := e.options.AuditLog
-	if log == nil || caller.Role == pki.RoleAgent || caller.Role == pki.RoleStore ||
-		slices.Contains(unauditedMethods, request.Method) {
+	if log == nil || caller.Role == pki.RoleAgent || caller.Role == pki.RoleStore {
 		return respond
 	}
 	var removedCounts map[string]map[string]int
@@ -58,6 +57,9 @@ func (e *engine) auditRequest(
 
 // classifyRequest returns no action for a request that is logged only if it is denied.
 func classifyRequest(request *storerpc.Request) (_ audit.Action, run string) {
+	if slices.Contains(unauditedMethods, request.Method) {
+		return "", request.Run
+	}
 	switch request.Method {
 	case storerpc.MethodAppend, storerpc.MethodAppendBatch:
 		return "", request.Key.Run
