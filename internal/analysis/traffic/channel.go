@@ -134,11 +134,6 @@ func hashIdentity(identity string) uint64 {
 	return binary.LittleEndian.Uint64(hash[:])
 }
 
-// ResolveFileSystem returns the channel of the files of the script's host.
-func (r *Resolver) ResolveFileSystem(script *event.Script) *Channel {
-	return r.resolveLocalChannel(script, FileChannelName)
-}
-
 func (r *Resolver) resolveLocalChannel(script *event.Script, name string) *Channel {
 	channel := Channel{Name: name, IsFile: true}
 	if r.hasSeveralHosts {

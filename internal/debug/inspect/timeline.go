@@ -46,9 +46,6 @@ type Handle struct {
 // GetThread returns the thread that last sent on the description.
 func (h *Handle) GetThread() uint32 { return h.thread }
 
-// GetLastPayload returns the raw end of what arrived after the last send.
-func (h *Handle) GetLastPayload() []byte { return h.lastPayload }
-
 // IsOpenAt reports whether the process had the description open at instant.
 func (h *Handle) IsOpenAt(instant time.Time) bool {
 	return !h.Start.After(instant) && !h.End.Before(instant)
