@@ -108,6 +108,10 @@ func (f *replayFlags) newCoordinator(ctx context.Context, opened *recording.Reco
 	if opened.HasParts() {
 		return nil, newUsageError("--workers needs scripts of one recording; 'reprise seal --runs' combines runs into one")
 	}
+	if opened.IsOnlyInCache() {
+		return nil, errors.New("--workers needs a recording that the stores have saved, and too few of them answer; " +
+			"leave the flag out, or restore the stores")
+	}
 	configuration, err := loadConfig()
 	if err != nil {
 		return nil, err

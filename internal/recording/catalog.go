@@ -143,6 +143,11 @@ type resolved struct {
 	saveErr error
 }
 
+// IsOnlyInCache reports whether the recording was sealed while too few stores answered, so that none has it.
+func (r *resolved) IsOnlyInCache() bool {
+	return r.saveErr != nil && r.manifest.countGaps(event.GapUnverified) > 0
+}
+
 func (r *resolved) close() {
 	if r.file != nil {
 		r.file.Close()

@@ -81,6 +81,10 @@ func TestScriptsAreSavedAndReplayedWhileAGroupIsDown(t *testing.T) {
 			}
 		}
 	}
+	if result := admin.RunCommand("replay", "short0", "--workers"); result.ExitStatus != 4 ||
+		!strings.Contains(result.Stderr, "--workers needs a recording that the stores have saved") {
+		t.Errorf("replay --workers gives %+v, expected status 4 and the cause", result)
+	}
 	if result := admin.RunCommand("ls"); strings.Count(result.Stdout, "\n") != 1+2*runCount || !strings.Contains(result.Stderr, absence) ||
 		strings.Contains(result.Stdout, "lost") {
 		t.Errorf("ls gives %+v, expected all runs and a warning", result)
