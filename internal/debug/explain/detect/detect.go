@@ -80,6 +80,7 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 		d.markCleanUp(found, found.Fault.ID.Process)
 	}
 	findings := slices.Concat(faults, d.listValueFindings(ctx, faults), d.ListInputFindings(ctx))
+	findings = d.discountWorkLoops(findings)
 	if d.reportsDefect() {
 		exception, _, _ := strings.Cut(d.Failure.Summary, "\n")
 		found := finding.NewKeylessFinding(finding.ScriptError, "", "%s ended with %s", d.GetProcessName(d.findLineWriter(exception)),

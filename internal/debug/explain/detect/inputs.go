@@ -94,7 +94,8 @@ func isPopOfElement(own *graph.Operation) bool {
 // findPoll matches a loop that repeated read, with pauses. isLast means that it is the script's last input.
 func (d *FailureDetector) findPoll(ctx context.Context, read *graph.Operation, isLast bool) *finding.Finding {
 	attempts := d.DescribeAttempts(read.Request)
-	if attempts == "" || read.IsFile && read.ID.Process != d.Failure.ID.Process || d.isBackgroundLoop(read.Request) {
+	if attempts == "" || read.IsFile && read.ID.Process != d.Failure.ID.Process || d.isBackgroundLoop(read.Request) ||
+		d.isFollowedByElement(read.Request) {
 		return nil
 	}
 	repetitions, _ := d.ListRepetitions(read.Request)
