@@ -153,7 +153,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Checking why on failures that it was not built around](why-check.md)
 - [Causes from evidence, and one table that ranks them](why-evidence.md)
 - [False statements of why that the evidence table left](why-false-statements.md)
-- [A blind trial of why on 40 failures across runs](causes-trial.md)
+- [Blind trials of why on failures across runs](causes-trial.md)
 - [The work that followed 0.3.0 and was set aside](unreleased-work.md)
 
 ## Where the time goes

@@ -59,3 +59,53 @@ Such a write is no longer blamed, and the manual says how to index the earlier s
 
 18 of the 105 scenarios of `testbed/whycheck/across_runs`, with seven passing starts each, have the same grades before and after the fixes: 17 right, and one whose memcached was absent.
 The others were not run, among them all for memcached, LDAP, MQTT, MongoDB and beanstalkd, where the stricter rule for binary requests may cost attributions.
+
+# A second blind trial, at `75b7779a`
+
+## Method
+
+Forty new cases were written from the README, the tutorial and the first sections of the manual, with the truth of each noted before `why` ran.
+Each start is a run of its own, in Python, bash or Perl. The cases shared Redis, PostgreSQL, MariaDB, etcd, an HTTP API, sshd, memcached, beanstalkd, Mosquitto and five device agents.
+Three ran at a time, beside two bystander starts a second. 14 use an undecoded protocol, 11 have a race that recurs, and 7 have a long-lived worker. Most scripts had one to three passing starts.
+`why RUN` ran with its defaults on three cores, and so did each `replay` that it printed. Every sentence was checked, and all labels are model-labelled. Each case was recorded once.
+
+"Partly" means that the true other side is quoted without a role. The target was 36 right causes and no false statement. **It was missed.**
+
+| | Right | Partly | No cause | Wrong | With a false statement | Printed replays that exit with 0 |
+|---|---|---|---|---|---|---|
+| First try | 27 | 7 | 3 | 3 | 5 | 40 |
+| Of the 26 with a decoded peer | 22 | 2 | 1 | 1 | 2 | 26 |
+| Of the 14 with an undecoded peer | 5 | 5 | 2 | 2 | 3 | 14 |
+
+The first try chose the right occurrence in 10 of the 11 recurring races.
+
+## Each miss
+
+| Case | First try | Reason | Now |
+|---|---|---|---|
+| A worker's job hash was deleted | **False:** blames the producer of the job | The trial of the deletion restored no field, and a passing start's `stop` element ended the loop | Right. A producer is only a lead if the consumer read more |
+| A value overwritten, by `nc` | **False:** blames an older write | Both requests ended with `BYE`, which counted as their key | Right. A write that a later one with the value replaced is a bystander |
+| A device left in maintenance, JSON-RPC | **False:** a change of another device "expired" | Member names counted as the key, and `"id": 1` as a time to live | Only the true request is listed |
+| A renamed column | Right, but **false:** "changed the lock of" the table | The footprint of `ALTER TABLE` is that lock | Right |
+| A bad job in beanstalkd | Listed. **False:** a suspect says that the failure depends on the reply to `watch` | A mutation with another line shifted the later replies. One passing start disabled the comparison with iterations | Right |
+| A key deleted by `nc` | Listed | A request that ended with `quit` was skipped whole | Right |
+| A device's lock | Listed | The holder, which later passed, counted as a usual start, and a start for another device as the last good one | Right |
+| A lock directory over SSH | Listed | `df DIRECTORY` tied with it: `df` was dropped as a hexadecimal number, which left a command without operands | Right |
+| A job that another consumer finished | Only bystanders listed | Its number was too short to be a key | Right |
+| A file overwritten over SSH | No cause | No trial can change the reply, and the rule for a named value applied only without passing starts | Names the writer, `unconfirmed` |
+| A Lua script that blocks Redis; a console that serves one client | The slow request is listed first | Two passing starts, where a busy peer needs three | The same |
+| An exhausted pool, UDP | Listed with two others | Nothing counts what an undecoded peer has granted | The same |
+| A binary register overwritten | No cause | The value has no printable token | The same |
+
+The rule for a busy peer and the one for a refusal after another verb were left as they are. Relaxing either would name a bystander whenever the peer stalled by itself or the true writer was not recorded.
+The 126 scenarios of `across_runs`, recorded once with three passing starts, have the same grades before and after: 112 right, 2 listed, 12 unknown and none wrong.
+
+## Errors that a worker reports
+
+A failure rule leads `why` to a line of output, which had no experiments and no comparison. Six further workers, which are no part of the score, catch an exception and go on.
+Three got the right cause without a replay, one no cause, and two a **false** timeout: a loop with equal replies was taken for a poll that had been given up.
+
+| Option | Result |
+|---|---|
+| Run the copy to the end of the process | Not built. The later iterations get their recorded replies, and so report the error again |
+| **Stop it at the thread's next recorded request, and count any error message as a failed exit** | Chosen. All other rules apply unchanged. It never counts as an exit with 0, so it confirms nothing |
