@@ -40,16 +40,26 @@ func (r *blockReader) ReadBlock() (event.Block, error) {
 	defer idleBlockMemory.Put(memory)
 	var block *segment.Block
 	err := r.cursor.readStoredBlock(r.ctx, memory, func(stored *pack.StoredBlock, skippedCount uint64) (err error) {
-		if block, err = segment.OpenBlock(memory.encoded); err != nil {
-			return err
-		}
-		if uint64(block.CountRemaining()) != stored.NextIndex-stored.FirstIndex {
-			return fmt.Errorf("the block at event %d does not match the pack index", stored.FirstIndex)
-		}
-		_, err = block.DecodeEvents(make([]event.Event, skippedCount))
+		// That decoder is never reset, so what it allocates belongs to the events.
+		block, err = openStoredBlock(new(segment.Decoder), memory.encoded, stored, skippedCount)
 		return err
 	})
 	return block, err
 }
 
 func (r *blockReader) Close() error { return nil }
+
+// openStoredBlock returns the events of a block after the first skippedCount.
+func openStoredBlock(
+	decoder *segment.Decoder, encoded []byte, stored *pack.StoredBlock, skippedCount uint64,
+) (*segment.Block, error) {
+	block, err := decoder.OpenBlock(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if uint64(block.CountRemaining()) != stored.NextIndex-stored.FirstIndex {
+		return nil, fmt.Errorf("the block at event %d does not match the pack index", stored.FirstIndex)
+	}
+	_, err = block.DecodeEvents(make([]event.Event, skippedCount))
+	return block, err
+}

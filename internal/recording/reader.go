@@ -31,10 +31,21 @@ var idleBlockMemory = sync.Pool{New: func() any { return new(blockMemory) }}
 // OpenEventsAt is OpenEvents from the start of the block that has the entry of access, or
 // of the last block before it. The first events may be exits of earlier accesses.
 func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error) {
+	reader, _, err := r.openReader(ctx, processIndex, access)
+	if err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
+
+// openReader is OpenEventsAt. It also returns the blocks of the process.
+func (r *Recording) openReader(
+	ctx context.Context, processIndex int, access uint64,
+) (*eventReader, []pack.StoredBlock, error) {
 	r, processIndex = r.findOrigin(processIndex)
 	cursor, err := r.newCursor(processIndex)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var blocks []pack.StoredBlock
 	err = r.readFromAnyPack(ctx, func(source *pack.Pack) (err error) {
@@ -42,7 +53,7 @@ func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access u
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("list the blocks of process %s: %w", r.processes[processIndex].Name, err)
+		return nil, nil, fmt.Errorf("list the blocks of process %s: %w", r.processes[processIndex].Name, err)
 	}
 	for _, block := range blocks {
 		if block.FirstAccess > access {
@@ -51,7 +62,7 @@ func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access u
 		cursor.seekEvent(block.FirstIndex)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	return &eventReader{ctx: ctx, cancel: cancel, cursor: cursor}, nil
+	return &eventReader{ctx: ctx, cancel: cancel, cursor: cursor}, blocks, nil
 }
 
 func (r *Recording) newCursor(processIndex int) (*eventCursor, error) {
@@ -222,8 +233,9 @@ func (r *eventReader) Close() error {
 
 // blockMemory is what reading a block needs. The events belong to the decoder.
 type blockMemory struct {
-	decoder segment.Decoder
-	encoded []byte
+	decoder    segment.Decoder
+	encoded    []byte
+	shortBatch []event.Event
 }
 
 // readEncodedBlock fills encoded, which has the size of the block.

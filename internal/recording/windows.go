@@ -117,11 +117,12 @@ func (w *packWindows) locateBlocks(blocks []pack.StoredBlock) []pack.StoredBlock
 
 // OpenTransientEventsAt combines OpenEventsAt and OpenTransientEvents.
 func (r *Recording) OpenTransientEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error) {
-	reader, err := r.OpenEventsAt(ctx, processIndex, access)
-	if err == nil {
-		reader.(*eventReader).cursor.memory = idleBlockMemory.Get().(*blockMemory)
+	reader, blocks, err := r.openReader(ctx, processIndex, access)
+	if err != nil {
+		return nil, err
 	}
-	return reader, err
+	reader.cursor.memory = idleBlockMemory.Get().(*blockMemory)
+	return &pausableReader{eventReader: reader, blocks: blocks}, nil
 }
 
 // awaitRecord returns the rest of the name of the first run's record that starts with prefix. If the run has a

@@ -43,8 +43,8 @@ var (
 	benchmarkLatency = flag.Duration("latency", 300*time.Microsecond,
 		"mean delay of the burst's network, in each direction")
 	benchmarkClockError = flag.Duration("clock-error", 300*time.Microsecond,
-		"bound of the clock offsets of the burst's hosts")
-	benchmarkCopies  = flag.Int("copies", 1, "number of copies of -recording, a mixed run, that run side by side")
+		"bound of the clock offsets of the burst's hosts, and least bound of those of -copies")
+	benchmarkCopies  = flag.Int("copies", 0, "number of copies of -recording, a mixed run, that run side by side")
 	benchmarkSpeedup = flag.Float64("speedup", 1,
 		"factor by which steps are longer, as if -recording had run that much faster")
 	benchmarkSteps      = flag.Int("steps", 0, "number of steps after which the build is canceled, or 0")
@@ -127,7 +127,7 @@ func openBenchmarkRecording(b *testing.B) (event.Log, string) {
 		return err
 	})
 	timer.startStage("")
-	if *benchmarkCopies > 1 {
+	if *benchmarkCopies > 0 {
 		return newReplicatedLog(opened, *benchmarkCopies), configuration.CacheDirectory
 	}
 	return opened, configuration.CacheDirectory

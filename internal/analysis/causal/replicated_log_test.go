@@ -48,6 +48,7 @@ func (l *replicatedLog) copyScript(script event.Script, copyIndex int, prefix st
 		samples := slices.Clone(l.Recording.ListClockSamples(script.BootID))
 		for index := range samples {
 			samples[index].Offset += int64(copyIndex) * int64(copyDelay)
+			samples[index].ErrorBound = max(samples[index].ErrorBound, int64(*benchmarkClockError))
 			samples[index].Realtime += int64(copyIndex) * int64(copyDelay)
 		}
 		l.samples[prefix+script.BootID] = samples
@@ -101,6 +102,19 @@ func (r copyReader) ReadBatch() ([]event.Event, error) {
 		}
 	}
 	return batch, err
+}
+
+func (r copyReader) Resume(paused any) {
+	if pausable, canPause := r.Reader.(event.PausableReader); canPause {
+		pausable.Resume(paused)
+	}
+}
+
+func (r copyReader) Pause() any {
+	if pausable, canPause := r.Reader.(event.PausableReader); canPause {
+		return pausable.Pause()
+	}
+	return nil
 }
 
 func (r copyReader) changeBuffer(role event.Role, content []byte) {

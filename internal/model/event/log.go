@@ -177,6 +177,16 @@ type PrefetchingLog interface {
 // AccessRange has the accesses First to Last of one process.
 type AccessRange struct{ First, Last uint64 }
 
+// PausableReader is a Reader of a SeekableLog whose caller may stop within a block, and continue with a later Reader.
+// Each block is then decompressed and decoded once.
+type PausableReader interface {
+	// Resume precedes the first ReadBatch, and makes the batches short. paused is nil, or a result of Pause for the same
+	// process in any recording of the run. If this one has that block, the reader starts with the batch that was paused.
+	Resume(paused any)
+	// Pause follows a ReadBatch, and precedes Close. The result may be nil.
+	Pause() any
+}
+
 // Reader iterates over the events of one process.
 type Reader interface {
 	// ReadBatch returns at least one event, or io.EOF after the last. The events and

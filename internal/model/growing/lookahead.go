@@ -36,5 +36,7 @@ func (l *Log) OpenTransientEventsAt(ctx context.Context, number int, access uint
 	if resumable := l.readers[number]; resumable != nil {
 		horizon = resumable.Horizon
 	}
-	return &lookahead{Reader{Horizon: horizon, Floor: math.MinInt64, ctx: ctx, log: l, number: number, lastAccess: access}}, nil
+	return &lookahead{Reader{
+		Horizon: horizon, Floor: math.MinInt64, ctx: ctx, log: l, number: number, lastAccess: access, isLookahead: true,
+	}}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"reprise/internal/model/event"
@@ -23,6 +24,9 @@ type Reader struct {
 	number int
 	source event.Reader  `snapshot:"-"`
 	batch  []event.Event `snapshot:"-"`
+	// paused is the result of event.PausableReader.Pause for the last source, or nil.
+	paused      any  `snapshot:"-"`
+	isLookahead bool `snapshot:"-"`
 	// skippedGapCount is the number of gaps at nextIndex that source still has to repeat.
 	skippedGapCount int
 
@@ -94,7 +98,10 @@ func (r *Reader) openSource() (err error) {
 	} else {
 		r.source, err = r.log.OpenEvents(r.ctx, r.number)
 	}
-	r.skippedGapCount = len(r.gaps)
+	if pausable, canPause := r.source.(event.PausableReader); canPause && err == nil && r.Horizon != math.MaxInt64 {
+		pausable.Resume(r.paused)
+	}
+	r.paused, r.skippedGapCount = nil, len(r.gaps)
 	if first := slices.IndexFunc(r.gaps, func(gap event.Gap) bool { return gap.EventIndex == r.nextIndex }); first >= 0 {
 		r.skippedGapCount -= first
 	} else {
@@ -159,6 +166,9 @@ func (r *Reader) ReadBatch() ([]event.Event, error) {
 		return r.takeEvents(1), nil
 	case first.Time >= r.Horizon:
 		r.nextTime, r.isStarved = first.Time, false
+		if pausable, canPause := r.source.(event.PausableReader); canPause && !r.isLookahead {
+			r.paused = pausable.Pause()
+		}
 		return r.pauseSource()
 	}
 	r.isStarved = r.isStarved && first.Time == 0
