@@ -39,6 +39,7 @@ as confirmed, consistent or unconfirmed. It also says what it could not see, and
 	readsStacks := command.Flags().Bool("stacks", false, "replay the Python scripts to read their stacks (default: if the scripts are short)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		flags.allowSharedSeal(strings.Join(arguments[1:], ""), true)
+		flags.sharedSeal.MayLackEnd = true
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			explainer := newExplainer(analyzer)
 			explanation, err := explainRun(command.Context(), run, explainer, arguments[1:])

@@ -79,6 +79,9 @@ func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedMani
 	summary, exists := findFinalSummary(listSummaries(runs[0], summaryPrefix), hashSnapshot(runs), expectsLoss)
 	lacksSummary := func(run *quorum.Run) bool { return !hasRecord(run, summaryPrefix+summary.Recording.String()) } // after an interrupted seal
 	if exists && areVerified(runs) && !slices.ContainsFunc(runs, lacksSummary) {
+		if shared := c.findManifestBeforeEnd(ctx, runs); shared != nil {
+			return shared, nil
+		}
 		// If the manifest is unreadable, sealing again restores it.
 		if manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording)); err == nil && hashInput(manifest.Streams) == summary.Input {
 			if isOutdated, _ := c.isOutdated(ctx, manifest.Manifest, runs); !isOutdated { // after an error, reading a lost blob fails

@@ -35,6 +35,8 @@ type SealRequirements struct {
 	Access string
 	// EndsAtFailure says that the command needs no event from after the last failure and Access.
 	EndsAtFailure bool
+	// MayLackEnd accepts a published recording also of a run that has ended, until its last one is published.
+	MayLackEnd bool
 }
 
 type sharedSealKey struct{}
@@ -64,12 +66,15 @@ func findLatestSeal(run *quorum.Run) (latest Summary) {
 
 // listSharedSeals returns the latest recording if it has a failure and running scripts. While that is being
 // published, it first returns the last such one that has been published.
-func listSharedSeals(run *quorum.Run) (ids []Hash) {
+// With mayLackEnd it disregards a final recording that has not been published.
+func listSharedSeals(run *quorum.Run, mayLackEnd bool) (ids []Hash) {
 	for _, sealed := range slices.Backward(listPreparedSeals(run)) {
-		if !sealed.HasFailed || !sealed.IsRunning || sealed.isOutdated || !hasManifest(run, sealed.Recording) {
+		if mayLackEnd && !sealed.IsRunning && !isPublished(run, sealed.Recording) {
+			continue
+		} else if !sealed.HasFailed || !sealed.IsRunning || sealed.isOutdated || !hasManifest(run, sealed.Recording) {
 			break
 		}
-		if hasRecord(run, repackPrefix+sealed.Recording.String()+doneSuffix) {
+		if isPublished(run, sealed.Recording) {
 			return append([]Hash{sealed.Recording}, ids...)
 		} else if ids == nil {
 			ids = []Hash{sealed.Recording}
@@ -78,11 +83,34 @@ func listSharedSeals(run *quorum.Run) (ids []Hash) {
 	return ids
 }
 
+// isPublished reports whether a follower has published all that it will of a recording.
+func isPublished(run *quorum.Run, id Hash) bool {
+	return hasRecord(run, repackPrefix+id.String()+doneSuffix)
+}
+
+// getSealRequirements reports whether ctx accepts a shared seal of runs, and whether they may have one.
+func getSealRequirements(ctx context.Context, runs []*quorum.Run) (_ SealRequirements, mayShare bool) {
+	requirements, isAccepted := ctx.Value(sharedSealKey{}).(SealRequirements)
+	return requirements, isAccepted && len(runs) == 1 && runs[0].IsVerified && len(ListWindows(runs[0])) > 0
+}
+
+// findManifestBeforeEnd returns nil unless an earlier recording can replace the final one of runs.
+func (c *Catalog) findManifestBeforeEnd(ctx context.Context, runs []*quorum.Run) *sealedManifest {
+	var shared *sealedManifest
+	if requirements, mayShare := getSealRequirements(ctx, runs); mayShare && requirements.MayLackEnd {
+		shared, _ = c.findEarlierManifest(ctx, runs[0], requirements) // without it the caller takes the final one
+	}
+	if shared == nil || !isPublished(runs[0], Hash(shared.id)) {
+		return nil
+	}
+	return shared
+}
+
 // findSharedManifest returns nil unless ctx accepts a shared seal of runs, and the stores have or make one.
 // It then replaces the snapshot in runs by one that lists that recording.
 func (c *Catalog) findSharedManifest(ctx context.Context, runs []*quorum.Run) (*sealedManifest, error) {
-	requirements, isAccepted := ctx.Value(sharedSealKey{}).(SealRequirements)
-	if !isAccepted || len(runs) > 1 || !runs[0].IsVerified || len(ListWindows(runs[0])) == 0 {
+	requirements, mayShare := getSealRequirements(ctx, runs)
+	if !mayShare {
 		return nil, nil
 	}
 	run := runs[0]
@@ -106,7 +134,7 @@ func (c *Catalog) findSharedManifest(ctx context.Context, runs []*quorum.Run) (*
 // markAwaited keeps the follower from skipping a recording that it has not published yet.
 func (c *Catalog) markAwaited(ctx context.Context, run *quorum.Run, id Hash) {
 	request := repackPrefix + id.String()
-	if hasRecord(run, request+doneSuffix) || hasRecordNamed(run, request+awaitedSuffix) {
+	if isPublished(run, id) || hasRecordNamed(run, request+awaitedSuffix) {
 		return
 	}
 	go func() { _ = c.client.PutRecord(ctx, run.Name, request+awaitedSuffix, nil) }() // awaitRecord repeats it
@@ -116,7 +144,7 @@ func (c *Catalog) markAwaited(ctx context.Context, run *quorum.Run, id Hash) {
 func (c *Catalog) findEarlierManifest(
 	ctx context.Context, run *quorum.Run, requirements SealRequirements,
 ) (*sealedManifest, error) {
-	ids := listSharedSeals(run)
+	ids := listSharedSeals(run, requirements.MayLackEnd)
 	if len(ids) == 0 {
 		return nil, nil
 	}
@@ -127,14 +155,21 @@ func (c *Catalog) findEarlierManifest(
 	if fetching.Wait(); current == nil {
 		return nil, err
 	}
+	hasEnded, state := current.countGaps(event.GapStillRunning) == 0, "the run goes on"
+	if hasEnded {
+		state = "the end of the run is not indexed yet"
+	}
 	for index, id := range ids {
+		if hasEnded && (!requirements.MayLackEnd || !isPublished(run, id)) {
+			continue
+		}
 		shared := first
 		if index > 0 {
 			shared, _ = c.fetchManifest(ctx, event.Hash(id))
 		}
 		if shared != nil && shared.canReplace(current) && shared.meetsRequirements(current, requirements) &&
 			!c.hasOtherLostHosts(ctx, shared.Manifest) {
-			c.notify("the run goes on; using its recording %s, which has every failure but not the last %v",
+			c.notify("%s; using its recording %s, which has every failure but not the last %v", state,
 				FormatID(shared.id), current.getLastTime().Sub(shared.getLastTime()).Round(time.Second))
 			return shared, nil
 		}
@@ -161,12 +196,10 @@ func (m *Manifest) getLastTime() time.Time {
 	return time.Unix(0, lastTime)
 }
 
-// canReplace reports whether current, a later outline of a run that goes on, adds no failure, no loss,
+// canReplace reports whether current, a later outline of the run, adds no failure, no loss,
 // and nothing that happened before m was sealed.
 func (m *Manifest) canReplace(current *Manifest) bool {
-	if current.countGaps(event.GapStillRunning) == 0 {
-		return false
-	} else if current.countGaps(event.GapUnverified) > 0 || current.hasLostData() || m.hasLostData() {
+	if current.countGaps(event.GapUnverified) > 0 || current.hasLostData() || m.hasLostData() {
 		return false
 	}
 	earliestTime, sealedStreams := m.getLastTime().Add(-maxSharedLag), map[StreamKey]Stream{}

@@ -251,6 +251,31 @@ func TestPublishedRecordingIsPreferredToALaterOneThatIsPending(t *testing.T) {
 	requireEqual(t, "recording for the script that ended later", run.findShared("passing"), pending)
 }
 
+func TestPublishedRecordingReplacesThatOfAnEndedRunUntilThatIsPublished(t *testing.T) {
+	t.Parallel()
+	run := newFailingRun(t)
+	run.advanceTime(time.Second, 0, 2)
+	earlier := run.maintainRun(time.Second)
+	markPublished := func(id Hash) {
+		requireNoError(t, run.client.PutRecord(run.ctx, growingRunName, repackPrefix+id.String()+doneSuffix+"1", nil))
+	}
+	sealRun := func(mayLackEnd bool) Hash {
+		ctx := WithSharedSeal(run.ctx, SealRequirements{EndsAtFailure: true, MayLackEnd: mayLackEnd})
+		sealed, err := run.newCatalog().sealRuns(ctx, []*quorum.Run{run.getSnapshot()})
+		requireNoError(t, err)
+		return Hash(sealed.id)
+	}
+	run.advanceTime(2*time.Second, 1)
+	requireEqual(t, "recording that is not published", run.findEarlier(SealRequirements{MayLackEnd: true}), Hash{})
+	markPublished(earlier)
+	requireEqual(t, "recording before the last seal", sealRun(true), earlier)
+	final := run.sealRun()
+	requireEqual(t, "recording after the last seal", sealRun(true), earlier)
+	requireEqual(t, "recording for another command", sealRun(false), final)
+	markPublished(final)
+	requireEqual(t, "recording once the last is published", sealRun(true), final)
+}
+
 func TestFollowerSealsAndPublishesAFailureInPlaceOfTheStore(t *testing.T) {
 	t.Parallel()
 	run := newFailingRun(t)
