@@ -252,12 +252,11 @@ func (f *followedFile) extendFile(ctx context.Context, opened *Recording) (backl
 	if errors.Is(err, growing.ErrDeclined) {
 		return 0, nil
 	}
-	switch {
-	case err != nil:
-	case backlog == 0 && !f.hasPublications():
-		err = f.saveStableChunks(ctx)
-	case !f.isUploading(): // the builder goes on at once
+	if err == nil && !f.isUploading() {
 		f.startUpload(ctx)
+	}
+	if err == nil && backlog == 0 && f.awaitUploadWhileIdle(opened) {
+		err = f.saveStableChunks(ctx)
 	}
 	return backlog, f.wrapError(err)
 }

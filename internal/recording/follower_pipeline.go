@@ -94,10 +94,22 @@ func (f *followedFile) takeStep(ctx context.Context) func(context.Context) error
 	return nil
 }
 
-func (f *followedFile) hasPublications() bool {
-	f.follower.mutex.Lock()
-	defer f.follower.mutex.Unlock()
-	return len(f.pipeline.publications) > 0
+// awaitUploadWhileIdle reports whether the upload has ended. It returns sooner once the builder has a publication to
+// complete, or another recording than extended to take.
+func (f *followedFile) awaitUploadWhileIdle(extended *Recording) bool {
+	for ticks := time.Tick(followerPollInterval); ; {
+		f.follower.mutex.Lock()
+		hasWork := len(f.pipeline.publications) > 0 || f.pipeline.target != nil && f.pipeline.target.opened != extended
+		f.follower.mutex.Unlock()
+		if hasWork {
+			return false
+		}
+		select {
+		case <-f.upload.isDone:
+			return true
+		case <-ticks:
+		}
+	}
 }
 
 // advanceExtension gives the file one time slice.

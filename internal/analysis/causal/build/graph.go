@@ -74,7 +74,10 @@ func (b *builder) writeGraph(ctx context.Context) error {
 // startWrite follows detachGraph and awaitWrite. The caller calls awaitWrite before ctx ends.
 func (p *PeriodBuilder) startWrite(ctx context.Context, current *period) {
 	write := &graphWrite{period: current, isDone: make(chan struct{})}
-	write.isSent = !p.isFinishing && current.number >= p.nextSentPeriod && current.isWorthSending(ctx)
+	// A task is slower, so without further steps to do meanwhile the builder and the next request would wait for it.
+	const minStepCount = 3
+	write.isSent = !p.isFinishing && current.number >= p.nextSentPeriod && current.isWorthSending(ctx) &&
+		int64(p.measureBacklog()) >= minStepCount*p.schedule.stepDuration
 	p.write, current.onStage = write, nil
 	go func() {
 		defer close(write.isDone)

@@ -139,13 +139,17 @@ func (p *PeriodBuilder) ExtendUntil(
 	if err = cmp.Or(err, p.awaitWrite(ctx)); isDone || err != nil || !p.isStepSaved() {
 		return 0, err
 	}
-	backlog = time.Nanosecond
+	return max(p.measureBacklog(), time.Nanosecond), nil
+}
+
+// measureBacklog returns how much of the current recording follows the horizon.
+func (p *PeriodBuilder) measureBacklog() (backlog time.Duration) {
 	for _, host := range p.schedule.hosts {
-		if samples := log.ListClockSamples(host.bootID); len(samples) > 0 {
+		if samples := p.log.ListClockSamples(host.bootID); len(samples) > 0 {
 			backlog = max(backlog, time.Duration(samples[len(samples)-1].Monotonic-p.schedule.getHorizon(host)))
 		}
 	}
-	return backlog, nil
+	return backlog
 }
 
 // Finish writes the rest of the index of log.
