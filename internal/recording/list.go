@@ -168,6 +168,9 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 			hasSaveFailed.Store(true)
 		}
 		_ = parallel.RunWithLimit(ctx, len(runs), concurrency, func(ctx context.Context, index int) (err error) {
+			if result.onlyFailed && unsealedCount > maxListingSealCount && c.hasJustPassed(ctx, runs[index]) {
+				return nil
+			}
 			// One unreadable run must not hide the others.
 			if batch[index], err = c.getCurrentStatus(ctx, runs[index], &hasSaveFailed); err != nil && ctx.Err() == nil {
 				hasOmission.Store(true)
@@ -188,9 +191,32 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 // A batch of a listing with more than maxListingSealCount unsealed runs of one script each seals none of its runs.
 const maxListingSealCount, smallScanConcurrency = 64, 256
 
+func isSmallUnsealedRun(run *quorum.Run) bool {
+	return len(run.Streams) > 0 && !IsJoinable(run.Name, 1) && !HasSeal(run)
+}
+
+// hasJustPassed reports whether run is small, unsealed and unmarked, and its segment headers show that its script has
+// exited with 0. It does not look for lost code, which the seal is about to do.
+func (c *Catalog) hasJustPassed(ctx context.Context, run *quorum.Run) bool {
+	if !isSmallUnsealedRun(run) || !run.IsVerified || len(listAbsentWitnessedStreams(run)) > 0 ||
+		slices.ContainsFunc(run.Records, func(record quorum.Object) bool { return !isWitness(record) }) {
+		return false
+	}
+	scanner := runScanner{client: c.client}
+	if scanner.scanRun(ctx, run) != nil {
+		return false
+	}
+	set := scanSet{runs: []runState{{name: run.Name, isVerified: true}}, isLive: isAlwaysLive}
+	for _, scan := range scanner.listScans() {
+		set.scans = append(set.scans, scan.reduceToOutline())
+	}
+	processes := buildManifest(&set).listProcesses()
+	return len(processes) == 1 && processes[0].WaitStatus == 0 && len(processes[0].Gaps) == 0
+}
+
 func countSmallUnsealedRuns(runs []*quorum.Run) (count int) {
 	for _, run := range runs {
-		if len(run.Streams) > 0 && !IsJoinable(run.Name, 1) && !HasSeal(run) {
+		if isSmallUnsealedRun(run) {
 			count++
 		}
 	}

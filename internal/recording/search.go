@@ -63,6 +63,9 @@ type SearchResult struct {
 	NextKey []byte `json:",omitempty"`
 	// IsPreview says that the runs from NextKey on may be incomplete, and that the next Page starts at the top again.
 	IsPreview bool `json:"-"`
+
+	// onlyFailed is Filter.OnlyFailed of the search.
+	onlyFailed bool
 }
 
 // omitOlderStarts keeps about count of the unindexed runs whose names tell their start. A busy fleet has thousands,
@@ -132,6 +135,7 @@ func (c *Catalog) searchRuns(ctx context.Context, search Search) (result SearchR
 	if err != nil || json.Unmarshal(answer, &result) != nil || !slices.IsSorted(result.Names) {
 		return SearchResult{}
 	}
+	result.onlyFailed = search.Filter.OnlyFailed
 	return result
 }
 

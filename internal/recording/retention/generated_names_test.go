@@ -102,3 +102,21 @@ func TestPreviewOfUnindexedRunsChangesNoListing(t *testing.T) {
 	requireEqual(t, "row count", len(actual), 31)
 	requireEqual(t, "rows after the preview", actual[1:], expected[1:])
 }
+
+func TestManyUnsealedRunsHideNoFailure(t *testing.T) {
+	f := startFixture(t)
+	f.saveTimedScript("indexed", "10.1.1.9:22", 0, time.Now().Add(-time.Hour), 0)
+	f.runMaintenance()
+	var expected []string
+	for index := range 70 {
+		name := formatGeneratedName(fmt.Sprint("job", index), time.Now())
+		f.saveTimedScript(name, "10.1.1.9:22", map[int]int{5: 1}[index], time.Now(), 0)
+		if index == 6 {
+			requireNoError(t, f.newCatalog().MarkFailed(f.ctx, name))
+		}
+		if index == 5 || index == 6 {
+			expected = append(expected, name)
+		}
+	}
+	requireEqual(t, "failed runs", f.listRunNames(f.newCatalog(), recording.Filter{OnlyFailed: true}), expected)
+}

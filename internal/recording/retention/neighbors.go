@@ -153,7 +153,11 @@ type rankedFailure struct {
 func (p policy) rankFailures(source runSource, run related.Entry) (ranked []*rankedFailure) {
 	listHeldRuns := sync.OnceValue(func() map[string]bool { return source.listHeldRuns(run.Name) })
 	for _, corrected := range p.listFailures(run) {
-		for _, f := range []*failure{corrected, newUncorrectedFailure(*corrected)} {
+		variants := []*failure{corrected}
+		if !corrected.IgnoresClockOffsets {
+			variants = append(variants, newUncorrectedFailure(*corrected))
+		}
+		for _, f := range variants {
 			next := &rankedFailure{failure: f}
 			next.getNearCounts = sync.OnceValue(func() [classCount]map[string]int { return f.countNearCandidates(source) })
 			next.getNeighbors = sync.OnceValue(func() map[string]bool {
