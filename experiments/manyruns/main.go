@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -172,8 +173,8 @@ func (c *cluster) describeDisk() string {
 	return fmt.Sprintf("%d files of %d MB", fileCount, size/1e6)
 }
 
-func measureFirstPage() error {
-	command, startTime := exec.Command(*binary, "ls"), time.Now()
+func measureFirstPage(arguments string) error {
+	command, startTime := exec.Command(*binary, strings.Fields(arguments)...), time.Now()
 	output, err := command.StdoutPipe()
 	if err == nil {
 		err = command.Start()
@@ -182,27 +183,33 @@ func measureFirstPage() error {
 		return err
 	}
 	_, err = output.Read(make([]byte, 1))
-	fmt.Printf("ls: first page in %d ms\n", time.Since(startTime).Milliseconds())
+	fmt.Printf("%s: first page in %d ms\n", arguments, time.Since(startTime).Milliseconds())
 	_, _ = command.Process.Kill(), command.Wait()
 	return err
 }
 
 func (c *cluster) measure(ctx context.Context) error {
 	fmt.Printf("idle %.3f cores; %s; %s\n", c.measureCores(*idleTime), c.describeMemory(0), c.describeDisk())
-	filters := []string{"--failed", "--peer " + getDevice(deviceCount/2), "--since 2h --until 118m"}
+	commands := []string{
+		"ls --failed", "ls --peer " + getDevice(deviceCount/2), "ls --since 2h --until 118m",
+		"history --since 72h --key " + writtenKey,
+	}
 	if *listsAll {
-		filters = append(filters, "")
+		commands = append(commands, "ls")
 	}
-	for _, arguments := range filters {
+	for _, arguments := range slices.Repeat(commands, 3) {
 		startTime := time.Now()
-		output, err := exec.Command(*binary, append([]string{"ls", "--json"}, strings.Fields(arguments)...)...).Output()
+		output, err := exec.Command(*binary, strings.Fields(arguments+" --json")...).Output()
 		if err != nil {
-			return fmt.Errorf("ls %s: %w", arguments, err)
+			return fmt.Errorf("%s: %w", arguments, err)
 		}
-		fmt.Printf("ls %s: %d runs in %d ms\n", arguments, bytes.Count(output, []byte("\n")), time.Since(startTime).Milliseconds())
+		rowCount := bytes.Count(output, []byte("\n"))
+		fmt.Printf("%s: %d rows in %d ms\n", arguments, rowCount, time.Since(startTime).Milliseconds())
 	}
-	if err := measureFirstPage(); err != nil {
-		return err
+	for _, arguments := range slices.Repeat([]string{"ls", "ls --peer " + database}, 3) {
+		if err := measureFirstPage(arguments); err != nil {
+			return err
+		}
 	}
 	for range 4 { // the first reads the failures that no store has read
 		startTime := time.Now()

@@ -30,6 +30,7 @@ const (
 	scriptCount, deviceCount = 3000, 2000
 	failureInterval          = 2000
 	period                   = 70 * time.Hour
+	writerCount, writtenKey  = 4, "inventory"
 	concurrency              = 512
 	database                 = "10.0.0.9:5432"
 )
@@ -121,6 +122,18 @@ func (t template) sealRun(ctx context.Context, client *quorum.Client, r *smallRu
 	return client.PutRecord(ctx, r.Name, fmt.Sprintf("seal1/%s/%d", blob.Hash, summary.Version), data)
 }
 
+// saveWriter saves an unsealed run that sets writtenKey in Redis at startTime.
+func saveWriter(ctx context.Context, client *quorum.Client, startTime time.Time) error {
+	script := eventtest.NewLog().AddScript("writer", "10.2.0.1")
+	_, _ = rand.Read(script.Script.ID[:])
+	script.Key.Script, script.Script.Run, script.Script.StartTime = script.Script.ID, "writer-"+rand.Text(), startTime
+	script.SetTime(time.Duration(startTime.UnixNano())).ConnectSocket(3, "10.2.0.1:40000", "10.0.0.8:6379")
+	script.SendPayload(3, fmt.Sprintf("*3\r\n$3\r\nSET\r\n$%d\r\n%s\r\n$1\r\n1\r\n", len(writtenKey), writtenKey))
+	eventCount := len(script.ReceivePayload(3, "+OK\r\n").ExitProcess(0).Events)
+	stream := &recordingtest.StreamBuilder{Name: rand.Text(), Time: startTime.Add(time.Second)}
+	return stream.AddScript(script).AddEvents(script, 0, eventCount, eventCount).Save(ctx, client, script.Script.Run)
+}
+
 func saveRuns(ctx context.Context, client *quorum.Client, count int) (err error) {
 	var templates [2]template
 	for exitCode := range templates {
@@ -129,6 +142,11 @@ func saveRuns(ctx context.Context, client *quorum.Client, count int) (err error)
 		}
 	}
 	firstTime := time.Now().Add(-period)
+	for index := range writerCount {
+		if err := saveWriter(ctx, client, firstTime.Add(period/writerCount*time.Duration(index))); err != nil {
+			return err
+		}
+	}
 	return parallel.RunWithLimit(ctx, count, concurrency, func(ctx context.Context, index int) error {
 		exitCode := (index%failureInterval + 1) / failureInterval
 		r, err := saveStreams(ctx, client, index, firstTime.Add(period/time.Duration(count)*time.Duration(index)), exitCode)
