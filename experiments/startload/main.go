@@ -32,6 +32,8 @@ var (
 	groupCount = flag.Int("groups", 1, "number of groups")
 	agentCount = flag.Int("agents", 1, "number of agents that record a sample, each with its own template")
 	failureGap = flag.Int("failure-interval", 0, "one of so many starts fails, or none")
+	lossGap    = flag.Int("loss-interval", 0, "one of so many starts lacks its last segment, as after an outage, or none")
+	listTimes  = flag.String("list", "", "seconds of the load, such as 20,60, at which ls and ls --failed are timed")
 	rate       = flag.Float64("rate", 100, "starts per second")
 	duration   = flag.Duration("duration", 20*time.Second, "length of the load")
 	retention  = flag.Duration("retention", 40*time.Second, "store.retention; with 10m or more, no expiry is awaited")

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -76,6 +79,23 @@ func (f *fleet) estimateSealedCount(ctx context.Context, count int) int {
 	return sealedCount * count / sampleCount
 }
 
+// timeListing prints the time until a command ends, or until its first row if stopsAtFirstRow is set.
+func timeListing(stopsAtFirstRow bool, arguments ...string) {
+	command, startTime, rowCount := newCommand("admin", arguments...), time.Now(), 0
+	output, err := command.StdoutPipe()
+	if err = errors.Join(err, command.Start()); err != nil {
+		log.Print(err)
+		return
+	}
+	for rows := bufio.NewScanner(output); (rowCount == 0 || !stopsAtFirstRow) && rows.Scan(); {
+		rowCount++
+	}
+	seconds := time.Since(startTime).Seconds()
+	stopProcess(command)
+	cpuTime := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+	fmt.Printf("%v: %d rows in %.1f s, with %.1f s of CPU time\n", arguments, rowCount, seconds, cpuTime.Seconds())
+}
+
 // reportProgress saves the load, and prints a line every 5 s until the stores have nothing left to do.
 func (f *fleet) reportProgress(ctx context.Context, selectSample func(index int) *sample) error {
 	var savedCount, maxDuration atomic.Int64
@@ -87,7 +107,11 @@ func (f *fleet) reportProgress(ctx context.Context, selectSample func(index int)
 			dueTime := startTime.Add(time.Duration(float64(index) / *rate * float64(time.Second)))
 			time.Sleep(time.Until(dueTime))
 			go func() {
-				if err := selectSample(index).saveCopy(ctx, f.client, getRunName(index)); err != nil {
+				copied := *selectSample(index)
+				if *lossGap > 0 && index%*lossGap == 0 {
+					copied.events = copied.events[:len(copied.events)-1]
+				}
+				if err := copied.saveCopy(ctx, f.client, getRunName(index)); err != nil {
 					failures <- err
 				}
 				savedCount.Add(1)
@@ -95,6 +119,16 @@ func (f *fleet) reportProgress(ctx context.Context, selectSample func(index int)
 			}()
 		}
 	}()
+	for text := range strings.FieldsFuncSeq(*listTimes, func(character rune) bool { return character == ',' }) {
+		second, err := strconv.Atoi(text)
+		if err != nil {
+			return fmt.Errorf("-list: %w", err)
+		}
+		time.AfterFunc(time.Duration(second)*time.Second, func() {
+			timeListing(true, "ls", "--json")
+			timeListing(false, "ls", "--json", "--failed")
+		})
+	}
 	fmt.Println("second  saved  slowest  sealed  expired  index lag  store ms  child ms  written kB  memory MB")
 	for range time.Tick(5 * time.Second) {
 		saved, current, elapsed := int(savedCount.Load()), f.measureUsage(), time.Since(startTime)
