@@ -91,6 +91,7 @@ func timeListing(stopsAtFirstRow bool, arguments ...string) {
 		rowCount++
 	}
 	seconds := time.Since(startTime).Seconds()
+	_ = output.Close() // a command that is blocked in a write ignores the signal
 	stopProcess(command)
 	cpuTime := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	fmt.Printf("%v: %d rows in %.1f s, with %.1f s of CPU time\n", arguments, rowCount, seconds, cpuTime.Seconds())

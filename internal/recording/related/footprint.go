@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unique"
 
 	"reprise/internal/model/resource"
 	"reprise/internal/recording"
@@ -35,6 +36,8 @@ var systemSockets = []string{"/dev/log", "/var/run/nscd/", "/run/nscd/", "/run/s
 type Footprint struct {
 	peerKeys  map[string]bool
 	resources resource.Set
+	// identity is equal only for equal footprints.
+	identity unique.Handle[string]
 }
 
 // NewFootprint returns the footprint of summary.
@@ -44,12 +47,13 @@ func NewFootprint(summary *recording.Summary) Footprint {
 		peerKeys[getPeerKey(peer)], peerKeys[getSocketNameKey(peer)] = true, true
 	}
 	delete(peerKeys, "")
-	return Footprint{peerKeys, resource.NewSet(listUses(summary))}
+	uses := listUses(summary)
+	return Footprint{peerKeys, resource.NewSet(uses), unique.Make(fmt.Sprintf("%q %d", summary.Peers, uses))}
 }
 
 // NewUnknownFootprint returns a footprint that shares a key with every summary that has any.
 func NewUnknownFootprint() Footprint {
-	return Footprint{resources: resource.NewSet([]resource.Use{resource.Unknown})}
+	return Footprint{resources: resource.NewSet([]resource.Use{resource.Unknown}), identity: unique.Make("unknown")}
 }
 
 // getPeerKey returns what two runs must have in common to share a peer, or "" if it does not count. A device

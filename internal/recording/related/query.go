@@ -3,6 +3,7 @@ package related
 import (
 	"math"
 	"time"
+	"unique"
 
 	"reprise/internal/recording"
 )
@@ -41,6 +42,23 @@ func (q *Query) MatchEntry(entry Entry) []string {
 		return nil
 	}
 	return q.selectSharedKeys(entry.WithKeys().keys)
+}
+
+// NewMatcher returns a function that is Query.MatchEntry for entry. It compares each distinct footprint once, since the
+// failures of an outage have few. The caller must not change the keys.
+func NewMatcher(entry Entry) func(*Query) []string {
+	entry, keysByFootprint := entry.WithKeys(), map[unique.Handle[string]][]string{}
+	return func(q *Query) []string {
+		keys, isCompared := keysByFootprint[q.identity]
+		if !isCompared {
+			keys = q.selectSharedKeys(entry.keys)
+			keysByFootprint[q.identity] = keys
+		}
+		if len(keys) == 0 || !HasOverlap(q.listLifetimes(entry), q.Intervals, q.Margin) {
+			return nil
+		}
+		return keys
+	}
 }
 
 // VisitMatches visits once each entry of index that the query selects and that is within Margin of one of intervals.

@@ -89,7 +89,8 @@ func (i *index) listOverlappingFailures(interval recording.Interval) (names []st
 func (i *index) visitRelatedFailures(
 	known *entry, isSelected func(*rankedFailure) bool, visit func(f *rankedFailure, keys []string),
 ) {
-	run := known.getSubject().WithKeys()
+	run := known.getSubject()
+	matchRun := related.NewMatcher(run)
 	// Any failure keeps all starts of such a run, even later ones (see mayExpire), which a lost tail does not justify.
 	hasDatedNames := !known.Status.HasRepeatedScript && i.hasRepetitions(&known.Status.Summary)
 	i.visitOverlappingFailures(run.ListLifetimes(), func(name string) {
@@ -97,7 +98,7 @@ func (i *index) visitRelatedFailures(
 			if !isSelected(f) || !f.isCandidate(run) || f.isLostTail && hasDatedNames {
 				continue
 			}
-			if keys := f.MatchEntry(run); len(keys) > 0 {
+			if keys := matchRun(&f.Query); len(keys) > 0 {
 				visit(f, keys)
 			}
 		}
