@@ -236,6 +236,7 @@ func (s *StandIn) deleteExpiredKeys(final *effect) (err error) {
 				login = append(login, []byte(redis.PingCommand))
 				if err = connection.exchangeRequests(s.lifetime, nil, final, login, s.options.ReplyTimeout); err == nil &&
 					bytes.HasPrefix(connection.replies[len(login)-1].content, []byte("-NOAUTH")) { // the run has changed the password
+					s.markUndeletedKeys(connection.route)
 					return nil
 				}
 			}
@@ -251,6 +252,18 @@ func (s *StandIn) deleteExpiredKeys(final *effect) (err error) {
 		}
 	}
 	return nil
+}
+
+// markUndeletedKeys makes the last request that gave a key of target a time to live leave the state undecided.
+func (s *StandIn) markUndeletedKeys(target *route) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, current := range slices.Backward(target.effects) {
+		if len(current.ExpiringKeys) > 0 && current.isComplete && !current.isWithheld() {
+			current.hidesChoice = true
+			return
+		}
+	}
 }
 
 // exchangeExpiryCalls is exchangeRequests for Redis, whose adapter puts scripts around the request. A named user may lack the permission for those.

@@ -29,6 +29,7 @@ func addIndirectUses(effects []*effect) {
 	}
 	effects = sortByTime(slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.login == nil }))
 	markFoundKeys(effects)
+	markUnknownDeadlines(effects)
 	laterStates := map[keyName][]protocol.State{} // what the remaining requests found of each key
 	for _, current := range effects {
 		for _, use := range current.keyUses {
@@ -82,6 +83,28 @@ func markFoundKeys(effects []*effect) {
 		for _, key := range current.ExpiringKeys {
 			setters[keyName{key.Namespace, key.Key}] = current
 		}
+	}
+}
+
+// markUnknownDeadlines sets hidesChoice for each slow request that last gave a key its time to live, unless a later one
+// found the key gone. The replay counts that time from the send, so it may delete a key that was left at the end.
+// It takes effects in the order of their sends.
+func markUnknownDeadlines(effects []*effect) {
+	setters := map[keyName]*effect{}
+	for _, current := range effects {
+		for _, use := range current.keyUses {
+			if use.state == protocol.StateAbsent && use.wide == nil {
+				delete(setters, use.keyName)
+			}
+		}
+		for _, key := range current.ExpiringKeys {
+			if !current.hasUnknownEffects || current.usesExpiry {
+				setters[keyName{key.Namespace, key.Key}] = current
+			}
+		}
+	}
+	for _, setter := range setters {
+		setter.hidesChoice = setter.hidesChoice || setter.hasReply && setter.recordedDuration > deadlineTolerance
 	}
 }
 

@@ -264,6 +264,27 @@ func TestScriptFindsTheKeyOfADelayedSet(t *testing.T) {
 	knownissue.ExpectFailure(t, "live-delayed-set-expires-before-script", "-> 0 (from the scratch service)", checkStatus(t, startRedis(t), log, replay.StatusReproduced))
 }
 
+func TestDelayedSetLeavesTheStateUndecidedUntilItsKeyIsGone(t *testing.T) {
+	scratch := startRedis(t)
+	for reply, expected := range map[string]replay.Status{
+		encodeBulk("1"): replay.StatusUndecided, "$-1": replay.StatusReproduced,
+	} {
+		log := eventtest.NewLog()
+		client := addClient(log, "client")
+		client.SendPayload(socketDescriptor, encodeCommand("SET lease 1 EX 100"))
+		client.SetInterval(1000*time.Second, 1000*time.Second+1)
+		client.ReceivePayload(socketDescriptor, "+OK\r\n").SetInterval(1001*time.Second, 1150*time.Second)
+		addTimedCommand(client, 1240, "GET lease", reply)
+		requireNoError(t, checkStatus(t, scratch, log, expected))
+	}
+}
+
+func TestChangedPasswordLeavesExpiredKeysUndecided(t *testing.T) {
+	log := newCommandLog(timedCommand{1000, "SET lease 1 EX 100", "+OK"},
+		timedCommand{1200, "CONFIG SET requirepass secret", "+OK"})
+	requireNoError(t, checkStatus(t, startRedis(t), log, replay.StatusUndecided))
+}
+
 func TestFunctionLeavesTheStateUndecided(t *testing.T) {
 	const library = "#!lua\u00a0name=jobs\nredis.register_function('take',function(keys)" +
 		"redis.call('SPOP',keys[1]);return(1)end)"
