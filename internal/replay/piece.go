@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"reprise/internal/analysis/infer"
-	"reprise/internal/analysis/plan"
 	"reprise/internal/base/retry"
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/capture/shim"
@@ -62,7 +61,6 @@ type PieceProgress struct {
 type PieceRunner struct {
 	log         event.Log
 	checkpoints *checkpointCache
-	noGates     *plan.Plan
 	code        *sandbox.CodeFile
 	clocks      map[string]*infer.HostClock
 }
@@ -70,8 +68,7 @@ type PieceRunner struct {
 // NewPieceRunner takes a nil store if no piece names a checkpoint.
 func NewPieceRunner(log event.Log, store checkpoint.Store) (*PieceRunner, error) {
 	code, err := sandbox.NewCodeFile()
-	return &PieceRunner{log, &checkpointCache{Store: store},
-		&plan.Plan{Gates: make([][]plan.Gate, len(log.ListProcesses()))}, code, infer.NewHostClocks(log)}, err
+	return &PieceRunner{log, &checkpointCache{Store: store}, code, infer.NewHostClocks(log)}, err
 }
 
 // Close must follow the last RunPiece.
@@ -144,7 +141,7 @@ func (p *Piece) usesCheckpoints() bool { return p.Start.ID != 0 || len(p.Ends) >
 
 func (r *pieceRun) startSession(ctx context.Context, sink PieceSink) (err error) {
 	// A checkpoint was saved with emulation, which is thus part of the state that a piece must reach.
-	options := Options{Log: r.log, Selected: r.piece.Selected, Plan: r.noGates, RunsAhead: true, Code: r.code,
+	options := Options{Log: r.log, Selected: r.piece.Selected, RunsAhead: true, Code: r.code,
 		Clocks:      r.clocks,
 		AnswersGaps: r.piece.AnswersGaps, CoreCount: max(1, r.piece.CoreCount), AlwaysEmulates: r.piece.usesCheckpoints()}
 	options.ForwardDivergence = func(divergence *Divergence) error { // the committer has its mutex

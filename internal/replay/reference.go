@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/shm"
@@ -51,7 +50,7 @@ func (s *Session) startReference() error {
 	s.reference = &referenceReplay{edited: s, settings: map[eventID][]byte{}}
 	options := &s.options
 	unedited, err := Start(Options{
-		Log: options.Log, Selected: options.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, len(s.processes))}, CoreCount: options.CoreCount,
+		Log: options.Log, Selected: options.Selected, CoreCount: options.CoreCount,
 		Processor: options.Processor, AvoidsCPUIDFaults: options.AvoidsCPUIDFaults, StallTimeout: options.StallTimeout,
 		RunsAhead: true, ForwardDivergence: func(*Divergence) error { return nil },
 	})

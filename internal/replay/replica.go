@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"reprise/internal/analysis/plan"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/shm"
@@ -52,7 +51,7 @@ func (s *Session) NewReplicaSet() (*ReplicaSet, error) {
 		s.symbolTables = map[event.Hash]*symbolTable{}
 	}
 	session := &Session{
-		options: Options{Log: s.options.Log, Plan: &plan.Plan{Gates: make([][]plan.Gate, processCount)},
+		options: Options{Log: s.options.Log,
 			Processor: s.options.Processor, AvoidsCPUIDFaults: s.options.AvoidsCPUIDFaults},
 		sandbox: s.sandbox, processes: make([]*process, processCount), counters: make([]counter, processCount),
 		symbolTables: s.symbolTables,

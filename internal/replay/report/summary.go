@@ -122,7 +122,10 @@ type Gap struct {
 // NewSummary describes the result of a replay.
 func NewSummary(log event.Log, options *replay.Options, result *replay.Result, formatter *display.Formatter) *Summary {
 	processes := log.ListProcesses()
-	summary := &Summary{Status: result.Status, RecordedEdgeCount: options.Plan.RecordedEdgeCount, InferredEdgeCount: options.Plan.InferredEdgeCount, Gaps: []Gap{}}
+	summary := &Summary{Status: result.Status, Gaps: []Gap{}}
+	if planned := options.Plan; planned != nil {
+		summary.RecordedEdgeCount, summary.InferredEdgeCount = planned.RecordedEdgeCount, planned.InferredEdgeCount
+	}
 	summary.IsOutputExact = result.Status.HasMatched() && options.Sources == nil
 	if result.Status == replay.StatusStopped {
 		if summary.Status, summary.IsStopped = replay.StatusReproduced, true; result.HasAnswers() {

@@ -124,7 +124,7 @@ func commitHistory(t *testing.T, random *rand.Rand, history []historyEvent, dive
 		slices.Repeat([]event.Process{{Parent: event.NoParent}}, historyProcessCount))
 	merger := reportMerger{streams: make([]mergedStream, 1), handle: func(_ int, merged *record) error { return committer.addRecord(merged) }}
 	reporter, options := rangeReporter{report: newReportWriter()}, replay.Options{Selected: committer.options.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, historyProcessCount)}}
-	reporter.configure(&options, true)
+	reporter.configure(&options, len(options.Plan.Gates), true)
 	receiveReport := func() {
 		reporter.flushRanges(options.Selected, true)
 		content, _ := reporter.report.takeContent()

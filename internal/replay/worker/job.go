@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/analysis/plan"
 	"reprise/internal/base/stall"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/descriptor"
@@ -116,7 +115,7 @@ func (j *job) runJob(server *Server) (err error) {
 }
 
 func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
-	options := replay.Options{Log: log, Selected: j.spec.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, j.processCount)},
+	options := replay.Options{Log: log, Selected: j.spec.Selected,
 		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount, StartsAllScripts: !j.spec.SendsStartRounds}
 	options.AnswersGaps = j.spec.AnswersGaps
 	if j.spec.ReportsNotices {
@@ -137,7 +136,7 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 		}
 	}
 	if options.TerminatesLines = j.spec.TerminatesLines; j.spec.RunsAhead {
-		j.ranges.configure(&options, j.spec.ReportsOutput)
+		j.ranges.configure(&options, j.processCount, j.spec.ReportsOutput)
 		return options
 	}
 	options.StreamGates = j.streamGates

@@ -53,10 +53,10 @@ type unsentRanges struct {
 }
 
 // configure makes a session ignore the gates, and go on after a divergence, which may follow another.
-func (r *rangeReporter) configure(options *replay.Options, reportsOutput bool) {
+func (r *rangeReporter) configure(options *replay.Options, processCount int, reportsOutput bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.unsent = make([]unsentRanges, len(options.Plan.Gates))
+	r.unsent = make([]unsentRanges, processCount)
 	options.Observe, options.ForwardDivergence = r.addEvent, r.addDivergence
 	options.Advance = func(process int, _ uint64) {
 		r.flushRanges([]int{process}, true)
