@@ -96,6 +96,10 @@ func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
 		return newGap("this processor cannot make cpuid fault, so code that the program generated saw it instead of the recorded one")
 	case passed != nil && passed.IsPreemption(): // any JIT compiler's data resembles the instructions below
 		return passed
+	case passed != nil && slices.ContainsFunc(p.passedGaps, func(gap event.Gap) bool {
+		return gap.Detail == sharedCodeDetail && gap.EventIndex <= passed.EventIndex
+	}):
+		return newGap(sharedCodeDetail)
 	case p.memory.hasGeneratedCode && p.hasGeneratedUnrecordedInstruction():
 		return newGap("code that the program generated may have executed an instruction such as rdrand, which is not recorded there")
 	default:

@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"slices"
+
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/capture/sites"
@@ -35,6 +37,19 @@ func (p *process) watchGeneratedCode(call, e *event.Event) {
 		}
 		p.sendSystemCall(e, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
 	}
+}
+
+const sharedCodeDetail = "the program runs code in shared memory, " +
+	"whose changes through another mapping are not repeated"
+
+// hasSharedCode reports whether a file is mapped both as shared code and, elsewhere, as shared writable memory.
+func (s *addressSpace) hasSharedCode() bool {
+	return slices.ContainsFunc(s.regions, func(code region) bool {
+		isAlias := func(other region) bool {
+			return other.isCompared() && other.inode == code.inode && other.mappingNumber != code.mappingNumber
+		}
+		return code.isShared && code.isFile && code.protection&unix.PROT_EXEC != 0 && slices.ContainsFunc(s.regions, isAlias)
+	})
 }
 
 // hasGeneratedUnrecordedInstruction reports whether the generated code has an instruction such as rdrand, or can no longer be searched for one.

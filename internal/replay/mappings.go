@@ -46,6 +46,9 @@ func (p *process) trackMapping(call, e *event.Event) {
 	if mapped.isFile && !isConstant && (!mapped.isShared || mapped.protection&unix.PROT_WRITE == 0) {
 		p.passMemoryGap(e, fmt.Sprintf("the mapped file %q may have changed between two calls", path))
 	}
+	if mapped.isShared && p.memory.hasSharedCode() {
+		p.passMemoryGap(e, sharedCodeDetail)
+	}
 }
 
 func (p *process) passMemoryGap(e *event.Event, detail string) {

@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
+	"reprise/internal/replay"
 )
 
 func requireOnlyCaveats(t *testing.T, log event.Log) {
@@ -90,5 +91,23 @@ func TestGeneratedCodeIsMappedOnceWherePermitted(t *testing.T) {
 		} else if testCase.policy == "permitted" {
 			requireReproduced(t, log, recorded)
 		}
+	}
+}
+
+// The bytes of rdrand follow the code, as they may in the data of any JIT compiler.
+func TestGapNamesCodeThatIsMappedTwice(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, python, "-c", `
+import ctypes, mmap, os
+file = os.memfd_create("code")
+os.write(file, b"\xb8\x01\0\0\0\xc3\x48\x0f\xc7\xf0".ljust(4096))
+code = mmap.mmap(file, 4096, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+function = ctypes.CFUNCTYPE(ctypes.c_int)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+alias = mmap.mmap(file, 4096)
+alias[1] = 7
+print(function())`)
+	divergence := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap).Divergence
+	if divergence == nil || !strings.Contains(divergence.Gap.Detail, "through another mapping") {
+		t.Errorf("the divergence is %+v, expected a gap that names the other mapping", divergence)
 	}
 }

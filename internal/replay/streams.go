@@ -54,10 +54,25 @@ func (p *process) getOutputLimits() OutputLimits {
 		p.output.mutex.Unlock()
 	}
 	if p.state == StateEnded && !p.summary.Recorded && p.table != nil {
-		limits.HasUnrecordedStdout = p.table.IsStreamInherited(descriptor.Stdout) && !p.isOutputRelayed[descriptor.Stdout]
-		limits.HasUnrecordedStderr = p.table.IsStreamInherited(descriptor.Stderr) && !p.isOutputRelayed[descriptor.Stderr]
+		p.noteUnrecordedStreams(&limits)
 	}
 	return limits
+}
+
+func (p *process) noteUnrecordedStreams(limits *OutputLimits) {
+	isUnrecorded := func(stream descriptor.Stream) bool {
+		return p.table.IsStreamInherited(stream) && !p.isOutputRelayed[stream]
+	}
+	limits.HasUnrecordedStdout = isUnrecorded(descriptor.Stdout)
+	limits.HasUnrecordedStderr = isUnrecorded(descriptor.Stderr)
+}
+
+// noteTracing takes an input. The shim records nothing after a PTRACE_TRACEME, such as that of a debugger's child.
+func (p *process) noteTracing(e *event.Event) {
+	if e.Call == event.CallUnsupported && e.Arguments[0] == unix.SYS_PTRACE &&
+		e.Arguments[1] == unix.PTRACE_TRACEME && e.Result == 0 {
+		p.noteUnrecordedStreams(&p.outputLimits)
+	}
 }
 
 // streamWrite is a write to a standard stream whose Exit has not been verified.
