@@ -107,8 +107,9 @@ func (f *Follower) sealFailure(ctx context.Context, listing followerListing, pro
 	}
 	f.logger.Info("failure sealed", "run", f.runName, "duration", time.Since(startTime))
 	f.requestPublication(sealed, true)
-	startTime = time.Now()
-	return f.serveRequests(ctx)
+	err = f.serveRequests(ctx)
+	startTime = time.Now() // failures come in groups, so neither the seal nor its pack puts off the next check
+	return err
 }
 
 // mayHaveFailed reports whether a script has ended with another status than 0. It is far cheaper than a manifest.
