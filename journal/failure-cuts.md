@@ -68,6 +68,9 @@ In the burst on separate machines, one of three workers trailed all 400 scripts,
 | Their recordings | A seal for each worker and minute, each of which the follower must pack | The latest one, if it is under 30 s old |
 | A job that is far behind | One checkpoint at its end | One for each 3 s of replay, so that a successor loses little and a [replay can be divided](pieces.md) |
 
+**A job that hangs** kept its scripts for as long as its worker announced itself. A job now ends after ten minutes, and has failed then only if it has saved nothing. A timeout that always fails
+would make overloaded workers hand their scripts to each other. The worker kills a job a minute later, and after a timeout leaves its share at once. Only that second part has a test, with a simulated clock.
+
 ## Not done
 
 - The estimate counts accesses and processes. A script that computes much between few calls gets no checkpoint.

@@ -35,7 +35,7 @@ At first only 2 of 29 comparisons of four test scripts succeeded.
 | Two words of the dynamic loader | It executes `rdtsc`, which is not recorded there | In a replay for checkpoints `rdtsc` faults, and the shim counts from 0 |
 | Unused slots of live stack frames | Lazy binding spills the vector and mask registers, which a restore had cleared. 6 comparisons in the 20 scripts of one site | A checkpoint now has those registers |
 | The shim's initial stack, and the end of a finished signal frame | They hold the address of a channel | Not compared. No process reads them |
-| The stack below the red zone | Spilled registers | At first not compared, which hid the suspended frames below a coroutine whose stack is an array on the main one: such a replay said `reproduced` with a wrong output. With the remedies above it was equal in all 18 comparisons of six Python, Perl and shell scripts, and is compared again |
+| The stack below the red zone | Spilled registers | At first not compared, which hid the suspended frames below a coroutine whose stack is an array on the main one: such a replay said `reproduced` with a wrong output. With the remedies above it was equal in all 18 comparisons of six Python, Perl and shell scripts, and in all 34 of seven scripts of a mixed run, and is compared again |
 | Small mapped files, as of a locale | The kernel merged two mappings if their blobs happened to be adjacent in the code file. 9 rejections in those scripts | A hole of one page after each blob |
 
 A boundary inside a write of output is not used, since that write would lose its position among those of the script's other processes.

@@ -185,14 +185,14 @@ func (s *Scenario) classifyNamesakes(source *checkout, recordedPath string) (ver
 		content, _ := os.ReadFile(filepath.Join(source.root, localPath)) // an unreadable file matches nothing
 		hasSameParent := filepath.Base(filepath.Dir(localPath)) == filepath.Base(filepath.Dir(recordedPath))
 		isGeneric := strings.HasPrefix(filepath.Base(recordedPath), "__") // as __init__.py
+		isCandidate := isCode && source.mayBeDeployedAt(localPath, recordedPath)
 		switch {
 		case isGeneric && !hasSameParent:
 		case slices.ContainsFunc(originals, func(original []byte) bool { return isVersionOf(content, original) }):
 			versions = append(versions, localPath)
-		case !isCode || !source.mayBeDeployedAt(localPath, recordedPath):
-		case isCached && isVersionOfFile(content, recordedPath): // the sandbox would load that file
+		case isCached && (isCandidate || !isGeneric) && isVersionOfFile(content, recordedPath): // as the sandbox loads it
 			versions = append(versions, localPath)
-		default:
+		case isCandidate:
 			rewrites = append(rewrites, localPath)
 		}
 	}

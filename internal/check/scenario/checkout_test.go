@@ -13,8 +13,8 @@ func TestEveryDeployedDirectoryOfACheckoutIsFound(t *testing.T) {
 	const job, library = "import locks\nupdate()\nreport()\n", "def hold():\n  acquire()\n  release()\n"
 	const edited, rewritten, packages = library + "  expire()\n", "hold = None\n", "/usr/lib/python3/dist-packages"
 	const cached = ""
-	installedPath := filepath.Join(t.TempDir(), "site-packages", "locks.py")
-	if err := errors.Join(os.Mkdir(filepath.Dir(installedPath), 0o700),
+	installedPath := filepath.Join(t.TempDir(), "site-packages", "net", "locks.py")
+	if err := errors.Join(os.MkdirAll(filepath.Dir(installedPath), 0o700),
 		os.WriteFile(installedPath, []byte(library), 0o600)); err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +43,7 @@ func TestEveryDeployedDirectoryOfACheckoutIsFound(t *testing.T) {
 			recorded: map[string]string{"/usr/local/lib/python3.11/dist-packages/locks.py": cached},
 			local:    map[string]string{"src/locks.py": edited}, expectedError: "dist-packages=",
 		},
-		"cached module that this machine has": {
+		"cached module that this machine has, in a directory of another name": {
 			recorded: map[string]string{installedPath: cached},
 			local:    map[string]string{"src/locks.py": edited}, expected: map[string]string{installedPath: edited},
 		},
