@@ -109,3 +109,55 @@ Three got the right cause without a replay, one no cause, and two a **false** ti
 |---|---|
 | Run the copy to the end of the process | Not built. The later iterations get their recorded replies, and so report the error again |
 | **Stop it at the thread's next recorded request, and count any error message as a failed exit** | Chosen. All other rules apply unchanged. It never counts as an exit with 0, so it confirms nothing |
+
+# A third blind trial, at `c85c83c4`
+
+## Method
+
+Forty new cases were written from the README, the tutorial and the pages on failures, long-lived workers, configuration and recipes, without the code, `docs/why.md` or the earlier trials.
+The truth of each was written down, each failed natively, and the files were hashed before `why` ran for the first time. No case was changed or dropped, and each was recorded once.
+
+Each of the 250 starts is a run of its own with a random name, in Python, bash or Perl. They shared PostgreSQL, MariaDB, Redis, etcd, nginx, an HTTP API, sshd, memcached, beanstalkd, Mosquitto and five device agents.
+Four cases ran at a time, beside 165 bystander starts in 45 s. 14 use an undecoded protocol, 10 have a race that recurs, and 6 have a long-lived worker, of which five catch the error and are found by a failure rule.
+Most scripts had one or two passing starts, and the workers none. The case with shell commands over SSH counts as decoded, although `why` treats those commands as undecoded.
+
+`why RUN` ran with its defaults on three cores, from 15 s after the last case, and so did each `replay` that it printed. Every sentence was compared with the truth, and all labels are model-labelled.
+The grades are those of the second trial. The target was 36 right causes and no false statement. **It was missed.**
+
+| | Right | Partly | No cause | Wrong | With a false statement | Printed replays that reproduce the failure |
+|---|---|---|---|---|---|---|
+| First try | 30 | 4 | 4 | 2 | 2 | 37 of 37 |
+| Of the 26 with a decoded protocol | 24 | 1 | 1 | 0 | 0 | 24 of 24 |
+| Of the 14 with an undecoded one | 6 | 3 | 3 | 2 | 2 | 13 of 13 |
+| Of the 10 with a race that recurs | 8 | 0 | 2 | 0 | 0 | 9 of 9 |
+| Of the 6 workers | 3 | 0 | 3 | 0 | 0 | 3 of 3 |
+
+No explanation blamed the wrong occurrence. Two of the right causes are `unconfirmed`. `why` took 0.3 to 3.9 s, and once 10.7 s.
+The cases differ from those of the second trial, so the step from 27 to 30 does not measure the fixes between them.
+
+## Each miss
+
+| Case | Grade | What `why` said |
+|---|---|---|
+| A port was taken out of service, TL1 | Wrong | **False:** blames a later `ED-PORT` of `FAC-2-9` as the request that "matches best". The true one names the refused port, `FAC-1-3`, and is not listed |
+| A register was overwritten, binary | Wrong | **False:** the acknowledgement of the script's own write, which it ignores, "decides the failure". The later read does. Probably a mutation of another length shifted the next reply |
+| A lost decrement, by the `mariadb` command | Partly | Names the last writer as `another script's write`, and the other only under "Also seen". The last `UPDATE` stored the same number, and so reported no changed row |
+| A device that serves one connection | Partly | Lists the slow request first, with two bystanders |
+| An address was claimed after its probe, UDP | Partly | The refusal, with the true claim listed first among those of three scripts |
+| A cross-connect was deleted, TL1 | Partly | `unexpected value`, with the deletion and the creation listed |
+| A malformed job in a Redis list, worker | No cause | No step. The worker took four waiting jobs within 2 ms |
+| A malformed job in beanstalkd, worker | No cause | The right reply, without its producer |
+| An invalid threshold, TL1, worker | No cause | The right reply, without its writer |
+| A mutex in memcached, by `nc` | No cause | The refusal. The holder is quoted only as a passing start |
+
+## Not counted as false
+
+- The three workers that still ran got no `replay` command, since their gap "may come before the failure". It followed the failure each time.
+- `SET NX` and `pg_try_advisory_lock` are marked "waits for it", although they return at once. The description says that they were refused.
+- The key `token:portal` was taken for a secret, so `portal` is masked in the message and in the script's file name.
+
+## Outside the score
+
+A Python worker that divides by a value from Redis, which another run sets to 0, was recorded four times after the cases had been hashed. With a failure rule, the webhook's `cause` was empty
+each time, although `why` names the writer, also without experiments. The same script with an uncaught exception got its cause.
+A variant that polled 400 times a second had a further false statement: no write was found for a value whose writer was among the searched runs.
