@@ -2,6 +2,16 @@
 groups:
   - name: reprise
     rules:
+      # A target counts as a node for a day after it last exported a metric of Reprise, whatever its job is called.
+      - alert: RepriseNodeIsDown
+        expr: |
+          up == 0 and on (job, instance) (
+            last_over_time(reprise_store_writable[1d])
+            or last_over_time(reprise_agent_spool_bytes[1d])
+            or last_over_time(reprise_trailing_halts_total[1d]))
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "The node {{ $labels.instance }} does not answer" }
       - alert: RepriseRecordingHasGaps
         expr: increase(reprise_agent_gaps_total[5m]) > 0
         labels: { severity: warning }
