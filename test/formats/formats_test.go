@@ -88,9 +88,10 @@ func TestStoredFormatsOpen(t *testing.T) {
 }
 
 func startWithStores(t *testing.T, archivePath string, tables ...string) *testcluster.Cluster {
-	cluster := testcluster.Start(t, tables...)
-	for _, name := range []string{"store1", "store2", "store3", "agent"} {
-		cluster.EraseNode(name)
+	cluster := testcluster.New(t)
+	cluster.CreateConfig(tables...) // an agent that had run would leave its lease in place of the archive's
+	if err := os.MkdirAll(cluster.LoadConfig().DataDirectory, 0o700); err != nil {
+		t.Fatal(err)
 	}
 	testcluster.RequireOutput(t, cluster.NewProgramCommand("tar", "--extract", "--no-same-owner",
 		"--file", archivePath, "--directory", cluster.LoadConfig().DataDirectory))

@@ -16,6 +16,11 @@ echo 'void _start(void) { __asm__("syscall" : : "a"(231), "D"(0)); }' | cc "${fl
 cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/quiet-interpreter" -o succeed "$source"
 cc "${flags[@]}" -DWAIT_FOR_INPUT -static-pie -o waiting-interpreter "$source"
 cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/waiting-interpreter" -o wait "$source"
+for role in importer forker writer reader; do
+  cc "${flags[@]}" "-D${role^^}" -static-pie -o "$role" "$(dirname "$source")/roles.c"
+done
+mkdir site-packages
+for name in {a..t}; do printf "$name%4095s" "" >"site-packages/$name.so"; done
 sleep 11 # the agent stores files by hash only once they are no longer new
 
 # The namespaces keep this machine's name and addresses out of the recording.
@@ -59,6 +64,18 @@ sleep 4
 ./reprise cluster down
 tar --create --gzip --file spool.tar.gz --directory home/data --exclude reserve store1 store2 store3 agent
 
+# Later starts of the importer are stored against a template, and the manifest of the forker has a process table.
+rm -r home
+for run in importer-{1..3} forker writer; do
+  ./reprise record --required --run "$run" -- "./${run%-*}" </dev/null >"$run.stdout"
+  sleep 3
+done
+./reprise record --required --run reader -- ./reader </dev/null 2>/dev/null || true
+sleep 15
+for run in importer-3 forker reader; do ./reprise export "$run" -o "$run.reprise"; done
+./reprise cluster down
+tar --create --gzip --file roles.tar.gz --directory home/data --exclude reserve store1 store2 store3
+
 # With two groups, each has the pins and marks, and witnesses of the other's streams.
 export REPRISE_HOME=$PWD/fleet
 ./reprise cluster init $(for index in {1..6}; do echo "store$index=127.0.0.1:740$index"; done)
@@ -80,11 +97,13 @@ sleep 3
 ./reprise mark --failed marked-{1..6}
 ./reprise ls --json >groups.json
 sleep 3
+kill $! # the agent closes its lease while the stores run
+wait $!
 kill $(jobs -p)
 wait
 mkdir groups
 mv store?/data/store? groups
 tar --create --gzip --mtime 2024-01-01 --file groups.tar.gz --directory groups --exclude reserve store{1..6}
 END
-cp stdout export.reprise {seal,dump,kept,groups}.json {stores,kept,spool,groups}.tar.gz {archived,spooled,failed}.stdout \
-  "$output_directory"
+cp stdout {export,importer-3,forker,reader}.reprise {seal,dump,kept,groups}.json {stores,kept,spool,roles,groups}.tar.gz \
+  {archived,spooled,failed}.stdout "$output_directory"
