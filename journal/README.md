@@ -24,6 +24,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Calls outside the table](probed-calls.md)
 - [Replay on another processor](processor.md)
 - [What ordinary tools broke](fidelity.md)
+- [A blind trial of 60 third-party workloads](programs-trial.md)
 - [What recording costs a script](recording-cost.md)
 - [Event times under a slewed clock](event-times.md)
 - [Excluding a script however it starts](exclusion.md)
