@@ -3,10 +3,12 @@ package explain
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/explain/experiment"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
@@ -191,5 +193,34 @@ func TestEqualValueOfAnotherKeyIsNotBlamed(t *testing.T) {
 		}
 		explainer := newContrastExplainer(t, addWriter, "FETCH uplink.state\n", "= down\n", "= up\n", "the link is down")
 		requireStatements(t, explainer, test.expected, test.forbidden)
+	}
+}
+
+func TestHarmlessWriteOfAnotherRunIsNoUnknownWriter(t *testing.T) {
+	for written, isDenied := range map[string]bool{"2": false, "3": true} {
+		var report causal.AccessID
+		own, both := eventtest.NewLog(), eventtest.NewLog()
+		for _, log := range []*eventtest.Log{own, both} {
+			a := script{log.AddScript("a", "10.0.0.2")}
+			client := a.setSecond(1).asRedisClient()
+			client.ReadKey("limit", "1")
+			if log == both {
+				script{log.AddScript("b@other", "10.0.0.2")}.setSecond(2).asRedisClient().WriteKey("limit", written)
+			}
+			for index := range 6 {
+				a.sleepUntil(3 + float64(index)/10)
+				client.ReadKey("limit", "2")
+			}
+			a.WritePayload(2, formatWorkerTraceback("ZeroDivisionError: division by zero"))
+			report.Number = a.AccessCount
+			a.sleepUntil(5).ExitProcess(0)
+		}
+		explainer := newTestExplainer(t, own)
+		setOtherRuns(t, explainer, both)
+		var output strings.Builder
+		inspecttest.RequireValue(explainer.ExplainAccess(t.Context(), report)).WriteText(&output, "run")
+		if strings.Contains(output.String(), "No write that explains") != isDenied {
+			t.Errorf("with a write of %s, expected a denial to be %v in:\n%s", written, isDenied, &output)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -45,18 +46,50 @@ func (s *search) findWriteInOtherRuns(read *graph.Operation) *graph.Operation {
 	if read == nil || combined == nil {
 		return nil
 	}
-	index := slices.IndexFunc(combined.Requests, func(other *graph.Request) bool { return other.ID == read.ID })
-	if index < 0 {
-		return nil
-	}
-	same := graph.FindLast(combined.Requests[index].Operations, func(own *graph.Operation) bool {
-		return own.Target == read.Target && own.Kind == read.Kind
-	})
+	same := s.findInOtherRuns(read)
 	if same == nil {
 		return nil
 	}
 	before, _ := combined.ListNeighbors(same)
 	return graph.FindLast(before, (*graph.Operation).IsWrite)
+}
+
+// findInOtherRuns returns read as the combination with other runs has it, or nil. It requires that combination.
+func (s *search) findInOtherRuns(read *graph.Operation) *graph.Operation {
+	requests := s.others.subject.Requests
+	index := slices.IndexFunc(requests, func(other *graph.Request) bool { return other.ID == read.ID })
+	if index < 0 {
+		return nil
+	}
+	return graph.FindLast(requests[index].Operations, func(own *graph.Operation) bool {
+		return own.Target == read.Target && own.Kind == read.Kind
+	})
+}
+
+// removeKnownWriters returns own without its findings of an unknown writer whose value another run has written.
+func (s *search) removeKnownWriters(ctx context.Context, own *Explanation) (_ *Explanation, err error) {
+	hasWriter := func(found *finding.Finding) bool {
+		if found == nil || found.Kind != finding.ExternalWrite {
+			return false
+		}
+		write := s.findWriteInOtherRuns(found.Subject)
+		return write != nil && write.ID.Process >= len(s.Processes) &&
+			s.findInOtherRuns(found.Subject).HasObserved(write)
+	}
+	if hasWriter(own.finding) {
+		known := own
+		if own, err = s.renderFindings(ctx, nil); err != nil {
+			return nil, err
+		}
+		own.Suspects, own.suspects, own.hasTimedOut = known.Suspects, known.suspects, known.hasTimedOut
+	}
+	for index, found := range slices.Backward(own.suspects) {
+		if hasWriter(found) {
+			own.suspects = slices.Delete(own.suspects, index, index+1)
+			own.Suspects = slices.Delete(own.Suspects, index, index+1)
+		}
+	}
+	return own, nil
 }
 
 // describeLastWrite returns the caveat on the script's last read. write is a result of findWriteInOtherRuns, or nil.

@@ -103,6 +103,7 @@ func TestStopFlagEndsAPollAfterItsSleep(t *testing.T) {
 	client.ReadKey("job", "running")
 	a.blockInCall(4.3, unix.EINTR, unix.SYS_NANOSLEEP).HandleSignal(unix.SIGTERM, b.Process)
 	a.sleepUntil(5).WritePayload(2, "deployment aborted\n").ExitProcess(1)
+	requireStatements(t, newTestExplainer(t, log), "SIGTERM arrived after the last attempt, and may have ended", "")
 	var err error
 	if kind := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause.Kind; kind != finding.Killed {
 		err = fmt.Errorf("the kind is %s, expected killed", kind)

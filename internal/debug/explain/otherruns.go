@@ -117,6 +117,9 @@ func (s *search) explainWithOtherRuns(
 		s.addOmissions(wider)
 		return wider, s.separateOtherRuns(ctx, wider, own.Caveats)
 	}
+	if own, err = s.removeKnownWriters(ctx, own); err != nil {
+		return nil, err
+	}
 	s.correctDenials(own)
 	if s.addOmissions(own); own.Cause == nil || own.Cause.Confidence != finding.Confirmed {
 		own.Caveats = append(own.Caveats, "These other runs were also searched: "+formatRuns(others.Runs)+".")

@@ -96,7 +96,7 @@ func TestCommandWithAHexadecimalVerbHasItsOperand(t *testing.T) {
 func TestHolderOfAnUndecodedLockIsFoundAmongPassingStarts(t *testing.T) {
 	newPush := func(second, lastSecond float64, device string) func(*eventtest.Log) {
 		return func(log *eventtest.Log) {
-			push := addExchanges(log, "push", second, "ACQUIRE "+device+"\n", "+DONE\n", "STAGE "+device+"\n", "+DONE\n")
+			push := addExchanges(log, "push", second, "ACQUIRE "+device+"\n", "+DONE\n")
 			push.Argv = []string{"push", device}
 			push.exchangeBytes(lastSecond, lastSecond, "APPLY "+device+"\n", "+DONE\n").ExitProcess(0)
 		}
@@ -108,6 +108,7 @@ func TestHolderOfAnUndecodedLockIsFoundAmongPassingStarts(t *testing.T) {
 	for _, addStart := range starts {
 		addStart(log)
 	}
+	starts[2] = newPush(10.00001, 30, "core1") // the clock of its own recording
 	failing := addExchanges(log, "push", 20, "ACQUIRE core1\n", "-E17 in use\n")
 	failing.Argv = []string{"push", "core1"}
 	failing.ExitProcess(1)

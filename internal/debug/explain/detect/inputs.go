@@ -136,9 +136,21 @@ func (d *FailureDetector) findPoll(ctx context.Context, read *graph.Operation, i
 		if signal != 0 {
 			found.Kind = finding.Killed
 			addUnknownSignal(found, signal)
+		} else {
+			d.addLateSignal(ctx, found, read.Request)
 		}
 	}
 	return found.AddNote(read, "last attempt")
+}
+
+// addLateSignal states a signal after attempt, the last of a poll. A loop whose handler set a stop flag makes the same
+// calls as one that ran out of attempts.
+func (d *FailureDetector) addLateSignal(ctx context.Context, found *finding.Finding, attempt *graph.Request) {
+	radius := d.Failure.Time.Sub(attempt.SendTime) / 2
+	if signal := d.FindUnknownSignal(ctx, attempt.ID.Process, attempt.SendTime.Add(radius), radius); signal != 0 {
+		found.AddAssumption(finding.Consistent, "%s arrived after the last attempt, and may have ended the loop.",
+			display.GetSignalName(signal))
+	}
 }
 
 // findLastPauseEnd returns the end of the last uninterrupted wait of the failed process or the thread of attempt that lies between

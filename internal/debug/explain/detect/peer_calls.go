@@ -224,10 +224,23 @@ func (h *peerHistory) findGoodTime(keys []string) (goodTime time.Time) {
 		tokens, sendTime := contrast.ListSentTokens(other.Request), other.Request.SendTime
 		isMissing := func(key string) bool { return !tokens[key] && slices.Contains(arguments, key) && !h.variables[key] }
 		if sendTime.After(goodTime) && sendTime.Before(h.shown.SendTime) && !slices.ContainsFunc(keys, isMissing) {
-			goodTime = sendTime
+			goodTime = h.alignSendTime(other.Request)
 		}
 	}
 	return goodTime
+}
+
+// alignSendTime returns the send time of passing, a request of a passing start, as calls have it if that start is among
+// them too. The clocks of the two recordings are aligned separately.
+func (h *peerHistory) alignSendTime(passing *graph.Request) time.Time {
+	const maxDifference = time.Millisecond
+	for _, call := range h.calls {
+		if call.SendTime.Sub(passing.SendTime).Abs() < maxDifference && call.Access == passing.Access &&
+			bytes.Equal(call.Sent, passing.Sent) {
+			return call.SendTime
+		}
+	}
+	return passing.SendTime
 }
 
 // isDistinctive reports whether a token can link requests to different peers.
