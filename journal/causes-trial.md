@@ -77,6 +77,8 @@ Three ran at a time, beside two bystander starts a second. 14 use an undecoded p
 | Of the 26 with a decoded peer | 22 | 2 | 1 | 1 | 2 | 26 |
 | Of the 14 with an undecoded peer | 5 | 5 | 2 | 2 | 3 | 14 |
 
+After the fixes, 35 are right (one of them `unconfirmed`), 4 partly and 1 has no cause, with no false statement. That is no score, since the fixes were made with these cases in view.
+39 were recorded again for that. The race of the job that another consumer finished did not recur in three attempts, so its result is that of the first recording.
 The first try chose the right occurrence in 10 of the 11 recurring races.
 
 ## Each miss
@@ -90,7 +92,7 @@ The first try chose the right occurrence in 10 of the 11 recurring races.
 | A bad job in beanstalkd | Listed. **False:** a suspect says that the failure depends on the reply to `watch` | A mutation with another line shifted the later replies. One passing start disabled the comparison with iterations | Right |
 | A key deleted by `nc` | Listed | A request that ended with `quit` was skipped whole | Right |
 | A device's lock | Listed | The holder, which later passed, counted as a usual start, and a start for another device as the last good one | Right |
-| A lock directory over SSH | Listed | `df DIRECTORY` tied with it: `df` was dropped as a hexadecimal number, which left a command without operands | Right |
+| A lock directory over SSH | Listed | `df DIRECTORY` tied with it: `df` was dropped as a hexadecimal number, which left a command without operands. In the second recording the holder's request preceded its own copy among the passing starts, whose clock is aligned separately | Right |
 | A job that another consumer finished | Only bystanders listed | Its number was too short to be a key | Right |
 | A file overwritten over SSH | No cause | No trial can change the reply, and the rule for a named value applied only without passing starts | Names the writer, `unconfirmed` |
 | A Lua script that blocks Redis; a console that serves one client | The slow request is listed first | Two passing starts, where a busy peer needs three | The same |
@@ -104,6 +106,7 @@ The 126 scenarios of `across_runs`, recorded once with three passing starts, hav
 
 A failure rule leads `why` to a line of output, which had no experiments and no comparison. Six further workers, which are no part of the score, catch an exception and go on.
 Three got the right cause without a replay, one no cause, and two a **false** timeout: a loop with equal replies was taken for a poll that had been given up.
+Now the five with another side have the right cause, and the sixth none. That one first said that no write explained a value which a harmless write of another run had stored.
 
 | Option | Result |
 |---|---|
