@@ -5,7 +5,7 @@ The targets were 99% of the recordings of ordinary workloads, and 90% of those o
 
 ## Method
 
-A model that had read only the user manual wrote the workloads. Each is a bash script of a few lines around Debian 12's or conda-forge's programs, and takes up to 5 s natively.
+A model wrote the workloads. It had read the manual and the notes of an earlier trial, and neither the source nor the known issues. Each is a bash script of a few lines around Debian 12's or conda-forge's programs, and takes up to 5 s natively.
 None is in the corpus or the earlier measurements of limits. The list and the criteria were fixed before the first recording.
 `crun` fails natively with the machine's control groups, so Charliecloud replaced it before that.
 
@@ -39,7 +39,7 @@ swaks; sysstat; cfssl; xmlstarlet; `dpkg-deb` and `apt-ftparchive`; `mariadb-dum
 | Limit | Exact 3 of 3 at the first try | Others |
 |---|---|---|
 | Threads | DuckDB; pigz and pbzip2; wrk; sysbench; pgbench | Erlang |
-| Bulk data, 140 to 256 MiB | Borg; `pg_basebackup`; iperf3; `tar \| mbuffer \| lz4` | `qemu-img` |
+| Bulk data, up to 256 MiB | Borg; `pg_basebackup`; iperf3; `tar \| mbuffer \| lz4` | `qemu-img` |
 | Other users | fakeroot | `initdb` under `su`; `chpst`; logrotate with `su` |
 | Shared memory | `slapadd` on LMDB; Berkeley DB | Varnish's tools |
 | JIT compilers | LuaJIT; PyPy; Deno | Chromium |
