@@ -33,11 +33,13 @@ func newFollowerHeap() *followerHeap {
 // computeFollowerHeapLimit returns the usual limit, unless that leaves less than the live heap for garbage while the
 // machine has room. With 2.2 GB live under the usual limit, the collector took 40% of the follower's time.
 func computeFollowerHeapLimit(liveSize, memorySize uint64) uint64 {
-	const overheadSize, growthFactor = 256 << 20, 3
-	if 2*liveSize+overheadSize <= usualFollowerHeapLimit {
-		return usualFollowerHeapLimit
+	// From largeLiveSize on, no limit keeps it within 4 GB, so it collects half as often.
+	const overheadSize, largeLiveSize = 256 << 20, 2 << 30
+	limit := 2*liveSize + overheadSize
+	if liveSize >= largeLiveSize {
+		limit = 3 * liveSize
 	}
-	return max(usualFollowerHeapLimit, min(growthFactor*liveSize, memorySize/3))
+	return max(usualFollowerHeapLimit, min(limit, memorySize/3))
 }
 
 func (h *followerHeap) adjustLimit(liveSize uint64) {

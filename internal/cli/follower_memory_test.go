@@ -24,7 +24,7 @@ func TestFollowerHeapLimitRisesOnlyWithALargeLiveHeapOnALargeMachine(t *testing.
 	const usual, gib = 3400 << 20, 1 << 30
 	for _, test := range []struct{ liveSize, memorySize, expected uint64 }{
 		{gib, 32 * gib, usual}, {3 * gib, 8 * gib, usual},
-		{3 * gib, 32 * gib, 9 * gib}, {9 * gib, 30 * gib, 10 * gib},
+		{1800 << 20, 32 * gib, 3856 << 20}, {3 * gib, 32 * gib, 9 * gib}, {9 * gib, 30 * gib, 10 * gib},
 	} {
 		if limit := computeFollowerHeapLimit(test.liveSize, test.memorySize); limit != test.expected {
 			t.Errorf("the limit is %d for %+v", limit, test)
