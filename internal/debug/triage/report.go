@@ -150,7 +150,7 @@ func quoteText(text string) string {
 func (r *Reporter) addCause(ctx context.Context, report *Report) {
 	ctx, cancel := context.WithTimeout(ctx, causeTimeout)
 	defer cancel()
-	if r.FindCause == nil || report.Status == statusMatched || r.searches.Acquire(ctx, 1) != nil {
+	if r.FindCause == nil || r.searches.Acquire(ctx, 1) != nil {
 		return
 	}
 	defer r.searches.Release(1)

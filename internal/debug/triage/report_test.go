@@ -3,6 +3,7 @@ package triage
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -53,5 +54,16 @@ func TestGroupIsReportedOnceWithItsCause(t *testing.T) {
 	if report.Cause != "<!here> wrote before first" ||
 		!strings.HasSuffix(report.Text, "`&lt;!here&gt; wrote before first`") {
 		t.Errorf("the report is %+v, expected the cause of the first failure, escaped in the text", report)
+	}
+}
+
+func TestReportOfAMatchedLineHasItsCause(t *testing.T) {
+	reporter := NewReporter(slog.New(slog.DiscardHandler), prometheus.NewRegistry(), "")
+	reporter.FindCause = func(_ context.Context, failure *Failure) (string, error) {
+		return fmt.Sprintf("the cause of %s:%d", failure.Process, failure.Access), nil
+	}
+	report := Report{Failure: Failure{Status: statusMatched, Process: "poller", Access: 7}}
+	if reporter.addCause(t.Context(), &report); report.Cause != "the cause of poller:7" {
+		t.Errorf("Cause is %q, expected that of poller:7", report.Cause)
 	}
 }
