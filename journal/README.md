@@ -67,6 +67,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [What a store holds for a long run](store-bytes.md)
 - [Many runs: expiry, listings and full stores](many-runs.md)
 - [Starts per second](start-rate.md)
+- [Backlogs in the stores, and a million runs](store-backlogs.md)
 
 ## Recordings
 
