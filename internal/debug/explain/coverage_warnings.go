@@ -159,7 +159,9 @@ func (s *search) listUnrecordedPrograms() (names []string) {
 func (s *search) hasHaltingGap(ctx context.Context, processIndex int) (isHalting bool) {
 	var lastAccess uint64
 	for _, gap := range s.Processes[processIndex].Gaps {
-		if gap.Kind == event.GapUnsupportedCall {
+		if s.Failure.IsChosen && processIndex == s.Failure.ID.Process && gap.FirstAccess > s.Failure.Access {
+			continue // the replay stops before it
+		} else if gap.Kind == event.GapUnsupportedCall {
 			lastAccess = max(lastAccess, gap.FirstAccess)
 		} else if gap.Kind != event.GapConcurrentThreads {
 			return true

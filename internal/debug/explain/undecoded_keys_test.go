@@ -177,3 +177,17 @@ func TestNamedValueShowsItsWriterWhereNoTrialRuns(t *testing.T) {
 		requireStatements(t, explainer, expected, "")
 	}
 }
+
+func TestOperandThatIsJoinedToItsVerbIsAnOperand(t *testing.T) {
+	requireStatements(t, newAuditExplainer(t, 4, newWriterScript(10, "ED-PORT::FAC-2-9:55::OOS;\n", "M 55 COMPLD;\n"),
+		"ENT-CRS::FAC-1-3,STS-5-3:101::2WAY;\n", "M 101 DENY SNVS;\n", "M 101 COMPLD;\n", "failed"), "", blamesWriter)
+}
+
+func TestMutationKeepsTheSizeOfABinaryReplyWithoutNUL(t *testing.T) {
+	log := eventtest.NewLog()
+	addExchanges(log, "tune", 1, "\xa5\x02\x01@\x0b\x85\x86\x20", "\xa5\x82\x01@\x0b\x85\x86\x20",
+		"\xa5\x01\x01@\x00\x00\x00\x00", "\xa5\x81\x01@\x0b\x67\xc5\x00").ExitProcess(1)
+	requireStatements(t, passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool {
+		return len(change.New) != len(change.Old)
+	}), "", "The failure depends")
+}

@@ -6,6 +6,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
 
@@ -61,4 +62,18 @@ func TestWaitThatGotItsElementIsNoTimeout(t *testing.T) {
 		client.SendCommand("$3\r\nbad\r\n", "LPOP", "jobs")
 		a.ExitProcess(1)
 	}, "", "the reply never changed"}})
+}
+
+func TestGapAfterAChosenAccessDoesNotHaltItsReplay(t *testing.T) {
+	log := eventtest.NewLog()
+	worker := addScript(log, "worker")
+	worker.WritePayload(2, "error: bad job\n")
+	report := causal.AccessID{Process: worker.Index, Number: worker.AccessCount}
+	worker.sleepUntil(5)
+	worker.Gaps = []event.Gap{{Kind: event.GapStillRunning, FirstAccess: worker.AccessCount + 1}}
+	var output strings.Builder
+	inspecttest.RequireValue(newTestExplainer(t, log).ExplainAccess(t.Context(), report)).WriteCommands(&output, "run")
+	if !strings.Contains(output.String(), "reprise replay run -p worker --until") {
+		t.Errorf("expected a replay command in:\n%s", &output)
+	}
 }

@@ -48,7 +48,7 @@ func (h *peerHistory) mayConcernAnyKey(call *peerCall) bool {
 	isGeneral := len(words) > 0 && len(call.tokens) <= len(h.shown.tokens) &&
 		!slices.ContainsFunc(words[1:], func(word string) bool { return !h.ownWords[word] }) &&
 		(call.IsBinary() && h.shown.tokens[words[0]] && !hasNumberedName(call) ||
-			!call.IsBinary() && contrast.CountOperands(call.Request) == 0)
+			!call.IsBinary() && contrast.CountOperands(call.Request) == 0 && !hasJoinedOperand(call))
 	return call.isNew && (isGeneral || !call.IsBinary() && h.lacksOperands()) ||
 		call.isUnfinished() && call.shape == h.shown.shape && !hasNumberedName(call) &&
 			contrast.HaveSameVerb(call.Request, h.shown.Request)
@@ -57,6 +57,12 @@ func (h *peerHistory) mayConcernAnyKey(call *peerCall) bool {
 // lacksOperands reports whether shown has neither a word after its verb nor an assigned identifier.
 func (h *peerHistory) lacksOperands() bool {
 	return contrast.CountOperands(h.shown.Request) == 0 && len(h.assignedIDs) == 0
+}
+
+// hasJoinedOperand reports whether call has a numbered name that no space separates from its verb, as in TL1's
+// ED-PORT::FAC-2-9.
+func hasJoinedOperand(call *peerCall) bool {
+	return getNumberedNamePattern().Match(bytes.ToLower(call.Sent))
 }
 
 // hasNumberedName reports whether call has an operand such as leaf12, which its shape does not tell from another.

@@ -50,8 +50,8 @@ func (t *Tester) listChanges(subject *graph.Operation, other finding.Alternative
 
 // hasUnknownFraming reports whether a reply is binary and has no format, so that one of another size would be invalid.
 func (t *Tester) hasUnknownFraming(subject *graph.Request) bool {
-	return !reply.HasFormat(subject.ProtocolName) && bytes.IndexByte(subject.Received, 0) >= 0 &&
-		!bytes.Contains(subject.Received, []byte("\r\x00"))
+	hasNUL := bytes.IndexByte(subject.Received, 0) >= 0 && !bytes.Contains(subject.Received, []byte("\r\x00"))
+	return !reply.HasFormat(subject.ProtocolName) && (hasNUL || subject.IsBinary() && !graph.IsText(subject.Received))
 }
 
 // shiftsLaterReplies reports whether changed has more or fewer lines than the undecoded one-line reply to subject, and
