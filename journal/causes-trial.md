@@ -164,3 +164,9 @@ The cases differ from those of the second trial, so the step from 27 to 30 does 
 A Python worker that divides by a value from Redis, which another run sets to 0, was recorded four times after the cases had been hashed. With a failure rule, the webhook's `cause` was empty
 each time, although `why` names the writer, also without experiments. The same script with an uncaught exception got its cause.
 A variant that polled 400 times a second had a further false statement: no write was found for a value whose writer was among the searched runs.
+
+## After the fixes
+
+The same recordings were explained again at `88399ce3`. That is no score, since the fixes were made with these cases in view.
+Both false statements are gone: the port's true request is listed, and the register has no cause. The three running workers get a `replay` command, which reproduces their error.
+The causes and steps of the other cases are unchanged, so 30 are still right. In a new recording of the dividing worker, the webhook has the cause, and no write is denied.
