@@ -314,3 +314,60 @@ lost an exemption for a hidden neighbor, so it is stricter. It now also restarts
 
 At a load average of 400, the external case for damaged caches failed once: its first `logs` ran before the agent had saved the script's end, and showed a `still_running` gap,
 so the two outputs differed. A scenario's data grows with its duration, and so does its judging: `upgrade-archive` took 393 s at a load of about 150, and 1,009 s at up to 500.
+
+## Release 0.5.0
+
+No independent check reached this release's new paths: the workloads crashed only stores and agents, read the result only at the end, and excused a refusal while the stores were down.
+They now have the schedules `all-roles` and `outage`, replays and listings during the faults, a comparison of the stores' index with a new one, and `--retention`. `lost-host-in-outage` is a new scenario.
+Every run had two to five cores of a machine with a load average of up to 190, seed 1, and `-scripts 3` (2 for the first of the new scenario).
+
+| Check | `75b7779a` | `dab147a9` | `c85c83c4`, after the last large change |
+|---|---|---|---|
+| `lost-host-in-outage`, `lost-host`, `lost-spool`, `outage`, `agent`, `overlapping`, `two-groups` | ok | | ok |
+| `store`, `full-store`, `full-disks`, `overflow`, `full-rings`, `early-expiry`, `edit-groups` | ok | | Not repeated |
+| `removal` | ok | | **Failed** |
+| `retention` | **Failed** on three cores | ok on five | ok on four |
+| `add-group` | | ok | Not repeated |
+| `archive` | | Interrupted | **Failed** on four cores |
+| Mixed run and cron fleet, `crashes` | ok | | Not repeated |
+| Mixed run, `all-roles` | ok: 4.9 million accesses, 27 replays during the faults, 75 remote tasks | | ok: 2.8 million, 25, 61 |
+| Cron fleet, `all-roles --retention` | ok: 266 runs expired, and 31 of 31 failures kept their other side | | ok: 286 expired, 33 of 33 |
+| Cron fleet, `outage` of 603 s | | **1 of 1,588 starts refused** | ok: all 1,588 recorded, and listed within 32 s |
+
+### On separate machines
+
+`c85c83c4` ran on 19 virtual machines: two groups, two workers and nine hosts, with 120 scripts of the mixed run at three times their pace, and nine starts a second for 490 s.
+Single stores, one group, all six stores, a worker and three hosts lost power, some with their disks. Hosts, one group and all stores were partitioned, a store and a worker were paused, agents and the follower's store were killed, and a store was replaced.
+
+- The mixed run had 19.3 million accesses, and no gap but the required `lost_host`. Its logs, counters, the replay of all scripts, a trace from a cut and `verify` were right.
+- None of 4,376 starts was refused, and 4,351 have their true result. The other 25 were permitted: 24 on the host that lost its disk during a partition, and one in the last 3 s before a power loss. All 64 sampled replays were right.
+- After both failures, `--from failure`, two scripts and `why` were right.
+- **Both timed replays of all scripts on workers failed,** before they had shown any output. One exited with 4 and the cause when all stores lost power. The other had reached 79% at the check's timeout of 120 s, on the workers' four cores.
+
+### The failures
+
+- **`removal`.** `rm` exited with 4 and "is pinned" for a run that nobody had pinned, while `seal NAME --runs` was combining it. From the code: `rm` now saves the intent of an expiry, `ConfirmKept` answers any such intent with a pin,
+  and `rm` then finds that pin. No data is lost. It is a known issue, since no time was left to change that protocol safely. It may be the earlier failure of this scenario, which was never explained.
+- **`retention` on three cores.** A store that was rolled back needed 85 s to catch up, and then a wiped one 135 s, against a limit of 120. Release 0.4.0 took 26 and 33 s for those steps in one run, and a second run of this release 43 s for the first;
+  both were interrupted. In a profile the stores mostly served the scenario's own listings and handshakes. The load goes on during a recovery, so a slow one makes the next slower. Whether this release is slower there is not established.
+- **`archive` on four cores.** After all nodes had been killed, the scenario's wait for the use of every path did not end within two minutes, and the stores' listings timed out. An earlier release failed likewise on four cores. No verdict was reached, so `listing` has none for this release.
+- **One refusal after the outage.** The agent did not answer for 2.1 s, about 2 s after the stores had returned. `add-group` was running nine stores on the same cores, and the starts of that moment took up to four times as long as usual.
+  The suspicion that 256 sending runs starve the admission was not confirmed: on two idle cores, with a backlog of 300 starts, no start waited over 0.1 s. The next run had its cores to itself.
+- **`replay --workers` while a group was down** failed with "no run or recording is named", since such a recording is only in the command's cache. It now says why.
+- The first run with `--retention` had no failure at its low rate, and the check reported that it had checked none. `--jobs` makes failures frequent.
+
+On their saturated cores, replays during the faults took up to 64 s, and the first after the failure 56 and 75 s.
+
+### Review of the tests that changed
+
+| Change | Verdict |
+|---|---|
+| The follower's backlog (`40e1c7d1`) | It no longer had a request that arrives while another waits for a late file. That is restored, and passes |
+| The stores' first pass (`b5bca864`) | Stricter: one pass in place of five |
+| The trailer's simulation (`0d82b70f`) | Stricter bounds. Its lower growth keeps the run on one worker, and a new case has the larger run |
+| The memory test (`5dd4212a`) | It skips 32 bytes that the kernel reads, and failed without Reprise |
+| The free-threaded race (`75b7779a`) | The test of varying output is now met by `date`, and so no longer shows that an update was lost. That could not be required of a busy machine. The replay must still print the same counter |
+| The trace checker's boundaries (`e3a1f171`) | Only an inferred edge can move to a reply, and a recorded one is compared as before. The manual now says "inferred" |
+| The tests of release 0.1.0's protocol (`17069f5d`) | They had only clients and unsigned tombstones of that release, which can no longer run beside this one |
+| `test/faults`, and `faultcheck/removal.go` | A renamed helper, an added `--strict`, and a narrower excuse |
+| 26 test names of `982a2ad5` that are gone | Eight were compared with their successors, and each follows a documented change of behavior or has an equivalent. The others tested the tracing of SQL columns, the patterns of Lua scripts and the search of related runs, which were replaced, and were matched only by their commits |
