@@ -166,6 +166,8 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The typical run with shared recordings and levels](time-typical-run-2.md)
 - [The fleet-wide run and the burst](time-fleet-run.md)
 - [Many starts, and 5,000 agents](time-starts.md)
+- [Release 0.5.0](time-release.md)
+- [Measurements of releases 0.1.0 to 0.4.0](earlier-measurements.md)
 
 ## Bugs
 

@@ -1,7 +1,7 @@
 # Two million accesses a second on one core
 
 [recording-at-scale.md](recording-at-scale.md) ended at 1.2 million accesses/s per core, with a load that could not offer more. Current figures are in
-[the manual](../docs/recording-performance.md). All machines are 32-vCPU AMD EPYC virtual machines. "Idle" means that nothing else ran; "shared" means
+[these measurements](earlier-measurements.md#recording-performance). All machines are 32-vCPU AMD EPYC virtual machines. "Idle" means that nothing else ran; "shared" means
 16 of the vCPUs, while builds and tests used the others.
 
 ## The harness first

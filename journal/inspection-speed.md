@@ -43,7 +43,7 @@ Running to the first stop without gates, as going back does, would save about 2 
 
 ## Figures of earlier builds
 
-These are seconds, on the runs and by the method of [Command performance](../docs/command-performance.md). The rows of `why`, `races` and `diff` are from release 0.1.0.
+These are seconds, on the runs and by the method of [Command performance](earlier-measurements.md#command-performance). The rows of `why`, `races` and `diff` are from release 0.1.0.
 
 | Command | Python | Shell | Payloads | Typical | Target for Typical |
 |---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 The targets: 2 million accesses/s on one core of the agent with a p99 of 100 ms to "saved", a nearly idle agent at the typical rate, and no refusal
 merely because a host is busy. [The first agent](agent-pipeline.md) missed all three. `testbed/cmd/recordload` was written first, since the
-earlier load test had Go writers in place of the shim. [agent-fast-path.md](agent-fast-path.md) continues this. Current figures are in [the manual](../docs/recording-performance.md).
+earlier load test had Go writers in place of the shim. [agent-fast-path.md](agent-fast-path.md) continues this. Current figures are in [the manual](../docs/sizing.md).
 
 Unless a row says otherwise, figures below are single runs of 5 to 10 s on a 32-vCPU virtual machine with a load average of 30 to 130 from
 other work. They support only differences of a factor of about 1.5.
@@ -90,7 +90,7 @@ Alternating with the baseline, commit 91ac98b, on an idle machine:
 
 ## Measurements of release 0.1.0
 
-[Recording performance](../docs/recording-performance.md#method) has the method.
+[Recording performance](earlier-measurements.md#method) has the method.
 
 | Target | Result |
 |---|---|

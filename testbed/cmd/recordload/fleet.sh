@@ -1,5 +1,5 @@
 #!/bin/bash
-# The fleet scenarios of docs/recording-performance.md. Copy FLEET, reprise and recordload to every machine, and put the two on PATH.
+# The fleet scenarios of journal/earlier-measurements.md. Copy FLEET, reprise and recordload to every machine, and put the two on PATH.
 #
 #   fleet.sh init FLEET HOST_COUNT NAME=HOST:PORT...   issues the homes; the stores are as for 'reprise cluster init'
 #   fleet.sh store FLEET NAME DATA METRICS             runs a store, and prints its load each second

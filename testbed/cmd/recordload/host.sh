@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: host.sh SCENARIO...
-# Runs each scenario of docs/recording-performance.md against a new local cluster and prints
+# Runs each scenario of journal/earlier-measurements.md against a new local cluster and prints
 # its report. It needs bin/reprise, bin/recordload and jq, and root to raise the nodes' priority.
 set -eu -o pipefail
 REPRISE_HOME=$(mktemp -d)
