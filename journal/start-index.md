@@ -48,3 +48,17 @@ Without experiments the first row is 1.3 s against 2.4 s, so most of the differe
 
 The search of other runs first followed all experiments in the script's own run, and got what remained of their timeout. An audit has no suspect of its own, so `why` spent that on mutating its inputs.
 It now tests the races with other runs first, unless the run has a quoted error or another actor. For an audit of a file whose jobs import redis-py, that alone took `why` from 8.5 to 6.8 s, in one run each.
+
+## An audit at 50 starts a second
+
+One run, at `88399ce3`, with 14,987 starts of `redis-cli` at 49.1 a second on one Redis and a retention of 60 s. The jobs, the agent, three stores, Redis and each command shared three cores.
+Three silent lost updates were each audited within about a minute, not an hour. `why` had an empty cache, and no round trip was added.
+
+| Measure | Target | Three audits |
+|---|---|---|
+| `why`, with the right pair confirmed each time | 5 s | 7.0, 8.5 and 21.6 s: **missed** |
+| From the audit's end to its alert | 15 s | 11.4, 12.8 and 17.0 s: **missed once**. Only the first alert had the cause |
+| Both writers remain after the retention | | All six |
+| `why` and its replay from one export, in an empty home on the same machine | | All three |
+
+No profile was taken, so the share of the contention for cores in those times is not known.
