@@ -347,7 +347,7 @@ Single stores, one group, all six stores, a worker and three hosts lost power, s
 ### The failures
 
 - **`removal`.** `rm` exited with 4 and "is pinned" for a run that nobody had pinned, while `seal NAME --runs` was combining it. From the code: `rm` now saves the intent of an expiry, `ConfirmKept` answers any such intent with a pin,
-  and `rm` then finds that pin. No data is lost. It is a known issue, since no time was left to change that protocol safely. It may be the earlier failure of this scenario, which was never explained.
+  and `rm` then finds that pin. No data is lost. The name of that intent now has a tag, and `ConfirmKept` passes over it, as it did before `rm` had one (`TestConfirmationOfAKeptRunDoesNotStopItsRemoval`). It may be the earlier failure of this scenario, which was never explained.
 - **`retention` on three cores.** A store that was rolled back needed 85 s to catch up, and then a wiped one 135 s, against a limit of 120. Release 0.4.0 took 26 and 33 s for those steps in one run, and a second run of this release 43 s for the first;
   both were interrupted. In a profile the stores mostly served the scenario's own listings and handshakes. The load goes on during a recovery, so a slow one makes the next slower. Whether this release is slower there is not established.
 - **`archive` on four cores.** After all nodes had been killed, the scenario's wait for the use of every path did not end within two minutes, and the stores' listings timed out. An earlier release failed likewise on four cores. No verdict was reached, so `listing` has none for this release.

@@ -169,3 +169,22 @@ func TestUnpinOfACombinationLeavesTheUntaggedPinOfALaterStart(t *testing.T) {
 		t.Errorf("the shared run has the pins %v, expected both, since nothing tells which covers the later start for the second combination", pins)
 	}
 }
+
+func TestConfirmationOfAKeptRunDoesNotStopItsRemoval(t *testing.T) {
+	f := startFixture(t)
+	f.SaveRun("run", 1)
+	before, err := f.client.GetRun(f.ctx, "run")
+	requireNoError(t, err)
+	// The intent of the removal is saved before its first tombstone.
+	confirmOnce := sync.OnceValue(func() error { return f.client.ConfirmKept(f.ctx, before) })
+	client := f.newInterceptedClient(func(request *storerpc.Request) bool {
+		if request.Method == storerpc.MethodAppend && request.Key.Kind == object.KindTombstone {
+			_ = confirmOnce() // checked below
+		}
+		return false
+	})
+	catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: t.TempDir()})
+	requireNoError(t, catalog.RemoveRun(f.ctx, "run", false))
+	requireNoError(t, confirmOnce())
+	f.requireRuns()
+}

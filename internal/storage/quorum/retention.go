@@ -23,6 +23,9 @@ import (
 // pinPollInterval is how often Pin checks whether an expiry has ended or was cancelled.
 const pinPollInterval = 250 * time.Millisecond
 
+// removalIntentTag is in the name of the intent of a removal, and of no expiry, whose random part has no lower case.
+const removalIntentTag = "rm-"
+
 // Pin exempts the streams that a run has now from expiry. If an expiry is under way, Pin waits until it has ended or
 // CancelExpiry has run. After ErrExpiring the pin still stops later attempts.
 func (c *Client) Pin(ctx context.Context, name string) error {
@@ -61,12 +64,14 @@ func (c *Client) PinWithPrefix(ctx context.Context, name, namePrefix string) (*R
 
 // ConfirmKept returns nil if no expiry can remove the snapshot before. A record that makes later expiries keep the
 // run must be saved or in before, and is then the caller's intent. It pins only a run that is being expired.
+// A removal takes a kept run too, so its intent gets no pin, which would make it fail.
 func (c *Client) ConfirmKept(ctx context.Context, before *Run) error {
 	if err := c.repairData(ctx, before); err != nil { // an expiry can miss a record that only one store has
 		return err
 	}
 	run, err := c.getVerifiedRun(ctx, before.Name)
-	if err == nil && run.HasExpiryIntent() {
+	isExpiry := func(intent Object) bool { return !strings.Contains(intent.Name, removalIntentTag) }
+	if err == nil && slices.ContainsFunc(run.selectObjects(object.KindExpiry), isExpiry) {
 		err = c.savePin(ctx, before, "")
 	}
 	if err != nil {
@@ -154,7 +159,7 @@ func (c *Client) removeUnderIntent(ctx context.Context, run *Run, selected []Obj
 	if err != nil {
 		return err
 	}
-	intent, err := c.saveCheckedIntent(ctx, run, tombstone, check)
+	intent, err := c.saveCheckedIntent(ctx, run, "", tombstone, check)
 	if err != nil {
 		return err
 	}
@@ -259,19 +264,19 @@ func (c *Client) blockPins(ctx context.Context, run *Run, selected []Object) ([]
 		return nil, err
 	}
 	named := (&Run{objects: selected}).selectObjects(copiedKinds...)
-	intent, err := c.saveCheckedIntent(ctx, run, c.newTombstone(named).Encode(), check)
+	intent, err := c.saveCheckedIntent(ctx, run, removalIntentTag, c.newTombstone(named).Encode(), check)
 	return []Object{intent}, err
 }
 
 // saveCheckedIntent saves the intent to save tombstone, and withdraws it unless check accepts a listing that follows.
 func (c *Client) saveCheckedIntent(
-	ctx context.Context, run *Run, tombstone []byte, check func(*Run) error,
+	ctx context.Context, run *Run, tag string, tombstone []byte, check func(*Run) error,
 ) (Object, error) {
 	var lastGeneration uint64 // for CancelExpiry
 	for _, listed := range run.objects {
 		lastGeneration = max(lastGeneration, listed.Generation)
 	}
-	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry, fmt.Sprint(lastGeneration, "-"), tombstone)
+	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry, fmt.Sprint(lastGeneration, "-", tag), tombstone)
 	var current *Run
 	if err == nil {
 		current, err = c.getVerifiedRun(ctx, run.Name)
