@@ -289,3 +289,36 @@ With gates, no replay is faster than max(critical path, work / cores), counted i
 
 `scripts/measure-workers.sh RUN DIR WORKER_COUNT` starts workers of two cores on loopback and times a replay. With `SEQUENCER` set to the binary of
 `experiments/sequencer`, it times a central sequencer too; [the journal](workers.md#release-010) has that comparison.
+
+## Recording cost
+
+| Measure | Recorded | Target |
+|---|---|---|
+| Added to a 64-byte `write` to `/dev/null` | 173, 132, 102 ns | 100 ns: **missed** |
+| Added to a socket call | 170, 192, 177 ns | 100 ns: **missed** |
+| Fork-heavy bash (four forks and two execs per iteration), share of the native rate | 69.4, 68.6, 65.0% | 88%: **missed** |
+| Added to the start of `/bin/true` | 6.9, 8.3, 8.4 ms | 3 ms: **missed** |
+| Unpaced redis-py, share of the native rate | 102.4, 99.4, 96.6%, each ±15 points | 97%: not resolved |
+
+The first two rows precede the [exact timestamps](event-times.md), which add about 50 ns to each call.
+
+These were last measured with release 0.1.0:
+
+| Measure | Native | Recorded | Target |
+|---|---|---|---|
+| Added to a clock read | 32 ns | 32, 18, 17 ns | 100 ns |
+| Added to a `write` while the ring's pages are new | 227 to 321 ns | 227, 203, 210 ns | 100 ns: **missed** |
+| 99.9th percentile of a whole socket call | 2.3 to 4.3 µs | 9.3, 5.7, 16.0 µs | 20 µs |
+| Added to the start of a script that imports netmiko | 150 to 170 ms | 28, 28, 25 ms | 20 ms: **missed** |
+| Eight Python threads of redis-py ([why it is faster](threads.md)) | 290 µs per request | 187, 207, 195% | 80% |
+
+### Against `bf99529`
+
+The figures above are from `bf99529` or earlier. These are from three alternate runs of each commit on an idle machine of the same kind, as root, with the script's start included.
+
+| A shell loop of | `bf99529` | `0ac132d` |
+|---|---|---|
+| 1,500 executions of `/bin/true`, recorded | 1.87, 1.81, 1.78 s | 1.88, 1.88, 2.03 s |
+| The same, replayed | 3.53, 3.45, 3.70 s | 4.01, 3.55, 3.64 s |
+| 300,000 writes to a file, recorded | 0.97, 1.13, 1.03 s | 1.18, 1.26, 1.24 s |
+| The same, replayed | 1.50, 1.64, 1.49 s | 1.56, 1.40, 1.93 s |

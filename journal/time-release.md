@@ -15,6 +15,7 @@ The hour ran `75b7779a`, and the others `c85c83c4`. Between them the index becam
 | Run | Size | Checks |
 |---|---|---|
 | The typical run | 67 minutes, 90,371 processes, 202 million accesses | No gap or refusal. Every timed replay had the original output, also that of all 400 scripts. `verify`, the statuses and 20,500 requests of two counters were right. The trace of 126 scripts from a cut violated none of 374,700 compared edges, by [the corrected checker](bugs/trace-check-fails-at-a-boundary.md) |
+| The same in half the time | 86,293 processes, 181 million accesses, with the follower's store killed at 12 minutes | The same checks, without the replay of all scripts. None of 824,092 compared edges was violated |
 | The fleet-wide run | 3,000 scripts for 12 minutes after their launches, 242 million accesses | No loss at any agent, and the timed replays had the original output. No trace was checked |
 | The burst | 326 s, 596 million accesses | The same. Its second failure, at 5 minutes, was not awaited |
 | Starts | 36,400 at 130 a second, and 105,000 at 350 | Of the first, the 16,398 that had not expired were listed with their true state, and 32 replays were right. 89 further rows, probably runs in the middle of their expiry, were `unknown` with a gap. The second load was not checked |
@@ -29,7 +30,7 @@ The commands of the typical run at 60 minutes. The limits of the first two and t
 | Ten scripts, `--from failure` | 3.2 | 1.5 | 7 | 135 | 41 / 44 / 14 | Opening 86,000 processes, and the scripts' way from their checkpoints to the cut |
 | `why` | 3.1 | 2 | 4 | 119 | 22 / 73 / 5 | Its steps follow each other: open, read the requests, and two replays |
 | Two scripts from their start | 6.0 | 1.1: their core-seconds over 8 cores | 9 | 111 | 56 / 35 / 9 | The same opening, and few pieces for 8 cores |
-| Ten scripts from their start | 27.9; 21.8 to 23.0 on four quieter machines | 12: likewise | 91 to 109 | 259 | 56 / 13 / 31 | CPU time. The previous hour took 73 core-seconds and 14.6 s without pieces. Why it has grown was not profiled |
+| Ten scripts from their start | 27.9; 21.8 to 23.0 on four quieter machines | 12: likewise | 91 to 109 | 259 | 56 / 13 / 31 | CPU time. The previous hour took 73 core-seconds and 14.6 s without pieces. In half the time the later build took 80 and 15.9 s. Neither was profiled |
 | All scripts on 128 cores | 54.6 | 35: about 4,500 core-seconds | 19 in the command | 243 | The workers: 42 / 56 / 1, over the 90 s for which they existed | 7 s to seal and open. 5% were replayed after 10 s more, while the workers filled their caches |
 | `races` | 8.1 | 3 | 17 | 217 | 34 / 49 / 16 | It decodes whole sections for a few requests |
 | `history --key` | 3.1 | 1 | 8 | 162 | 35 / 50 / 14 | The same. The key index could keep the text of a request |
@@ -92,3 +93,13 @@ Alternately on one idle machine of 32 cores, three times each. The run had 160 s
 
 In its first execution the new build used 150 core-seconds, as the old one always did. The stores had been stopped right after the run, so it probably found no published index and built its own.
 The start has not become cheaper beside local stores. Its gain is that it no longer waits for distant ones.
+
+What a call costs, by [the manual's method](../docs/recording-cost.md#method), with `982a2ad5` and `077786b6` alternately:
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Added to a `write` to `/dev/null`, ns | 116, 112, 103 | 138, 140, 123 |
+| Added to a socket call, ns | 196, 56, 393 | 219, 47, 230 |
+| Fork-heavy bash, % of the native rate | 58, 61, 59 | 60, 60, 58 |
+
+The `write` probably pays for [the exact timestamps](event-times.md). Forks are no cheaper.
