@@ -92,7 +92,10 @@ Alternately on one idle machine of 32 cores, three times each. The run had 160 s
 | Added to the start of `/bin/true`, with local stores, ms | 7.0, 9.4, 8.5 | 8.4, 8.2, 8.6 |
 
 In its first execution the new build used 150 core-seconds, as the old one always did. The stores had been stopped right after the run, so it probably found no published index and built its own.
-The start has not become cheaper beside local stores. Its gain is that it no longer waits for distant ones.
+Against the baseline `91ac98b`, on a machine that was busy in the later rounds, **all three executions of `52f2ffc8` did so:** ten scripts took 21.5, 37.8 and 28.2 s, against 13.8, 14.4 and 31.9 s.
+So a command that must build the index itself is no faster than the baseline, and can be slower. Why the restarted stores did not publish in time was not traced. A start added 7.5, 9.9 and 9.2 ms, against 9.3, 11.2 and 14.9.
+
+The start has not become cheaper than in 0.4.0 beside local stores. Its gain is that it no longer waits for distant ones.
 
 What a call costs, by [the manual's method](../docs/recording-cost.md#method), with `982a2ad5` and `077786b6` alternately:
 

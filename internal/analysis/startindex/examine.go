@@ -296,10 +296,14 @@ func (e *LocalExaminer) closeLostStarts(ctx context.Context, name string, summar
 	return nil
 }
 
+func getDecodingDirectory(catalog *recording.Catalog) string {
+	return filepath.Join(catalog.GetOptions().CacheDirectory, "start")
+}
+
 // decodeStart uses a cache of its own, since no removal would reach a pack that stayed in the store's.
 func (e *LocalExaminer) decodeStart(ctx context.Context, start *activity.Start) (*activity.Summary, error) {
 	options := e.Catalog.GetOptions()
-	options.CacheDirectory = filepath.Join(options.CacheDirectory, "start")
+	options.CacheDirectory = getDecodingDirectory(e.Catalog)
 	defer os.RemoveAll(options.CacheDirectory)
 	if err := os.MkdirAll(options.CacheDirectory, 0o700); err != nil {
 		return nil, err

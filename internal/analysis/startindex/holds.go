@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -267,6 +268,7 @@ func (x *Indexer) decodeStart(ctx context.Context, start *activity.Start) *activ
 	defer cancel()
 	response, err := x.StartExaminer.Examine(ctx, &Request{Start: start})
 	if err != nil {
+		_ = os.RemoveAll(getDecodingDirectory(x.Catalog)) // a child that was killed has left it
 		x.Logger.Info("a failed script was not decoded, so it keeps starts by their peers", "run", start.Run, "error", err)
 		return nil
 	}

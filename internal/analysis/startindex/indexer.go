@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -110,6 +111,7 @@ func New(options Options) *Indexer {
 	for index := range x.wakeups {
 		x.wakeups[index] = make(chan struct{}, 1)
 	}
+	_ = os.RemoveAll(getDecodingDirectory(options.Catalog)) // what a crash has left may be of a removed run
 	x.openTree()
 	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "reprise_store_start_index_delay_seconds",

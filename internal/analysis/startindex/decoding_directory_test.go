@@ -1,0 +1,44 @@
+package startindex
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"reprise/internal/recording/activity"
+)
+
+// killedExaminer calls leavePack, and fails as a killed child does.
+type killedExaminer struct{ leavePack func() }
+
+func (e killedExaminer) Examine(context.Context, *Request) (*Response, error) {
+	e.leavePack()
+	return nil, errChildFailed
+}
+
+func TestPackOfAnInterruptedDecodingIsDeleted(t *testing.T) {
+	f := newFixture(t, 1)
+	catalog, names := f.newCatalog(), f.Client.GetStoreNames()
+	packPath := filepath.Join(getDecodingDirectory(catalog), "pack1.partial")
+	leavePack := func() {
+		requireNoError(t, os.MkdirAll(filepath.Dir(packPath), 0o700))
+		requireNoError(t, os.WriteFile(packPath, []byte("payload"), 0o600))
+	}
+	requireNoPack := func(event string) {
+		if _, err := os.Stat(packPath); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("stat of the pack after %s returned %v, expected that it does not exist", event, err)
+		}
+	}
+	leavePack()
+	indexer := New(Options{
+		Catalog: catalog, StoreName: names[0], GroupStoreNames: names, Logger: slog.New(slog.DiscardHandler),
+		Disk: f.disks[0], StartExaminer: killedExaminer{leavePack},
+	})
+	requireNoPack("a restart")
+	indexer.decodeStart(t.Context(), &activity.Start{Run: "run"})
+	requireNoPack("the kill of the child")
+}
