@@ -37,12 +37,10 @@ func SelectProcesses(processes []event.Process, patterns []string) ([]int, error
 			return nil, newUnknownProcessError(processes, pattern)
 		}
 	}
-	event.AddSteps(processes, isSelected)
+	event.NewProcessTree(processes).AddDescendants(isSelected)
 	var indexes []int
 	for index := range processes {
-		parent := processes[index].Parent
-		if len(patterns) == 0 || isSelected[index] || parent != event.NoParent && isSelected[parent] {
-			isSelected[index] = true
+		if len(patterns) == 0 || isSelected[index] {
 			indexes = append(indexes, index)
 		}
 	}

@@ -121,6 +121,7 @@ type Process struct {
 	Name   string // NAME, NAME/1, NAME/1/2
 	Script *Script
 	// Parent is an index into Log.ListProcesses, or NoParent. Parents precede their children.
+	// It is the process that forked this one, so a step has none. ProcessTree relates a step to its script.
 	Parent     int
 	ForkAccess uint64 // the parent's access that created the process
 	PID        uint32

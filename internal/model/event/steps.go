@@ -40,24 +40,34 @@ func (i *Inherited) isTerminal() bool {
 	return strings.HasPrefix(i.Path, "/dev/pts/") || strings.HasPrefix(i.Path, "/dev/tty")
 }
 
-// AddSteps selects each process of the steps whose caller's first process is selected, at any depth.
-func AddSteps(processes []Process, isSelected []bool) {
-	steps := map[ScriptID][]int{}
-	var callers []ScriptID
-	for index := range processes {
-		if script := processes[index].Script; script.IsStep() {
-			steps[script.Caller] = append(steps[script.Caller], index)
+// maxStepDepth bounds a chain of callers, which untrusted registrations can make a cycle.
+const maxStepDepth = 256
+
+// FindOwner returns the script that s is part of: s itself unless it is a step, and otherwise its outermost caller.
+// findScript returns nil for an unknown ID. The result is a step only if the caller of that step is unknown.
+func (s *Script) FindOwner(findScript func(ScriptID) *Script) *Script {
+	owner := s
+	for range maxStepDepth {
+		if !owner.IsStep() {
+			return owner
 		}
-		if isSelected[index] && processes[index].Parent == NoParent {
-			callers = append(callers, processes[index].Key.Script)
+		caller := findScript(owner.Caller)
+		if caller == nil {
+			return owner
 		}
+		owner = caller
 	}
-	for ; len(callers) > 0; callers = callers[1:] {
-		for _, index := range steps[callers[0]] {
-			if isSelected[index] = true; processes[index].Parent == NoParent {
-				callers = append(callers, processes[index].Key.Script)
-			}
-		}
-		delete(steps, callers[0])
+	return s
+}
+
+// MapOwners returns the FindOwner of each of scripts among them, by Script.ID.
+func MapOwners(scripts []Script) map[ScriptID]*Script {
+	byID, owners := make(map[ScriptID]*Script, len(scripts)), make(map[ScriptID]*Script, len(scripts))
+	for index := range scripts {
+		byID[scripts[index].ID] = &scripts[index]
 	}
+	for id, script := range byID {
+		owners[id] = script.FindOwner(func(caller ScriptID) *Script { return byID[caller] })
+	}
+	return owners
 }
