@@ -90,6 +90,7 @@ func TestCheckpointsBeforeAGapAreSaved(t *testing.T) {
 	d.sendRequests("work", 3000)
 	d.causeOverflow()
 	d.sendRequests("work", 100)
+	d.waitUntilGapIsSaved() // while the ring is full, the end of the parent can overflow too
 	d.stop()
 	if result := d.cluster.RunCommand("checkpoint", "poller", "--interval", "50"); !strings.Contains(result.Stdout, "2 processes") {
 		t.Errorf("checkpoint: %+v, expected one before the gap", result)
