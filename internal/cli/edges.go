@@ -33,7 +33,8 @@ type edgeLine struct {
 	Gate      string     `json:"gate,omitempty"`
 	GatePhase string     `json:"gate_phase,omitempty"`
 	Cycle     []edgeLine `json:"cycle,omitempty"`
-	// ToPeriod and SpansBoundary are the results of causal.EdgeLocator.
+	// FromPeriod, ToPeriod and SpansBoundary are the results of causal.EdgeLocator.
+	FromPeriod    int  `json:"from_period,omitempty"`
 	ToPeriod      int  `json:"to_period,omitempty"`
 	SpansBoundary bool `json:"spans_boundary,omitempty"`
 }
@@ -72,6 +73,7 @@ need not follow it.`,
 				return analyzer.VisitEdges(command.Context(), options, func(edge causal.Edge) (err error) {
 					edge.Key = run.Formatter.MaskText(edge.Key)
 					line := newEdgeLine(&edge, run.Processes)
+					line.FromPeriod = locator.LocateEntry(edge.From)
 					if line.ToPeriod, line.SpansBoundary, err = locator.LocateEdge(&edge); err != nil {
 						return err
 					}

@@ -62,8 +62,8 @@ func TestRequestAcrossABoundaryIsOrderedAtItsReply(t *testing.T) {
 		return []byte(f.RequireSuccess("dump", "queue", "--json", accessRange)), nil
 	}
 	edges := f.RequireSuccess("edges", "queue", "--json")
-	// Without spans_boundary, nothing explains why the send of the pop has returned before the push.
-	unmarked := strings.ReplaceAll(edges, "spans_boundary", "unused")
+	// Without a boundary before the push, nothing explains why the send of the pop has returned before it.
+	unmarked := strings.ReplaceAll(edges, "_period", "_unused")
 	for listed, isValid := range map[string]bool{edges: true, unmarked: false} {
 		verdict, err := tracecheck.CheckTraceWithReplies(listAccesses, bytes.NewReader(trace), strings.NewReader(listed))
 		if err != nil || verdict.DirectCount == 0 || (verdict.ViolationCount == 0) != isValid {

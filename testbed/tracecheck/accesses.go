@@ -18,8 +18,9 @@ const (
 
 // listedAccess is a row of an AccessLister. It is zero for an access that has none.
 type listedAccess struct {
-	thread, peer                       string
-	hasReceived, hasSent, neverReturns bool
+	thread, peer              string
+	hasReceived, neverReturns bool
+	sentSize                  int
 }
 
 type accessID struct{ process, access uint32 }
@@ -55,11 +56,15 @@ func (c *checker) readPage(first accessID) ([]listedAccess, error) {
 		resultText := string(findField(row, `"result":`))
 		result, _ := strconv.Atoi(resultText)
 		call := string(findField(row, `"call":"`))
+		sentSize := 0
+		if slices.Contains(sendCalls, call) {
+			sentSize = max(result, 0)
+		}
 		if number != 0 {
 			page[number%pageSize] = listedAccess{
 				thread: string(findField(row, `"thread":`)), peer: string(findField(row, `"peer":"`)),
 				hasReceived: result > 0 && slices.Contains(receiveCalls, call), neverReturns: resultText == "null",
-				hasSent: result > 0 && slices.Contains(sendCalls, call),
+				sentSize: sentSize,
 			}
 		}
 	}
@@ -72,7 +77,7 @@ func (c *checker) findReply(send accessID, lastAccess uint32) uint32 {
 	if !c.usesReplies || expected.peer == "" || expected.hasReceived {
 		return 0
 	}
-	expected.hasReceived, expected.hasSent = true, false
+	expected.hasReceived, expected.sentSize = true, 0
 	for access := send.access + 1; access <= lastAccess; access++ {
 		if c.findAccess(accessID{send.process, access}) == expected {
 			return access
@@ -91,7 +96,7 @@ func (c *checker) isPartOfReply(send accessID, access uint32) bool {
 	receive := c.findAccess(accessID{send.process, first})
 	for between := first + 1; between < access; between++ {
 		listed := c.findAccess(accessID{send.process, between})
-		if listed.hasSent && listed.thread == receive.thread && listed.peer == receive.peer {
+		if listed.sentSize > 0 && listed.thread == receive.thread && listed.peer == receive.peer {
 			return false
 		}
 	}

@@ -58,10 +58,13 @@ func (c *checker) addLateEdges() {
 	}
 	for _, late := range c.lateEdges {
 		isAtReply := late.fromProcess == late.toProcess || c.findReply(accessID{late.toProcess, late.toAccess}, late.gateAccess) == late.gateAccess
-		// Most paths have only gates, and those need no list of accesses.
-		if late.spansBoundary && c.isPartOfReply(accessID{late.toProcess, late.toAccess}, late.gateAccess) ||
-			isAtReply && (c.followsTarget(late, incoming, false) || c.followsTarget(late, incoming, true)) {
-			late = late.moveToGate()
+		if late.spansBoundary && c.isPartOfReply(accessID{late.toProcess, late.toAccess}, late.gateAccess) {
+			if late = late.moveToGate(); c.BoundaryCounts == nil {
+				c.BoundaryCounts = map[string]int{}
+			}
+			c.BoundaryCounts[c.labels[late.label]]++
+		} else if isAtReply && (c.followsTarget(late, incoming, false) || c.followsTarget(late, incoming, true)) {
+			late = late.moveToGate() // most paths have only gates, and those need no list of accesses
 		}
 		if c.isOutsideOrder(late) { // the trace may end before the reply
 			c.OutsideCount++

@@ -5,10 +5,10 @@ import (
 	"strconv"
 )
 
-// A long run is replayed one period after the other. If a request is sent in one period and answered in a later one, an
-// edge that the reply shows cannot hold the send, so it may end at its gate. That gate must be the exit of a part of
-// the reply. An edge cannot just claim such a boundary: in the trace, the targets of all edges must keep to their
-// periods, and that gate must follow all those of the send's period.
+// A long run is replayed one period after the other, so the source of an edge cannot hold a send of an earlier period.
+// Only such an edge may end at its gate, which must be the exit of a part of the reply. No edge can just claim that
+// boundary: in the trace, both ends of every edge must keep to their periods, and that gate must not precede the period
+// of the source.
 
 // tracedEvent has a line of 0 if there is none.
 type tracedEvent struct {
@@ -20,17 +20,20 @@ type tracedEvent struct {
 // periodLines has the first event that is known not to precede a period, and the last entry that lies in it.
 type periodLines struct{ first, last tracedEvent }
 
-// addPeriods takes the period of an edge from its line, and sets added.spansBoundary.
+// addPeriods takes the periods of the ends of an edge from its line, and sets added.spansBoundary.
 func (c *checker) addPeriods(line []byte, added *gatedEdge) error {
-	period, err := strconv.ParseInt(cmp.Or(string(findField(line, `"to_period":`)), "0"), 10, 20)
-	if err != nil || period < 0 {
+	fromPeriod, fromErr := strconv.ParseInt(cmp.Or(string(findField(line, `"from_period":`)), "0"), 10, 20)
+	toPeriod, toErr := strconv.ParseInt(cmp.Or(string(findField(line, `"to_period":`)), "0"), 10, 20)
+	if err := cmp.Or(fromErr, toErr); err != nil || toPeriod < 0 {
 		return err
 	}
 	to := c.processes[added.toProcess]
-	c.addPeriodEvent(int(period), tracedEvent{owner: to, access: added.toAccess})
-	added.spansBoundary = string(findField(line, `"spans_boundary":`)) == "true" && added.isExitGate
-	if added.spansBoundary {
-		c.addPeriodEvent(int(period)+1, tracedEvent{owner: to, access: added.gateAccess, isExit: true})
+	c.addPeriodEvent(int(toPeriod), tracedEvent{owner: to, access: added.toAccess})
+	if fromPeriod >= 0 {
+		c.addPeriodEvent(int(fromPeriod), tracedEvent{owner: c.processes[added.fromProcess], access: added.fromAccess})
+	}
+	if added.spansBoundary = fromPeriod > toPeriod && added.isExitGate; added.spansBoundary {
+		c.addPeriodEvent(int(fromPeriod), tracedEvent{owner: to, access: added.gateAccess, isExit: true})
 	}
 	return nil
 }
@@ -53,7 +56,7 @@ func (c *checker) addPeriodEvent(period int, added tracedEvent) {
 func (c *checker) checkPeriods() {
 	var last tracedEvent
 	for period, lines := range c.periods {
-		if first := lines.first; first.line != 0 && first.line < last.line {
+		if first := lines.first; first.line != 0 && first.line <= last.line {
 			c.addViolation("%s does not precede %s, which is the first of period %d",
 				describeEvent(last.owner, last.access, false), describeEvent(first.owner, first.access, first.isExit), period)
 		}

@@ -11,14 +11,16 @@ func TestOnlyARequestAcrossABoundaryMayBeHeldAtItsReply(t *testing.T) {
 	const (
 		trace    = "a:1 a:1. a:2 a:2. c:1 c:1. b:1 b:1. a:3 a:3. a:4 a:4."
 		spanning = `{"from":"b:1","to":"a:1","origin":"inferred","gate":"a:4","gate_phase":"exit",` +
-			`"spans_boundary":true}` + "\n"
-		others = `{"from":"d:1","to":"c:1"}` + "\n" + `{"from":"d:1","to":"b:1","to_period":1}`
+			`"from_period":1,"spans_boundary":true}` + "\n"
+		others = `{"from":"d:1","to":"c:1"}`
 		calls  = "write read poll read"
 	)
 	replaceOnce := func(text, old, replacement string) string { return strings.Replace(text, old, replacement, 1) }
 	for name, test := range map[string]struct{ trace, edge, calls string }{
 		"valid":                       {trace, spanning, calls},
-		"no boundary":                 {trace, replaceOnce(spanning, "true", "false"), calls},
+		"no boundary":                 {trace, replaceOnce(spanning, `"from_period":1,`, ""), calls},
+		"source in the same period":   {trace, spanning + `{"from":"d:1","to":"b:1"}` + "\n", calls},
+		"source of two periods":       {trace, spanning + `{"from":"b:1","to":"d:2"}` + "\n", calls},
 		"send in the next period":     {trace, replaceOnce(spanning, "true", `true,"to_period":1`), calls},
 		"early reply":                 {"a:1 a:1. a:2 a:2. c:1 c:1. a:3 a:3. a:4 a:4. b:1 b:1.", spanning, calls},
 		"boundary that is no cut":     {replaceOnce(trace, "c:1 c:1. b:1 b:1.", "b:1 b:1. c:1 c:1."), spanning, calls},

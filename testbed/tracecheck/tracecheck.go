@@ -4,7 +4,7 @@
 // Every edge that is not rejected, and every path of edges whose inner processes are not in
 // the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
 // it names, which alone counts if the source was entered only because the target had exited; see overtaking.go.
-// It also does if the target was sent before a boundary of the periods, and answered after it; see periods.go.
+// It also does if a boundary of the periods lies between the send of the target and the source; see periods.go.
 // An access that never returns, such as exit_group, must be gated at its entry, and `dump` must list it without a result.
 // Scripts must be replayed from their start to their end, except for CheckPartialTrace.
 //
@@ -33,7 +33,9 @@ type Verdict struct {
 	// An indirect one starts in a process that is not traced, and stands for every path to it.
 	DirectCount, IndirectCount int
 	// OutsideCount counts the edges that were not compared, since the second trace is partial and lacks an end.
-	OutsideCount   int
+	OutsideCount int
+	// BoundaryCounts counts, by rule and confidence, the edges that were compared at a reply because of a boundary.
+	BoundaryCounts map[string]int
 	ViolationCount int
 	// Violations describes the first maxViolationCount.
 	Violations []Violation
@@ -125,7 +127,7 @@ type gatedEdge struct {
 	edge
 	toProcess, gateAccess uint32
 	isExitGate            bool
-	// spansBoundary says that toAccess was entered before the period that has found the edge; see periods.go.
+	// spansBoundary says that toAccess was entered before the period of the source; see periods.go.
 	spansBoundary bool
 }
 
@@ -189,23 +191,31 @@ func CheckPartialTrace(listAccesses AccessLister, trace, edges io.Reader, orderT
 }
 
 func (c *checker) checkTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
+	if err := c.readInputs(trace, edges, orderTraces); err != nil {
+		return Verdict{}, err
+	}
+	err := c.checkPaths()
+	return c.Verdict, cmp.Or(c.listError, err)
+}
+
+// readInputs checks all but the paths.
+func (c *checker) readInputs(trace, edges io.Reader, orderTraces []io.Reader) error {
 	c.indexes, c.labelIndexes = map[string]uint32{}, map[string]uint16{}
 	if err := forEachLine(io.MultiReader(orderTraces...), c.addOrderLine); err != nil {
-		return Verdict{}, fmt.Errorf("trace of threaded processes: %w", err)
+		return fmt.Errorf("trace of threaded processes: %w", err)
 	}
 	if err := forEachLine(trace, c.addTraceLine); err != nil {
-		return Verdict{}, fmt.Errorf("trace: %w", err)
+		return fmt.Errorf("trace: %w", err)
 	}
 	for _, traced := range c.processes {
 		c.checkProcessOrder(traced)
 	}
 	if err := forEachLine(edges, c.addEdge); err != nil {
-		return Verdict{}, fmt.Errorf("edges: %w", err)
+		return fmt.Errorf("edges: %w", err)
 	}
 	c.checkPeriods()
 	c.addLateEdges()
-	err := c.checkPaths()
-	return c.Verdict, cmp.Or(c.listError, err)
+	return nil
 }
 
 func forEachLine(input io.Reader, handle func(line []byte) error) error {

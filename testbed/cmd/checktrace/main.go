@@ -10,8 +10,10 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
+	"slices"
 
 	"reprise/testbed/tracecheck"
 )
@@ -47,6 +49,9 @@ func checkFiles(tracePath, orderPath, run string, isPartial bool) (tracecheck.Ve
 func printVerdict(verdict tracecheck.Verdict, run string) {
 	fmt.Printf("%d lines, %d edges (%d direct, %d indirect, %d outside), %d violations\n", verdict.LineCount,
 		verdict.EdgeCount, verdict.DirectCount, verdict.IndirectCount, verdict.OutsideCount, verdict.ViolationCount)
+	for _, label := range slices.Sorted(maps.Keys(verdict.BoundaryCounts)) {
+		fmt.Printf("%d edges were compared at a reply because of a boundary: %s\n", verdict.BoundaryCounts[label], label)
+	}
 	for _, violation := range verdict.Violations {
 		fmt.Println(violation.Description)
 		for _, access := range violation.Accesses {
