@@ -63,6 +63,7 @@ group has joined the others, which it does by itself.`,
 				// A pass of the maintenance allocates many times the live heap. These pages are never touched.
 				const minCollectionInterval = 128 << 20
 				defer runtime.KeepAlive(make([]byte, minCollectionInterval))
+				limitStoreMemory()
 				return runStore(command, name)
 			}
 		},
@@ -178,6 +179,7 @@ func runStore(command *cobra.Command, name string) error {
 			membership.UpdateCachedList(ctx, opened, client, listPathPrefix, running.Logger)
 		})
 		maintenance.Go(func() { budget.Run(ctx) })
+		maintenance.Go(func() { limitChildMemory(ctx, running.Logger) })
 		maintenance.Go(func() { leases.Run(ctx, client.FetchLeases) })
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
 		if configuration.Local != nil && name == group.Stores[0].Name { // a local cluster has no worker

@@ -79,6 +79,8 @@ func (c *Catalog) ReadRecordingProvenance(ctx context.Context, id Hash) (*Proven
 		return nil, nil
 	} else if err != nil {
 		return nil, err
+	} else if err := processBudget.Load().checkSize(textMemoryFactor * uint64(len(encoded))); err != nil {
+		return nil, err
 	}
 	if manifest, _ := parseManifest(encoded); manifest != nil {
 		return manifest.getProvenance(), nil

@@ -32,6 +32,8 @@ type streamScan struct {
 	decoder segment.Decoder
 	// hasBacklog is segment.Metadata.HasBacklog of the last segment.
 	hasBacklog bool
+	// longArgvSize is the state of limitArgv, and memorySize estimates what a seal of the scan takes.
+	longArgvSize, memorySize uint64
 }
 
 // processScan is what one stream, or the union of several, says about one process.
@@ -91,6 +93,7 @@ func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) erro
 	}
 	for _, script := range header.Scripts {
 		s.Scripts[script.ID], s.Stream.BootID = script, script.BootID
+		s.memorySize += textMemoryFactor * computeArgvSize(script.Argv)
 	}
 	for _, refusal := range header.Refusals {
 		s.Refusals[refusal.Script.ID] = refusal
@@ -103,9 +106,15 @@ func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) erro
 		process := s.Processes[summary.Key]
 		if process == nil {
 			process = &processScan{}
-			s.Processes[summary.Key] = process
+			s.Processes[summary.Key], s.memorySize = process, s.memorySize+processMemorySize
 		}
+		for index := range summary.Execs {
+			summary.Execs[index].Argv = s.limitArgv(summary.Execs[index].Argv)
+		}
+		storedGapCount := len(process.GapEvents)
 		process.addRange(summary)
+		elementCount := len(process.GapEvents) - storedGapCount + len(summary.Forks) + len(summary.Waits)
+		s.memorySize += estimateListMemory(summary.Execs, elementCount)
 		s.addReferences(summary)
 	}
 	return nil

@@ -123,7 +123,9 @@ func (s *runScanner) loadCheckpoint(ctx context.Context, run *quorum.Run) error 
 		return err
 	}
 	for _, stream := range run.Streams {
-		if scan := saved[stream.Name]; scan != nil && (scan.Stream.SegmentCount < stream.Length || bytes.Equal(scan.Stream.Head[:], stream.Head[:])) {
+		scan := saved[stream.Name]
+		if scan != nil && scan.restoreSizes() &&
+			(scan.Stream.SegmentCount < stream.Length || bytes.Equal(scan.Stream.Head[:], stream.Head[:])) {
 			s.scans[stream.Name] = scan
 		}
 	}
@@ -136,6 +138,9 @@ func (s *runScanner) readCheckpoint(ctx context.Context, checkpoint quorum.Objec
 		if scans, err := s.readOutline(ctx, checkpoint); !errors.Is(err, errNoOutline) {
 			return scans, err
 		}
+	}
+	if err := processBudget.Load().checkSize(textMemoryFactor * uint64(checkpoint.GetContentSize())); err != nil {
+		return nil, err
 	}
 	encoded := make([]byte, checkpoint.GetContentSize())
 	if _, err := s.client.ReadDerived(ctx, checkpoint.Run, checkpoint.Name, encoded, 0); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -31,14 +32,25 @@ type runScanner struct {
 	sealed sealedLengths
 	// isOutline says that the scans may lack all that reduceToOutline removes, so that nothing may be saved from them.
 	isOutline bool
+	// memorySize is the sum of that of the scans, during scanRun.
+	memorySize atomic.Uint64
 }
 
 // scanRun brings the scans up to a snapshot of the run.
 func (s *runScanner) scanRun(ctx context.Context, run *quorum.Run) error {
-	if s.scans == nil {
+	if err := processBudget.Load().findSetAsideError(run.Name); err != nil && !s.isOutline {
+		return err
+	} else if s.scans == nil {
 		_ = s.loadCheckpoint(ctx, run)
 	}
 	s.run = run
+	s.memorySize.Store(0)
+	for _, scan := range s.scans {
+		s.memorySize.Add(scan.memorySize)
+	}
+	if err := processBudget.Load().checkRun(run.Name, s.memorySize.Load()); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	memory := semaphore.NewWeighted(maxScanWeight)
 	for _, stream := range run.Streams {
@@ -63,12 +75,19 @@ func (s *runScanner) scanRun(ctx context.Context, run *quorum.Run) error {
 var errHeaderInData = errors.New("the segment header is not in the metadata")
 
 func (s *runScanner) scanStream(ctx context.Context, scan *streamScan, selected quorum.StreamRange) error {
+	addSegment := func(stored quorum.Segment, end quorum.Position) error {
+		previousSize := scan.memorySize
+		if err := scan.addSegment(stored, end); err != nil || scan.memorySize == previousSize {
+			return err
+		}
+		return processBudget.Load().checkRun(scan.Stream.Run, s.memorySize.Add(scan.memorySize-previousSize))
+	}
 	selected.From = scan.Stream.getEnd()
 	err := s.client.ReadStreamMetadata(ctx, selected, func(stored quorum.Segment, end quorum.Position) error {
 		if len(stored.Metadata) == 0 {
 			return errHeaderInData
 		}
-		return scan.addSegment(stored, end)
+		return addSegment(stored, end)
 	})
 	if errors.Is(err, segment.ErrMissingChain) && selected.From.Length > 0 { // release 0.1.0 has rewritten the checkpoint
 		*scan = *newStreamScan(scan.Stream.StreamKey)
@@ -76,7 +95,7 @@ func (s *runScanner) scanStream(ctx context.Context, scan *streamScan, selected 
 	}
 	if errors.Is(err, errHeaderInData) {
 		selected.From = scan.Stream.getEnd()
-		return s.client.ReadStream(ctx, selected, scan.addSegment)
+		return s.client.ReadStream(ctx, selected, addSegment)
 	}
 	return err
 }

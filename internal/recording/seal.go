@@ -112,6 +112,8 @@ func (c *Catalog) fetchRunManifest(ctx context.Context, runName string, id event
 	encoded, err := c.fetchRunBlob(ctx, runName, id)
 	if err != nil {
 		return nil, err
+	} else if err := processBudget.Load().checkSize(textMemoryFactor * uint64(len(encoded))); err != nil {
+		return nil, fmt.Errorf("the manifest of recording %s: %w", FormatID(id), err)
 	}
 	return parseManifest(encoded)
 }
