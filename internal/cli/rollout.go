@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -51,7 +52,7 @@ func runRollout(command *cobra.Command, options rolloutOptions) error {
 		if os.Geteuid() != 0 {
 			return newUsageError("only root can find all crontabs")
 		}
-		options.crontabPaths = append(options.crontabPaths, rollout.ListCrontabs()...)
+		options.crontabPaths = append(options.crontabPaths, selectAllCrontabs(options)...)
 	}
 	shellPath, err := checkRolloutInstallation(options)
 	if err != nil {
@@ -65,12 +66,9 @@ func runRollout(command *cobra.Command, options rolloutOptions) error {
 		}
 		errs = append(errs, err)
 	}
-	editServices, needsReload := rollout.MarkServices, false
-	if options.isUndo {
-		editServices = rollout.UnmarkServices
-	}
+	needsReload := false
 	for _, pattern := range options.unitPatterns {
-		paths, err := editServices(rollout.UnitDirectories, pattern, options.isDryRun)
+		paths, err := editServices(pattern, options)
 		for _, path := range paths {
 			fmt.Fprintln(command.OutOrStdout(), path)
 			needsReload = !options.isDryRun
@@ -83,10 +81,37 @@ func runRollout(command *cobra.Command, options rolloutOptions) error {
 	return errors.Join(errs...)
 }
 
+// selectAllCrontabs leaves out those of packages, except for an undo.
+func selectAllCrontabs(options rolloutOptions) []string {
+	paths := rollout.ListCrontabs()
+	if options.isUndo {
+		return paths
+	}
+	packagedPaths := rollout.ListPackagedCrontabs()
+	return slices.DeleteFunc(paths, func(path string) bool {
+		isOmitted := slices.Contains(packagedPaths, path)
+		if isOmitted && !slices.Contains(options.crontabPaths, path) {
+			printNotice(path + " is left as it is, since an edit would stop upgrades of its package; name it with --crontab")
+		}
+		return isOmitted
+	})
+}
+
+func editServices(pattern string, options rolloutOptions) (changedPaths []string, err error) {
+	if options.isUndo {
+		return rollout.UnmarkServices(rollout.MarkDirectory, pattern, options.isDryRun)
+	}
+	unitDirectories, err := rollout.ListUnitDirectories()
+	if err != nil {
+		return nil, err
+	}
+	return rollout.MarkServices(unitDirectories, rollout.MarkDirectory, pattern, options.isDryRun)
+}
+
 // checkRolloutInstallation fails if a selected job could not start through record. shellPath is empty for an undo.
 func checkRolloutInstallation(options rolloutOptions) (shellPath string, err error) {
 	if !options.isUndo && len(options.unitPatterns) > 0 {
-		err = rollout.CheckGenerator()
+		err = errors.Join(rollout.CheckGenerator(), rollout.CheckConfiguration())
 	}
 	if !options.isUndo && len(options.crontabPaths) > 0 && err == nil {
 		shellPath, err = rollout.FindShell()
@@ -101,11 +126,15 @@ func newGenerateUnitsCommand() *cobra.Command {
 		Long:  "Systemd runs this at each reload. It writes a drop-in to DIRECTORY for each service that has\nX-RepriseRecord=yes.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			executablePath, err := os.Executable()
-			if err != nil {
+			unitDirectories, err := rollout.ListUnitDirectories()
+			if err != nil || !rollout.HasMarks(unitDirectories) {
 				return err
 			}
-			return rollout.GenerateDropIns(rollout.UnitDirectories, arguments[0], executablePath)
+			executablePath, err := os.Executable()
+			if err = errors.Join(err, rollout.CheckConfiguration()); err != nil {
+				return err
+			}
+			return rollout.GenerateDropIns(unitDirectories, arguments[0], executablePath)
 		},
 	}
 }

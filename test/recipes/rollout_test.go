@@ -62,3 +62,52 @@ func TestCronJobWithItsOwnRecordGetsNoSecondRun(t *testing.T) {
 		t.Errorf("run %q, expected nightly", run)
 	}
 }
+
+// generateScript defines generate, which runs the generator and counts its drop-ins.
+const generateScript = `
+printf '[Service]\nExecStart=/opt/network/sync.sh\n' >/etc/systemd/system/sync.service
+generate() { output=$(mktemp -d -p /run); "$@" /run/generator "$output" >&2 || true; ls "$output" | wc -l; }
+chmod +x /run/generator
+sed -i 's|bin/reprise |bin/reprise-binary |' /run/generator
+`
+
+func TestGeneratorNeedsAConfigurationAndNoWritableFileSystem(t *testing.T) {
+	t.Parallel()
+	runInstalledRecipe(t, startSharedCluster(t), generateScript+`
+if REPRISE_HOME=/run/absent reprise-binary rollout --unit sync; then exit 1; fi
+reprise rollout --unit sync
+[ "$(generate env REPRISE_HOME=/run/absent)" = 0 ]
+cp -r "$REPRISE_HOME/reprise.toml" /run/reprise.toml
+early_boot='mount -r -t tmpfs tmpfs /tmp && cd / && REPRISE_HOME=/run exec env -u TMPDIR "$@"'
+[ "$(generate unshare --mount sh -c "$early_boot" sh)" = 1 ]
+`)
+}
+
+func TestPackageUndoesARolloutOnlyIfItsShellGoes(t *testing.T) {
+	t.Parallel()
+	runInstalledRecipe(t, startSharedCluster(t), `
+sed 's|/usr/bin/|/usr/local/bin/|' "$PACKAGING/deb/preremove.sh" >/run/prerm
+echo '@daily root true' >/etc/cron.d/job
+reprise rollout --cron
+sh /run/prerm upgrade 0.5.0
+grep -q reprise-shell /etc/cron.d/job
+sh /run/prerm upgrade 0.4.0
+[ "$(cat /etc/cron.d/job)" = '@daily root true' ]
+
+mark=/etc/systemd/system/sync.service.d/reprise-record.conf
+printf '# mark\n[Unit]\nAfter=reprise-agent.service\n\n[Service]\nX-RepriseRecord=yes\n' | install -D /dev/stdin $mark
+sh "$PACKAGING/deb/postinstall.sh" configure
+printf '# mark\n[Service]\nX-RepriseRecord=yes\n' | cmp - $mark
+`)
+}
+
+func TestRolloutLeavesTheCrontabOfAPackageAlone(t *testing.T) {
+	t.Parallel()
+	runInstalledRecipe(t, startSharedCluster(t), `
+packaged=$(dpkg-query --show --showformat='${Conffiles}\n' | grep -o '/etc/cron.d/[^. ][^ ]*' | head -n 1)
+echo '@daily root true' >"$packaged"
+[ -z "$(reprise rollout --cron)" ]
+[ "$(reprise rollout --cron --crontab "$packaged")" = "$packaged" ]
+[ "$(reprise rollout --undo)" = "$packaged" ]
+`)
+}

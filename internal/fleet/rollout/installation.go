@@ -1,10 +1,13 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+
+	"reprise/internal/fleet/config"
 )
 
 // generatorPaths are where systemd finds the generator of a package and of 'make install'.
@@ -40,6 +43,15 @@ func CheckGenerator() error {
 		}
 	}
 	return fmt.Errorf("none of %v exists: install the package, or run 'make install' with PREFIX=/usr/local", generatorPaths)
+}
+
+// CheckConfiguration fails if record would start a local cluster inside each service. ShellName has the same test.
+func CheckConfiguration() error {
+	home := cmp.Or(os.Getenv(config.HomeVariable), "/etc/reprise")
+	if _, err := os.Stat(filepath.Join(home, config.FileName)); err != nil {
+		return fmt.Errorf("no service is recorded on a host without a configuration: %w", err)
+	}
+	return nil
 }
 
 // ReloadSystemd makes a running systemd read the drop-ins. It restarts no service.

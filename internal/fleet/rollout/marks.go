@@ -16,10 +16,6 @@ import (
 const markName = "reprise-record.conf"
 
 const markContent = `# Written by 'reprise rollout', and removed by 'reprise rollout --undo'.
-[Unit]
-Wants=reprise-agent.service
-After=reprise-agent.service
-
 [Service]
 ` + markerKey + "=yes\n"
 
@@ -27,70 +23,67 @@ func getMarkPath(unitDirectory, serviceName string) string {
 	return filepath.Join(unitDirectory, serviceName+".d", markName)
 }
 
-// matchServices returns the names that match the glob pattern, in which the suffix ".service" is optional.
-func matchServices(names []string, pattern string) (matches []string, err error) {
+// MarkDirectory receives the marks.
+const MarkDirectory = "/etc/systemd/system"
+
+// newServiceMatcher takes a glob pattern in which the suffix ".service" is optional.
+func newServiceMatcher(pattern string) (func(name string) bool, error) {
 	pattern = strings.TrimSuffix(pattern, serviceSuffix) + serviceSuffix
-	for _, name := range names {
-		isMatch, err := filepath.Match(pattern, name)
-		if err != nil {
-			return nil, fmt.Errorf("unit pattern %q: %w", pattern, err)
-		} else if isMatch {
-			matches = append(matches, name)
-		}
+	if _, err := filepath.Match(pattern, ""); err != nil {
+		return nil, fmt.Errorf("unit pattern %q: %w", pattern, err)
 	}
-	return matches, nil
+	return func(name string) bool {
+		isMatch, _ := filepath.Match(pattern, name) // the pattern is valid
+		return isMatch
+	}, nil
 }
 
-// MarkServices selects the services that match pattern for recording, with a drop-in in unitDirectories[0].
+// MarkServices selects the services that match pattern for recording, with a drop-in in markDirectory.
 // It returns the paths of the new drop-ins. A service whose commands cannot be wrapped gets an error and no drop-in.
-func MarkServices(unitDirectories []string, pattern string, isDryRun bool) (changedPaths []string, err error) {
-	index := readUnitIndex(unitDirectories)
-	names := slices.Sorted(maps.Keys(index.fragments))
-	// A recorded node would record its own saves, and the agent would wait for itself.
-	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "reprise-") })
-	if names, err = matchServices(names, pattern); err != nil {
+func MarkServices(unitDirectories []string, markDirectory, pattern string, isDryRun bool) ([]string, error) {
+	isMatch, err := newServiceMatcher(pattern)
+	if err != nil {
 		return nil, err
-	} else if len(names) == 0 {
-		return nil, fmt.Errorf("no service file matches %q; name an instance by its template, as in sync@", pattern)
 	}
-	var errs []error
-	for _, name := range names {
-		path := getMarkPath(unitDirectories[0], name)
-		if content, _ := os.ReadFile(path); string(content) == markContent {
+	plan, err := planDropIns(unitDirectories, "/usr/bin/reprise", isMatch)
+	if err != nil {
+		return nil, err
+	}
+	errs := []error{plan.joinErrors(func(name string) bool { return isMatch(name) || isMatch(getTemplateName(name)) })}
+	var changedPaths []string
+	hasMatch := errs[0] != nil
+	for _, name := range slices.Sorted(maps.Keys(plan.units)) {
+		path, template := getMarkPath(markDirectory, name), getTemplateName(name)
+		isRecorded := isMatch(name) && plan.contents[name] != "" && (template == name || !isMatch(template))
+		hasMatch = hasMatch || isRecorded
+		// A mark of release 0.5.0 has an order that can close a cycle, and is replaced also if the service is refused.
+		content, err := os.ReadFile(path)
+		if string(content) == markContent || !isRecorded && (err != nil || !isMatch(name)) {
 			continue
 		}
-		err := checkService(index, name)
-		if err == nil && !isDryRun {
+		if err = nil; !isDryRun {
 			err = errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), atomicfile.WriteFile(path, []byte(markContent), 0o644))
 		}
-		if err != nil {
-			errs = append(errs, fmt.Errorf("%s is not recorded: %w", name, err))
-		} else {
+		if errs = append(errs, err); err == nil {
 			changedPaths = append(changedPaths, path)
 		}
+	}
+	if !hasMatch {
+		errs = append(errs, fmt.Errorf("no service that systemd can load and that is not masked matches %q", pattern))
 	}
 	return changedPaths, errors.Join(errs...)
 }
 
-// checkService returns the error that GenerateDropIns would report for the service if it were marked.
-func checkService(index unitIndex, name string) error {
-	parsed, err := readService(index.listFiles(name), markContent)
+// UnmarkServices removes the drop-ins that MarkServices wrote for the services that match pattern, and returns their
+// paths.
+func UnmarkServices(markDirectory, pattern string, isDryRun bool) (changedPaths []string, err error) {
+	isMatch, err := newServiceMatcher(pattern)
 	if err != nil {
-		return err
-	} else if len(parsed.commands) == 0 {
-		return errors.New("it is masked, or has no ExecStart")
+		return nil, err
 	}
-	_, err = parsed.formatDropIn("reprise")
-	return err
-}
-
-// UnmarkServices removes the drop-ins that MarkServices wrote for the services that match pattern, and returns their paths.
-func UnmarkServices(unitDirectories []string, pattern string, isDryRun bool) (changedPaths []string, err error) {
-	names, err := matchServices(slices.Sorted(maps.Keys(readUnitIndex(unitDirectories[:1]).dropIns)), pattern)
-	errs := []error{err}
-	for _, name := range names {
-		path := getMarkPath(unitDirectories[0], name)
-		if _, err := os.Lstat(path); err != nil {
+	var errs []error
+	for _, path := range findFiles([]string{markDirectory}, "*.d/"+markName) {
+		if !isMatch(strings.TrimSuffix(filepath.Base(filepath.Dir(path)), ".d")) {
 			continue
 		}
 		if !isDryRun {

@@ -24,71 +24,10 @@ const (
 	// generatedName sorts after the usual names, since drop-ins apply in that order.
 	generatedName = "zzzz-reprise.conf"
 	serviceSuffix = ".service"
+	agentName     = "reprise-agent.service"
+	// generatorDirectoryPrefix starts the directories that generators fill, all at the same time.
+	generatorDirectoryPrefix = "/run/systemd/generator"
 )
-
-// UnitDirectories are those of the system manager that people and packages write, by decreasing priority.
-var UnitDirectories = []string{
-	"/etc/systemd/system", "/run/systemd/system", "/usr/local/lib/systemd/system", "/lib/systemd/system", "/usr/lib/systemd/system",
-}
-
-// unitIndex lists the files of the services in some directories.
-type unitIndex struct {
-	fragments map[string]string   // by the name of a unit
-	aliases   map[string][]string // likewise
-	dropIns   map[string][]string // the directories NAME.d, by NAME
-}
-
-func readUnitIndex(directories []string) unitIndex {
-	index := unitIndex{map[string]string{}, map[string][]string{}, map[string][]string{}}
-	for _, directory := range directories {
-		entries, _ := os.ReadDir(directory) // most hosts lack some
-		for _, entry := range entries {
-			path := filepath.Join(directory, entry.Name())
-			target, _ := os.Readlink(path) // empty for a file
-			switch name, isDropIns := strings.CutSuffix(entry.Name(), ".d"); {
-			case !strings.HasSuffix("."+name, serviceSuffix):
-			case isDropIns:
-				index.dropIns[name] = append(index.dropIns[name], path)
-			case strings.HasSuffix(target, serviceSuffix) && filepath.Base(target) != name:
-				index.aliases[filepath.Base(target)] = append(index.aliases[filepath.Base(target)], name)
-			default:
-				index.fragments[name] = cmp.Or(index.fragments[name], path)
-			}
-		}
-	}
-	return index
-}
-
-// listFiles returns those that define a service, in the order in which systemd reads them.
-func (i unitIndex) listFiles(name string) []string {
-	stem, _, isInstance := strings.Cut(strings.TrimSuffix(name, serviceSuffix), "@")
-	names, fragment := append([]string{name}, i.aliases[name]...), i.fragments[name]
-	if template := stem + "@" + serviceSuffix; isInstance {
-		names, fragment = append(names, template), cmp.Or(fragment, i.fragments[template])
-	}
-	for end := strings.LastIndex(stem, "-"); end > 0; end = strings.LastIndex(stem[:end], "-") {
-		names = append(names, stem[:end+1]+serviceSuffix)
-	}
-	dropIns := map[string]string{}
-	for _, owner := range append(names, "service") {
-		for _, directory := range i.dropIns[owner] {
-			entries, _ := os.ReadDir(directory) // systemd skips it too
-			for _, entry := range entries {
-				if filepath.Ext(entry.Name()) == ".conf" {
-					dropIns[entry.Name()] = cmp.Or(dropIns[entry.Name()], filepath.Join(directory, entry.Name()))
-				}
-			}
-		}
-	}
-	if fragment == "" {
-		return nil
-	}
-	paths := []string{fragment}
-	for _, fileName := range slices.Sorted(maps.Keys(dropIns)) {
-		paths = append(paths, dropIns[fileName])
-	}
-	return paths
-}
 
 // service has the settings that decide the drop-in.
 type service struct {
@@ -102,28 +41,34 @@ type service struct {
 	obstacles map[string]string
 }
 
-// readService parses the files of a service, followed by extraContent. It leaves an unmarked service empty.
-func readService(paths []string, extraContent string) (service, error) {
-	parsed := service{obstacles: map[string]string{}}
-	var content []byte
+// readService parses the files of a service. It leaves the service empty unless they mark it, or isSelected is true.
+func readService(paths []string, isSelected bool) (service, error) {
+	parsed, mayBeMarked := service{obstacles: map[string]string{}}, isSelected
+	contents := make([][]byte, len(paths))
 	for index, path := range paths {
-		part, _ := os.ReadFile(path) // systemd skips a dangling link too
-		part = removeComments(part)
-		if name := filepath.Base(path); index > 0 && name >= generatedName && bytes.Contains(part, []byte("ExecStart=")) {
-			parsed.obstacles[name] = "sets ExecStart and does not sort before " + generatedName
-		}
-		content = append(append(content, part...), "\n\n"...)
+		content, _ := os.ReadFile(path) // what is missed here shows in the comparison of the commands
+		contents[index] = removeComments(bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n")))
+		mayBeMarked = mayBeMarked || bytes.Contains(content, []byte(markerKey))
 	}
-	if content = append(content, removeComments([]byte(extraContent))...); !bytes.Contains(content, []byte(markerKey)) {
+	if !mayBeMarked {
 		return parsed, nil
 	}
-	options, err := unit.DeserializeOptions(bytes.NewReader(content))
-	for _, option := range options {
-		if option.Section == "Service" {
-			parsed.applySetting(option.Name, option.Value)
+	for index, path := range paths {
+		options, err := unit.DeserializeOptions(bytes.NewReader(contents[index]))
+		if err != nil {
+			return parsed, fmt.Errorf("%s: %w", path, err)
+		}
+		for _, option := range options {
+			if option.Section == "Service" {
+				parsed.applySetting(option.Name, option.Value)
+			}
+			if option.Name == "ExecStart" && strings.HasPrefix(path, generatorDirectoryPrefix) {
+				parsed.obstacles[path] = "sets ExecStart and is itself generated"
+			}
 		}
 	}
-	return parsed, err
+	parsed.isMarked = parsed.isMarked || isSelected
+	return parsed, nil
 }
 
 // removeComments precedes the parser, which takes a comment within a continued line for a part of the value. Systemd skips it.
@@ -182,8 +127,8 @@ func (s *service) resolveProgram(name string) (string, error) {
 }
 
 func (s *service) formatDropIn(reprisePath string) (string, error) {
-	if !s.isMarked || len(s.commands) == 0 {
-		return "", nil
+	if len(s.commands) == 0 {
+		return "", errors.New("it has no ExecStart")
 	}
 	if names := slices.Sorted(maps.Keys(s.obstacles)); len(names) > 0 {
 		return "", fmt.Errorf("%s %s", names[0], s.obstacles[names[0]])
@@ -192,7 +137,8 @@ func (s *service) formatDropIn(reprisePath string) (string, error) {
 	commandPattern := regexp.MustCompile(`(?s)^([-:+!]*)([\w/%][^\s"'\\]*)((?:\s|\\\r?\n).*)?$`)
 	quotedPattern := regexp.MustCompile(`(?s)"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'`)
 	separatorPattern := regexp.MustCompile(`\s;(?:\s|\\\r?\n)`)
-	lines := []string{"# Generated by 'reprise rollout generate-units'.", "[Service]", "ExecStart="}
+	lines := []string{"# Generated by 'reprise rollout generate-units'.", "[Unit]", "Wants=" + agentName,
+		"After=" + agentName, "[Service]", "ExecStart="}
 	for index, command := range s.commands {
 		match := commandPattern.FindStringSubmatch(command)
 		if match == nil {
@@ -212,30 +158,101 @@ func (s *service) formatDropIn(reprisePath string) (string, error) {
 	return strings.Join(lines, "\n") + "\n", nil
 }
 
+// dropInPlan has, by the name of each marked service, its drop-in or the reason why it gets none.
+type dropInPlan struct {
+	units    map[string]*loadedUnit
+	contents map[string]string
+	errors   map[string]error
+}
+
+// planDropIns also takes the services that satisfy isSelected for marked. It lets systemd load the drop-ins, and
+// withdraws each one with which a service would have other commands.
+func planDropIns(unitDirectories []string, reprisePath string, isSelected func(name string) bool) (*dropInPlan, error) {
+	units, err := loadUnits(unitDirectories, nil)
+	if err != nil {
+		return nil, err
+	}
+	plan, precedesAgent := &dropInPlan{units, map[string]string{}, map[string]error{}}, findPredecessors(units, agentName)
+	for name, loaded := range units {
+		// A recorded node would record its own saves, and the agent would wait for itself.
+		if filepath.Ext(name) != serviceSuffix || strings.HasPrefix(name, "reprise-") {
+			continue
+		}
+		parsed, err := readService(loaded.paths, isSelected(name) || isSelected(getTemplateName(name)))
+		if err == nil && parsed.isMarked && precedesAgent[name] {
+			err = fmt.Errorf("it is ordered before %s, so it cannot wait for that", agentName)
+		} else if err == nil && parsed.isMarked {
+			plan.contents[name], err = parsed.formatDropIn(reprisePath)
+		}
+		if err != nil {
+			plan.errors[name] = err
+		}
+	}
+	for name := range units { // an empty drop-in hides that of the template
+		if plan.contents[name] == "" && plan.contents[getTemplateName(name)] != "" {
+			plan.contents[name] = ""
+		} else if plan.contents[name] == "" {
+			delete(plan.contents, name)
+		}
+	}
+	return plan, plan.verifyCommands(unitDirectories, reprisePath)
+}
+
+func (p *dropInPlan) verifyCommands(unitDirectories []string, reprisePath string) error {
+	wrappedUnits, err := loadUnits(unitDirectories, p.contents)
+	if err != nil {
+		return err
+	}
+	for name, original := range p.units {
+		wrapped := cmp.Or(wrappedUnits[name], &loadedUnit{})
+		isSame := func(originalCommand, command string) bool {
+			if p.contents[name] == "" {
+				return command == originalCommand
+			}
+			command, isWrapped := strings.CutPrefix(command, reprisePath+" record -- ")
+			directory, hasSuffix := strings.CutSuffix(command, "/"+originalCommand) // see resolveProgram
+			return isWrapped && (command == originalCommand || hasSuffix && !strings.Contains(directory, " "))
+		}
+		if !slices.EqualFunc(original.commands, wrapped.commands, isSame) {
+			p.contents[name] = ""
+			p.errors[name] = fmt.Errorf("systemd would run %q in place of %q", wrapped.commands, original.commands)
+		}
+	}
+	return nil
+}
+
+func (p *dropInPlan) joinErrors(isReported func(name string) bool) (err error) {
+	for _, name := range slices.Sorted(maps.Keys(p.errors)) {
+		if isReported(name) {
+			err = errors.Join(err, fmt.Errorf("%s is not recorded: %w", name, p.errors[name]))
+		}
+	}
+	return err
+}
+
+func writeDropIns(outputDirectory string, contents map[string]string) (err error) {
+	for name, content := range contents {
+		directory := filepath.Join(outputDirectory, name+".d")
+		err = errors.Join(err, os.MkdirAll(directory, 0o755),
+			os.WriteFile(filepath.Join(directory, generatedName), []byte(content), 0o644))
+	}
+	return err
+}
+
+// HasMarks reports whether any file in unitDirectories may mark a service.
+func HasMarks(unitDirectories []string) bool {
+	return slices.ContainsFunc(findFiles(unitDirectories, "*.service", "*service.d/*.conf"), func(path string) bool {
+		content, _ := os.ReadFile(path) // systemd skips a dangling link too
+		return bytes.Contains(content, []byte(markerKey))
+	})
+}
+
 // GenerateDropIns writes to outputDirectory a drop-in for each marked service in unitDirectories.
 // It leaves a service unchanged if it cannot put record before its commands, and reports that.
 func GenerateDropIns(unitDirectories []string, outputDirectory, reprisePath string) error {
-	index := readUnitIndex(unitDirectories)
-	names := slices.AppendSeq(slices.Collect(maps.Keys(index.fragments)), maps.Keys(index.dropIns))
-	slices.Sort(names)
-	contents := map[string]string{}
-	var errs []error
-	for _, name := range slices.Compact(names) {
-		parsed, err := readService(index.listFiles(name), "")
-		if contents[name] = ""; err == nil {
-			contents[name], err = parsed.formatDropIn(reprisePath)
-		}
-		if err != nil {
-			errs = append(errs, fmt.Errorf("%s is not recorded: %w", name, err))
-		}
+	plan, err := planDropIns(unitDirectories, reprisePath, func(string) bool { return false })
+	if err != nil {
+		return fmt.Errorf("no service is recorded: %w", err)
 	}
-	for name, content := range contents {
-		// An instance with files of its own needs at least an empty drop-in, which hides that of its template.
-		stem, _, isInstance := strings.Cut(name, "@")
-		if content != "" || isInstance && contents[stem+"@"+serviceSuffix] != "" {
-			directory := filepath.Join(outputDirectory, name+".d")
-			errs = append(errs, os.MkdirAll(directory, 0o755), os.WriteFile(filepath.Join(directory, generatedName), []byte(content), 0o644))
-		}
-	}
-	return errors.Join(errs...)
+	return errors.Join(plan.joinErrors(func(string) bool { return true }), writeDropIns(outputDirectory, plan.contents))
 }
