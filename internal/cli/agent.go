@@ -16,6 +16,7 @@ import (
 	"reprise/internal/fleet/node"
 	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
+	"reprise/internal/storage/lease"
 )
 
 func init() { registerCommand(newAgentCommand) }
@@ -57,8 +58,8 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 		return fmt.Errorf("agent.cpu_baseline and agent.cpu_identity: %w", err)
 	}
 	var leaseHost string
-	if configuration.Local != nil && settings.Host == "" { // a container or a laptop may get another name at each boot
-		leaseHost = "localhost"
+	if configuration.Local != nil && settings.Host == "" {
+		leaseHost = lease.LocalHost
 	}
 	opened, err := agent.Open(agent.Options{
 		Stores: stores, Home: configuration.Home, Host: settings.Host, Processor: identity, SocketPath: settings.SocketPath,

@@ -28,7 +28,7 @@ func newClusterCommand() *cobra.Command {
 	command.AddCommand(newClusterInitCommand(), newClusterIssueCommand(), newClusterAddGroupCommand(), newClusterRevokeCommand())
 	command.AddCommand(newClusterRotateCommand(), newClusterAuditCommand())
 	command.AddCommand(newClusterBackupCommand(), newClusterRestoreCommand())
-	command.AddCommand(newClusterQuarantineCommand(), newClusterSpoolCommand())
+	command.AddCommand(newClusterQuarantineCommand(), newClusterSpoolCommand(), newClusterRetireCommand())
 	return command
 }
 

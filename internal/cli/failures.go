@@ -91,6 +91,7 @@ func listFailureGroups(
 	catalog *recording.Catalog,
 	filter recording.Filter,
 ) ([]triage.Group, error) {
+	defer catalog.NoteUnknownScripts(ctx, filter)
 	progress.Show(func() string { return "reading the failures" })
 	defer progress.Clear()
 	return (&triage.Lister{Catalog: catalog, Notify: printNotice}).ListGroups(ctx, filter)

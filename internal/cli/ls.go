@@ -43,6 +43,7 @@ column PROCESSES also counts those that ran unrecorded.
 		if !filter.OnlyFailed {
 			causes.Stores{Client: catalog.GetOptions().Client}.WaitForHolds(ctx)
 		}
+		defer catalog.NoteUnknownScripts(ctx, filter)
 		output := command.OutOrStdout()
 		if *isJSON {
 			return retention.VisitRuns(ctx, catalog, filter, func(page []retention.Status) error {

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/fleet/node"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/recording"
@@ -92,6 +94,18 @@ func lockUnlessFull(path string) (_ disk.Disk, unlock func(), _ error) {
 		return nil, func() {}, err
 	}
 	return directory, directory.Unlock, nil
+}
+
+// lockLeasesLater gives leases the directory at path once the disk has room for it, and holds that until ctx ends.
+func lockLeasesLater(ctx context.Context, leases *lease.Table, path string) {
+	for retry.SleepFor(ctx, time.Second) == nil {
+		if directory, err := disk.Lock(path); err == nil {
+			leases.SetDirectory(directory)
+			<-ctx.Done()
+			leases.SetDirectory(nil)
+			directory.Unlock()
+		}
+	}
 }
 
 func runStore(command *cobra.Command, name string) error {
@@ -181,6 +195,9 @@ func runStore(command *cobra.Command, name string) error {
 		maintenance.Go(func() { budget.Run(ctx) })
 		maintenance.Go(func() { limitChildMemory(ctx, running.Logger) })
 		maintenance.Go(func() { leases.Run(ctx, client.FetchLeases) })
+		if leaseDisk == nil {
+			maintenance.Go(func() { lockLeasesLater(ctx, leases, filepath.Join(options.Directory, "leases")) })
+		}
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
 		if configuration.Local != nil && name == group.Stores[0].Name { // a local cluster has no worker
 			maintenance.Go(func() { serveTrailing(ctx, configuration, running, name, client) })

@@ -2,16 +2,20 @@ package recording
 
 // An agent admits a script before any store has its registration, so a host can be lost with scripts that no store
 // knows. Its lease then has a window (package lease). Each run that such a script could have joined gets the process
-// lostHostName, with an unverified gap. That ends if the host returns with everything.
+// lostHostName, with an unverified gap. That ends once all that the host had has arrived. A script with a run of its
+// own is in no listed run, so listings and searches also name the hosts.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/lease"
 	"reprise/internal/storage/quorum"
@@ -29,7 +33,8 @@ const (
 	maxLeaseAge = time.Second
 )
 
-// IsJoinable reports whether other hosts may know the name of a run that has scripts on hostCount hosts.
+// IsJoinable reports whether other hosts probably know the name of a run that has scripts on hostCount hosts.
+// It goes by the form of the name, so it may only select a faster path. Manifest.listJoinableRuns is exact.
 func IsJoinable(runName string, hostCount int) bool {
 	return hostCount > 1 || !storerpc.IsGeneratedRunName(runName)
 }
@@ -71,38 +76,111 @@ func (c *Catalog) startLeaseListing() *leaseListing {
 	return c.leases.listing
 }
 
-// listLostHosts returns the hosts whose unknown scripts could have joined a run that was active in period.
-// isKnown is false if there are none, but the stores cannot tell or no longer have the leases of that time.
-func (c *Catalog) listLostHosts(ctx context.Context, period Interval) (hosts []string, isKnown bool) {
+// getLeases returns a result of quorum.Client.ListLeases, which the caller must not change.
+func (c *Catalog) getLeases(ctx context.Context) *lease.Set {
+	if c.client == nil {
+		return &lease.Set{}
+	}
 	listing := c.startLeaseListing()
 	select {
 	case <-ctx.Done():
-		return nil, false
+		return &lease.Set{}
 	case <-listing.done:
+		return &listing.set
 	}
-	hosts = listing.set.ListHosts(period.Start, period.End.Add(maxJoinDelay))
-	knownSince := listing.set.KnownSince
-	return hosts, len(hosts) > 0 || !knownSince.IsZero() && !period.End.Before(knownSince)
 }
 
-// FormatLostHosts names the first hosts that may have run scripts in period which no store knows, or returns "".
-func (c *Catalog) FormatLostHosts(ctx context.Context, period Interval) string {
-	if c.client == nil {
-		return ""
+// listLostHosts returns the hosts whose unknown scripts could have joined a run that was active in period.
+// isKnown is false if there are none, but the stores cannot tell or no longer have the leases of that time.
+func (c *Catalog) listLostHosts(ctx context.Context, period Interval) (hosts []string, isKnown bool) {
+	leases := c.getLeases(ctx)
+	hosts = leases.ListHosts(period.Start, period.End.Add(maxJoinDelay))
+	return hosts, len(hosts) > 0 || !leases.KnownSince.IsZero() && !period.End.Before(leases.KnownSince)
+}
+
+// PendingHost is a host that may still deliver scripts which no store knows.
+type PendingHost struct {
+	Host string
+	// Since is the time, on the stores' clocks, before which all its scripts are registered.
+	Since time.Time
+	// IsLive says that it renews its lease, and only has a backlog.
+	IsLive bool
+}
+
+// ListPendingHosts returns none if the stores do not answer. The result is up to maxLeaseAge old.
+func (c *Catalog) ListPendingHosts(ctx context.Context) (hosts []PendingHost) {
+	for _, known := range c.getLeases(ctx).Leases {
+		if known.IsPending() {
+			hosts = append(hosts, PendingHost{known.Host, known.GetStartTime(), known.Silence < lease.SilenceTimeout})
+		}
 	}
-	hosts, _ := c.listLostHosts(ctx, period)
-	return strings.TrimPrefix(describeLostHosts(hosts), lostHostDetailPrefix)
+	return hosts
+}
+
+// FormatLostHosts names the latest hosts that may have run scripts in period which no store knows, with the times,
+// or returns "". Unlike a gap, it includes those whose agent is stopped.
+func (c *Catalog) FormatLostHosts(ctx context.Context, period Interval) string {
+	return c.formatLostHosts(ctx, &Filter{Since: period.Start, Until: period.End})
+}
+
+// NoteUnknownScripts tells the user if a listing with filter may lack scripts that only their host knows.
+func (c *Catalog) NoteUnknownScripts(ctx context.Context, filter Filter) {
+	if hosts := c.formatLostHosts(ctx, &filter); hosts != "" {
+		c.notify("the listing may be incomplete, since these hosts may have run unknown scripts: %s", hosts)
+	}
+}
+
+func (c *Catalog) formatLostHosts(ctx context.Context, filter *Filter) string {
+	leases := slices.DeleteFunc(slices.Collect(maps.Values(c.getLeases(ctx).Leases)), func(known lease.Lease) bool {
+		// The lease of a local cluster has another name than its scripts.
+		isSelected := filter.HostPattern == "" || filter.MatchesHost(known.Host) || known.Host == lease.LocalHost
+		endTime := cmp.Or(filter.Until, known.GetStartTime())
+		return !isSelected || !known.HasWindow() && !known.IsStopped() || !known.Overlaps(filter.Since, endTime)
+	})
+	slices.SortFunc(leases, func(first, second lease.Lease) int { // those that still mark new runs come first
+		switch {
+		case first.IsPending() == second.IsPending():
+			return cmp.Or(second.GetStartTime().Compare(first.GetStartTime()), cmp.Compare(first.Host, second.Host))
+		case first.IsPending():
+			return -1
+		default:
+			return 1
+		}
+	})
+	var descriptions []string
+	for _, known := range leases {
+		descriptions = append(descriptions, fmt.Sprintf("%s (%s)", known.Host, describeWindow(&known)))
+	}
+	return joinFirstHosts(descriptions)
+}
+
+func describeWindow(known *lease.Lease) string {
+	startTime := display.FormatTime(known.GetStartTime())
+	switch {
+	case known.IsStopped():
+		return "agent stopped since " + startTime
+	case !known.EndTime.IsZero():
+		return "lost from " + startTime + " to " + display.FormatTime(known.EndTime)
+	case known.Silence >= lease.SilenceTimeout:
+		return "silent since " + startTime
+	default:
+		return "unsaved since " + startTime
+	}
+}
+
+func joinFirstHosts(hosts []string) string {
+	joined := strings.Join(hosts[:min(len(hosts), maxNamedHostCount)], ", ")
+	if len(hosts) > maxNamedHostCount {
+		joined += fmt.Sprintf(" and %d others", len(hosts)-maxNamedHostCount)
+	}
+	return joined
 }
 
 func describeLostHosts(hosts []string) string {
 	if len(hosts) == 0 {
 		return ""
 	}
-	detail := lostHostDetailPrefix + strings.Join(hosts[:min(len(hosts), maxNamedHostCount)], ", ")
-	if len(hosts) > maxNamedHostCount {
-		detail += fmt.Sprintf(" and %d others", len(hosts)-maxNamedHostCount)
-	}
-	return detail
+	return lostHostDetailPrefix + joinFirstHosts(hosts)
 }
 
 func isLostHostGap(gap event.Gap) bool {
@@ -132,26 +210,38 @@ func (m *sealedManifest) summarizeWithLostHost(detail string) Summary {
 	return summary
 }
 
-// getJoinablePeriod returns the time in which the runs that other hosts can join were active, or the zero Interval.
-func (m *Manifest) getJoinablePeriod() Interval {
-	firstHosts, hostCounts := map[string]string{}, map[string]int{}
-	for _, script := range m.Scripts {
-		if first, isSeen := firstHosts[script.Run]; script.Host != "" && !isSeen {
-			firstHosts[script.Run], hostCounts[script.Run] = script.Host, 1
-		} else if script.Host != "" && script.Host != first {
-			hostCounts[script.Run]++
+// listJoinableRuns returns the runs with a script that was given the run's name, which other hosts may then know too.
+func (m *Manifest) listJoinableRuns() map[string]bool {
+	isJoinable := map[string]bool{}
+	for _, name := range m.Runs {
+		isJoinable[name] = !storerpc.IsGeneratedRunName(name)
+	}
+	for index := range m.Scripts {
+		if script := &m.Scripts[index]; script.Host != "" && !script.IsStep() && !isJoinable[script.Run] {
+			isJoinable[script.Run] = !script.HasDefaultRunName()
 		}
 	}
+	return isJoinable
+}
+
+// hasChosenName returns Summary.HasChosenName.
+func (m *Manifest) hasChosenName() bool {
+	return len(m.Runs) == 1 && storerpc.IsGeneratedRunName(m.Runs[0]) && m.listJoinableRuns()[m.Runs[0]]
+}
+
+// getJoinablePeriod returns the time in which the runs that other hosts can join were active, or the zero Interval.
+func (m *Manifest) getJoinablePeriod() Interval {
+	isJoinable := m.listJoinableRuns()
 	var moments []Interval
 	for _, stream := range m.Streams {
-		if lastTime := time.Unix(0, stream.LastTime); IsJoinable(stream.Run, hostCounts[stream.Run]) {
+		if lastTime := time.Unix(0, stream.LastTime); isJoinable[stream.Run] {
 			moments = append(moments, Interval{lastTime, lastTime})
 		}
 	}
 	period := computeSpan(moments)
 	for _, script := range m.Scripts {
 		isEarlier := !script.StartTime.IsZero() && script.StartTime.Before(period.Start)
-		if isEarlier && IsJoinable(script.Run, hostCounts[script.Run]) {
+		if isEarlier && isJoinable[script.Run] {
 			period.Start = script.StartTime
 		}
 	}
@@ -176,7 +266,7 @@ func (c *Catalog) hasOtherLostHosts(ctx context.Context, manifest *Manifest) boo
 
 // updateLostHosts makes the status of a sealed run unsealed if hasOtherLostHosts holds for its recording.
 func (c *Catalog) updateLostHosts(ctx context.Context, status *RunStatus) {
-	if !status.IsSealed || !IsJoinable(status.Name, len(status.Hosts)) {
+	if !status.IsSealed || !status.HasChosenName && !IsJoinable(status.Name, len(status.Hosts)) {
 		return
 	}
 	hosts, isKnown := c.listLostHosts(ctx, Interval{status.StartTime, status.EndTime})

@@ -115,6 +115,8 @@ type Summary struct {
 	// LostHostDetail names the hosts that may have been lost with further scripts (lost_hosts.go), or is empty.
 	// HasSucceeded and IsIncomplete ignore those scripts.
 	LostHostDetail string `json:"lost_host_detail,omitempty"`
+	// HasChosenName says that the run's name only has the form of a default one. Releases up to 0.5.0 did not save it.
+	HasChosenName bool `json:"chosen_name,omitempty"`
 	// HasLostData says that the stores have lost a part of a run, so that whole scripts may be missing.
 	HasLostData bool `json:"lost_data,omitempty"`
 	// HasLostEvents says that no store has some events of a process, although one has later events. It is not saved.
@@ -206,7 +208,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, RunningCount: m.countGaps(event.GapStillRunning),
 		Peers: peers, PeerCount: len(peers), Version: summaryVersion,
 	}
-	summary.IsRunning = summary.RunningCount > 0
+	summary.IsRunning, summary.HasChosenName = summary.RunningCount > 0, m.hasChosenName()
 	lastTime := int64(0)
 	for _, stream := range m.Streams {
 		summary.SegmentCount += stream.SegmentCount

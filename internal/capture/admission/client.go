@@ -54,6 +54,10 @@ type Client struct {
 	RingDirectory string
 	// MemoryLimit is that of Request.
 	MemoryLimit uint64
+	// IsRequired is that of Request.
+	IsRequired bool
+	// OnWarning, unless it is nil, gets a Response.Warning that is not empty.
+	OnWarning func(warning string)
 }
 
 // Admit registers the calling process as script and returns the path of its ring. It
@@ -65,10 +69,14 @@ func (c Client) Admit(script *event.Script) (ringPath string, err error) {
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
 	defer cancel()
 	abridged := abridgeScript(*script)
-	request := Request{Version: Version, Script: &abridged, MemoryLimit: c.MemoryLimit}
+	request := Request{Version: Version, Script: &abridged, MemoryLimit: c.MemoryLimit, IsRequired: c.IsRequired}
 	for {
-		if ringPath, err = sendRequest(ctx, c.SocketPath, request); err == nil {
-			return ringPath, nil
+		response, err := exchangeMessages(ctx, c.SocketPath, request)
+		if err == nil {
+			if response.Warning != "" && c.OnWarning != nil {
+				c.OnWarning(response.Warning)
+			}
+			return response.RingPath, nil
 		}
 		if time.Since(startTime) >= min(c.AdmissionTimeout, maxRestartWait) || !c.isRestarting(err) {
 			return "", c.Refuse(script, min(time.Since(startTime), timeout), err)
@@ -222,15 +230,20 @@ func CheckCapacity(ctx context.Context, socketPath string) error {
 }
 
 func sendRequest(ctx context.Context, socketPath string, request Request) (ringPath string, err error) {
+	response, err := exchangeMessages(ctx, socketPath, request)
+	return response.RingPath, err
+}
+
+func exchangeMessages(ctx context.Context, socketPath string, request Request) (Response, error) {
 	connection, err := new(net.Dialer).DialContext(ctx, "unix", socketPath)
 	if err != nil && ctx.Err() != nil {
-		return "", context.Cause(ctx)
+		return Response{}, context.Cause(ctx)
 	}
 	if os.IsTimeout(err) { // which includes the EAGAIN of a full accept queue
-		return "", fmt.Errorf("the agent did not accept the connection: %w", err)
+		return Response{}, fmt.Errorf("the agent did not accept the connection: %w", err)
 	}
 	if err != nil {
-		return "", fmt.Errorf("%w: %w", ErrNoAgent, err)
+		return Response{}, fmt.Errorf("%w: %w", ErrNoAgent, err)
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })()
@@ -241,13 +254,13 @@ func sendRequest(ctx context.Context, socketPath string, request Request) (ringP
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return "", context.Cause(ctx)
+		return Response{}, context.Cause(ctx)
 	case err != nil:
-		return "", fmt.Errorf("request to the agent at %s: %w", socketPath, err)
+		return Response{}, fmt.Errorf("request to the agent at %s: %w", socketPath, err)
 	case response.Error != "":
-		return "", AgentError(response.Error)
+		return Response{}, AgentError(response.Error)
 	}
-	return response.RingPath, nil
+	return response, nil
 }
 
 // progressReader calls onRead for each part of a response. See WriteProgress.

@@ -32,6 +32,8 @@ type Request struct {
 	Script *event.Script `json:"script,omitempty"`
 	// MemoryLimit is the lowest of the script's control groups in bytes, or 0. Earlier releases ignore it.
 	MemoryLimit uint64 `json:"memory_limit,omitempty"`
+	// IsRequired makes the agent refuse a script that it would admit with a Response.Warning. Earlier releases ignore it.
+	IsRequired bool `json:"required,omitempty"`
 	// FlushRun is a glob, or the name, of the runs to flush.
 	FlushRun string `json:"flush_run,omitempty"`
 	// NeedsCapacity makes a flush fail if the agent would refuse a script, and NeedsHealth also if it could not save
@@ -45,6 +47,8 @@ type Response struct {
 	Version  int    `json:"version"`
 	RingPath string `json:"ring_path,omitempty"`
 	Error    string `json:"error,omitempty"`
+	// Warning is why the loss of an admitted script might leave no gap.
+	Warning string `json:"warning,omitempty"`
 }
 
 // ReadRequest reads and validates one Request.
@@ -64,6 +68,15 @@ func WriteResponse(output io.Writer, ringPath string, err error) error {
 	response := Response{Version: Version, RingPath: ringPath}
 	if err != nil {
 		response = Response{Version: Version, Error: err.Error()}
+	}
+	return json.NewEncoder(output).Encode(response)
+}
+
+// WriteAdmission reports ringPath, and warning unless it is nil.
+func WriteAdmission(output io.Writer, ringPath string, warning error) error {
+	response := Response{Version: Version, RingPath: ringPath}
+	if warning != nil {
+		response.Warning = warning.Error()
 	}
 	return json.NewEncoder(output).Encode(response)
 }

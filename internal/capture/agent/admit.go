@@ -35,7 +35,9 @@ func validateScript(script *event.Script) error {
 }
 
 // admitScript calls respond once the script has a ring. No store needs to know it yet.
-func (a *Agent) admitScript(ctx context.Context, description *event.Script, client peer, respond func(ringPath string) error) error {
+func (a *Agent) admitScript(
+	ctx context.Context, description *event.Script, client peer, respond func(ringPath string, warning error) error,
+) error {
 	description.PID, description.InitPID = cmp.Or(description.PID, client.pid), 0
 	if client.pid == 0 || description.PID != client.pid {
 		initPID, err := findInitPID(client, description.PID)
@@ -60,7 +62,7 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	}
 	s, err := createScript(a.options.RingDirectory, description, client, a.sites, a.options.ScanTimeout)
 	if errors.Is(err, fs.ErrExist) && a.isResumed(description.ID, client) {
-		return respond(filepath.Join(a.options.RingDirectory, description.ID.String()+ringSuffix))
+		return respond(filepath.Join(a.options.RingDirectory, description.ID.String()+ringSuffix), nil)
 	} else if err != nil {
 		return err
 	}
@@ -84,11 +86,13 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	if reservedCount != 0 {
 		a.reserveChunks(s, reservedCount)
 	}
-	a.waitForLease(ctx, saved)
-	err = s.saveOrigin(origin)
+	warning := a.waitForLease(ctx, saved)
+	if err = warning; warning == nil || !client.isRequired {
+		err = s.saveOrigin(origin)
+	}
 	isAdmitted := err == nil
 	if isAdmitted {
-		err = respond(s.pathPrefix + ringSuffix)
+		err = respond(s.pathPrefix+ringSuffix, warning)
 	}
 	if err != nil {
 		if isAdmitted || errors.Is(unix.Kill(int(client.pid), 0), unix.ESRCH) {

@@ -163,6 +163,7 @@ func Open(options Options) (*Agent, error) {
 		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
 	// A store that is slow, but within the admission timeout, must not count as down.
 	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}}
+	a.clocks.onQuorum = a.lease.requestRenewal
 	a.clocks.closingRequests = make(chan struct{}, 1)
 	a.clocks.configuredCount = len(options.Stores.GetStoreNames())
 	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())
@@ -196,6 +197,7 @@ func (a *Agent) takeOver() error {
 	a.addDefaultRefusalDirectories()
 	a.markAlive()
 	a.takeOverLease()
+	a.uploader.spool.onRecoveredFileLost = a.handleLostSpoolFile
 	a.resendEndedRegistrations()
 	files, err := a.uploader.spool.recoverFiles()
 	if err != nil {
@@ -225,7 +227,8 @@ func (a *Agent) markAlive() {
 // CheckHealth returns the reason why a new script would be refused or not be saved now, as far as it is known.
 func (a *Agent) CheckHealth() error {
 	names := a.options.Stores.ListStoresForNewData()
-	return cmp.Or(a.clocks.checkQuorum(names), a.clocks.checkViews(names), a.uploader.spool.checkHighWaterMark(), a.checkRingDirectory())
+	return cmp.Or(a.clocks.checkQuorum(names), a.clocks.checkViews(names), a.uploader.spool.checkHighWaterMark(),
+		a.checkRingDirectory(), a.checkHostIsKnown())
 }
 
 // checkRingDirectory fails if no ring can be created, as after a cleaner of /dev/shm has deleted the directory.

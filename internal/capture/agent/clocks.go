@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,13 +25,17 @@ const (
 	slewProbeInterval = 100 * time.Millisecond
 	// probeCount is the number of round trips of which the shortest gives a sample.
 	probeCount = 3
+	// maxProbeTimeout is the timeout of any other request, so no store that is of use counts as down.
+	maxProbeTimeout = 10 * time.Second
 )
 
 var errNotProbed = errors.New("has not answered yet")
 
 // clockProber measures the host's clock against each store's, and so also knows which stores answer.
 type clockProber struct {
-	timeout time.Duration // of one round trip
+	timeout time.Duration // the least of one round trip; see probeResult.timeout
+	// onQuorum, unless it is nil, is called when hasQuorum becomes true.
+	onQuorum func()
 	// configuredCount is the number of stores at the start. Later ones count as writable until they are probed.
 	configuredCount int
 	mutex           sync.Mutex
@@ -53,6 +58,9 @@ type probeResult struct {
 	contradicted *event.ClockSample
 	// suspendedTime is at least the time for which the host had been suspended before sample.
 	suspendedTime int64
+	// timeout is that of the next probe, if it exceeds clockProber.timeout. It follows the round trip, and grows after a
+	// probe without an answer, so that a store behind a slow link does not count as down for ever.
+	timeout time.Duration
 }
 
 // probeStores probes each store until ctx ends, also those of the groups that the probes make known.
@@ -77,7 +85,10 @@ func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, nam
 		}
 		stores.SetStoreDown(name, result.sample.Reference == "") // before an admission can see the result
 		isSlewed := c.publishResult(stores.GetStoreNames(), name, result, func(peer string) probeResult { return c.measureClock(ctx, stores, peer, 1) })
-		c.hasQuorum.Store(c.checkQuorum(stores.ListStoresForNewData()) == nil)
+		hasQuorum := c.checkQuorum(stores.ListStoresForNewData()) == nil
+		if !c.hasQuorum.Swap(hasQuorum) && hasQuorum && c.onQuorum != nil {
+			c.onQuorum()
+		}
 		c.quorumRoundTrip.Store(c.getQuorumRoundTrip(stores.GetStoreNames()))
 		if isSlewed {
 			delay = slewProbeInterval
@@ -156,16 +167,20 @@ func (c *clockProber) correctForSuspension(bootTime int64) {
 }
 
 func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, name string, roundTripCount int) (result probeResult) {
+	const roundTripsPerTimeout = 3
+	c.mutex.Lock()
+	timeout := max(c.timeout, c.results[name].timeout)
+	c.mutex.Unlock()
 	for range roundTripCount {
-		ctx, cancel := stall.WithTimeout(ctx, c.timeout)
-		before := ring.GetMonotonicTime()
+		ctx, cancel := stall.WithTimeout(ctx, timeout)
+		startTime, before := time.Now(), ring.GetMonotonicTime()
 		status, err := stores.GetStatus(ctx, name)
 		sample := readClocks()
 		if cause := context.Cause(ctx); err != nil && cause != nil {
-			err = fmt.Errorf("store %s: %w", name, cause)
+			err, timeout = fmt.Errorf("store %s: %w", name, cause), maxProbeTimeout
 		}
 		if cancel(); err != nil {
-			return probeResult{err: err}
+			return probeResult{err: err, timeout: timeout}
 		}
 		sample.Reference = fmt.Sprintf("%s/%x", name, status.Incarnation)
 		sample.ErrorBound = (sample.Monotonic - before + 1) / 2
@@ -177,6 +192,7 @@ func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, n
 		if !status.IsWritable {
 			result.err = fmt.Errorf("store %s does not accept writes", name)
 		}
+		result.timeout = min(cmp.Or(result.timeout, maxProbeTimeout), roundTripsPerTimeout*time.Since(startTime))
 	}
 	return result
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -26,6 +27,9 @@ import (
 
 // generousTimeout is the timeout of whatever is expected to succeed.
 const generousTimeout = time.Minute
+
+// knownHostFileName is the only file of an idle agent's spool.
+const knownHostFileName = ".known_host"
 
 var storeNames = []string{"store1", "store2", "store3"}
 
@@ -75,7 +79,7 @@ func (h *harness) flushRun(run string) {
 
 func (h *harness) listSpool(pattern string) []string {
 	paths, _ := filepath.Glob(filepath.Join(h.settings.SpoolDirectory, pattern))
-	return paths
+	return slices.DeleteFunc(paths, func(path string) bool { return filepath.Base(path) == knownHostFileName })
 }
 
 // waitUntilSpoolIsEmpty follows a flush, which does not wait for the removal of a file that was still being written.

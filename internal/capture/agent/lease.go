@@ -3,11 +3,11 @@ package agent
 // The agent admits a script before any store knows it. Its lease (package lease) lets the stores tell when a host
 // was lost with such scripts. An agent continues the previous one's lease only if it has all that was not saved:
 //
-//	the previous agent was killed              the ring directory has the lease, the rings and the registrations
-//	it stopped while the stores were down      the spool has the lease and all events, which survive a reboot
-//	it stopped after everything was saved      it has closed the lease
+//	the host has not rebooted     the ring directory has the lease, the rings and the registrations
+//	the previous agent stopped    the spool has the lease and all unsaved events, which survive a reboot
 //
-// In any other case the agent opens a new lease, and the window of the previous one stays.
+// In any other case, or if a spool file from before the reboot is damaged or missing, the agent opens a new lease, and
+// the window of the previous one stays.
 
 import (
 	"cmp"
@@ -25,46 +25,73 @@ import (
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
+	"reprise/internal/capture/segment"
 	"reprise/internal/storage/lease"
 	"reprise/internal/storage/quorum"
 )
 
 const (
 	leaseFileName = ".lease"
-	// closeTimeout bounds the time that a stopping agent spends on its last registrations and on closing its lease.
+	// knownHostFileName, in the spool, has the host's name once two stores have confirmed a lease with that name.
+	knownHostFileName = ".known_host"
+	// closeTimeout bounds the time that a stopping agent spends on its last registrations, and on closing its lease.
 	closeTimeout = 2 * time.Second
 )
+
+// errUnknownHost is the warning of an admission that no lease covers.
+var errUnknownHost = errors.New("no store has heard of this host yet, so the loss of the host would leave no gap")
 
 // leaseFile is the content of leaseFileName.
 type leaseFile struct {
 	ID         string `json:"id"`
 	Generation uint64 `json:"generation"`
 	BootID     string `json:"boot_id"`
+	// SpoolFileCount, in the spool's copy, is the number of segments files that the agent has left.
+	SpoolFileCount int `json:"spool_file_count,omitempty"`
+	// NeedsSpool says that the ring directory may lack registrations that the spool has, as after a reboot.
+	NeedsSpool bool `json:"needs_spool,omitempty"`
 }
 
 // leaseHolder is safe for concurrent use.
 type leaseHolder struct {
-	// confirmationTime is when two stores last confirmed a renewal, or nil.
-	confirmationTime atomic.Pointer[time.Time]
-	isFailing        atomic.Bool // the latest renewal has failed
+	// confirmedStartTime is the lease.Lease.GetStartTime of the latest renewal that two stores have confirmed, or nil.
+	confirmedStartTime atomic.Pointer[time.Time]
+	// isHostKnown says that two stores have a lease of this host, whose window would include a script that starts now.
+	isHostKnown atomic.Bool
+	// attemptCount is the number of renewals that have been confirmed or have failed.
+	attemptCount atomic.Int64
+	wakeup       chan struct{}
 
-	mutex   sync.Mutex
-	renewal lease.Renewal
+	mutex      sync.Mutex
+	renewal    lease.Renewal
+	needsSpool bool // see leaseFile
 	// unsavedTimes has the admission time of each script that no two stores may know.
 	unsavedTimes map[*time.Time]bool
 }
 
-// isValid reports whether the loss of a script that starts now would be inside the lease's window.
-func (h *leaseHolder) isValid() bool { return h.isConfirmedWithin(lease.Term) }
-
-func (h *leaseHolder) isConfirmedWithin(maxAge time.Duration) bool {
-	confirmationTime := h.confirmationTime.Load()
-	return confirmationTime != nil && time.Since(*confirmationTime) < maxAge
+// mayHaveWindow reports whether the stores show a window of this host, or are about to.
+func (h *leaseHolder) mayHaveWindow() bool {
+	startTime := h.confirmedStartTime.Load()
+	return startTime == nil || time.Since(*startTime) >= lease.SilenceTimeout/2
 }
 
-// waitForRenewal keeps a command that follows a pause or a restart of the agent from taking this host for lost.
+// requestRenewal ends the delay before the next renewal, if mayHaveWindow.
+func (h *leaseHolder) requestRenewal() {
+	if h.mayHaveWindow() {
+		select {
+		case h.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// waitForRenewal keeps a command that follows a pause, a restart or a backlog from taking this host for lost.
 func (h *leaseHolder) waitForRenewal(ctx context.Context) {
-	for !h.isConfirmedWithin(lease.SilenceTimeout/2) && !h.isFailing.Load() && retry.SleepFor(ctx, retry.MinDelay) == nil {
+	// The renewal that is in progress may precede the call.
+	for lastCount := h.attemptCount.Load() + 2; h.mayHaveWindow() && h.attemptCount.Load() < lastCount; {
+		if h.requestRenewal(); retry.SleepFor(ctx, retry.MinDelay) != nil {
+			return
+		}
 	}
 }
 
@@ -76,7 +103,9 @@ func (h *leaseHolder) addUnsaved(admissionTime time.Time) (onFinished func(isSav
 	return func(bool) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		delete(h.unsavedTimes, &admissionTime)
+		if delete(h.unsavedTimes, &admissionTime); len(h.unsavedTimes) == 0 {
+			h.requestRenewal()
+		}
 	}
 }
 
@@ -105,25 +134,36 @@ func readLeaseFile(directory string) (saved leaseFile) {
 	return saved
 }
 
-func (a *Agent) encodeLeaseFile() []byte {
-	a.lease.mutex.Lock()
-	defer a.lease.mutex.Unlock()
-	saved := leaseFile{ID: a.lease.renewal.ID, Generation: a.lease.renewal.Generation, BootID: a.bootID}
-	content, _ := json.Marshal(saved) // cannot fail for this type
+// encodeLeaseFile needs the mutex of the lease.
+func (a *Agent) encodeLeaseFile(spoolFileCount int) []byte {
+	content, _ := json.Marshal(leaseFile{ // cannot fail for this type
+		ID: a.lease.renewal.ID, Generation: a.lease.renewal.Generation, BootID: a.bootID,
+		SpoolFileCount: spoolFileCount, NeedsSpool: a.lease.needsSpool,
+	})
 	return content
 }
 
+func (a *Agent) getLeaseHost() string { return cmp.Or(a.options.LeaseHost, a.options.Host) }
+
 // takeOverLease precedes all admissions, and the recovery of the spool.
 func (a *Agent) takeOverLease() {
-	previous, spooled := readLeaseFile(a.options.RingDirectory), readLeaseFile(a.options.SpoolDirectory)
+	directory := a.options.SpoolDirectory
+	previous, spooled := readLeaseFile(a.options.RingDirectory), readLeaseFile(directory)
+	knownHost, _ := os.ReadFile(filepath.Join(directory, knownHostFileName)) // without it the host is not known
+	fileCount := countSpoolFiles(directory)
 	if previous.BootID != a.bootID { // a ring directory on a disk has lost what was not synced
-		previous = spooled
+		previous, previous.NeedsSpool = spooled, fileCount > 0 || spooled.SpoolFileCount > 0
 	}
-	a.lease.unsavedTimes = map[*time.Time]bool{}
+	if previous.NeedsSpool && (fileCount < spooled.SpoolFileCount || spooled.ID == "" && len(knownHost) == 0) {
+		a.logger.Error("spool files of an earlier boot are missing; the runs of their time will show a gap")
+		previous = leaseFile{}
+	}
+	a.lease.unsavedTimes, a.lease.wakeup = map[*time.Time]bool{}, make(chan struct{}, 1)
+	a.lease.isHostKnown.Store(string(knownHost) == a.getLeaseHost())
 	a.openLease(previous)
 	if spooled.ID != "" { // after a power loss it would hide the scripts of this agent
-		err := os.Remove(filepath.Join(a.options.SpoolDirectory, leaseFileName))
-		a.logIfFailed("cannot remove the lease from the spool", errors.Join(err, syncAncestors(a.options.SpoolDirectory)))
+		err := os.Remove(filepath.Join(directory, leaseFileName))
+		a.logIfFailed("cannot remove the lease from the spool", errors.Join(err, syncAncestors(directory)))
 	}
 }
 
@@ -132,29 +172,63 @@ func (a *Agent) openLease(previous leaseFile) {
 	if previous.ID == "" {
 		previous.ID = rand.Text()
 	}
-	a.lease.confirmationTime.Store(nil)
+	a.lease.confirmedStartTime.Store(nil)
 	a.lease.mutex.Lock()
+	defer a.lease.mutex.Unlock()
 	a.lease.renewal = lease.Renewal{
-		ID: previous.ID, Host: cmp.Or(a.options.LeaseHost, a.options.Host),
-		Generation: previous.Generation + 1, Nonce: mathrand.Uint64(),
+		ID: previous.ID, Host: a.getLeaseHost(), Generation: previous.Generation + 1, Nonce: mathrand.Uint64(),
+	}
+	a.lease.needsSpool = a.lease.needsSpool || previous.NeedsSpool
+	a.writeLeaseFile()
+}
+
+// writeLeaseFile needs the mutex of the lease.
+func (a *Agent) writeLeaseFile() {
+	err := atomicfile.WriteUnsynced(filepath.Join(a.options.RingDirectory, leaseFileName), a.encodeLeaseFile(0), 0o600)
+	a.logIfFailed("cannot write the lease; if the agent is killed, its host will count as lost", err)
+}
+
+// handleLostSpoolFile takes the loss of the header of an earlier agent's file, which has the registrations of its
+// scripts. If those may have had no other copy, it opens a new lease, so that the window of the present one stays.
+func (a *Agent) handleLostSpoolFile() {
+	a.lease.mutex.Lock()
+	needsSpool := a.lease.needsSpool
+	a.lease.mutex.Unlock()
+	if needsSpool {
+		a.openLease(leaseFile{})
+	}
+}
+
+// confirmRenewal takes a renewal from sendTime that two stores have.
+func (a *Agent) confirmRenewal(renewal lease.Renewal, sendTime time.Time) {
+	a.lease.confirmedStartTime.Store(new(sendTime.Add(-renewal.UnsavedAge)))
+	a.lease.mutex.Lock()
+	if a.lease.needsSpool && renewal.UnsavedAge == 0 {
+		a.lease.needsSpool = false
+		a.writeLeaseFile()
 	}
 	a.lease.mutex.Unlock()
-	err := atomicfile.WriteUnsynced(filepath.Join(a.options.RingDirectory, leaseFileName), a.encodeLeaseFile(), 0o600)
-	a.logIfFailed("cannot write the lease; if the agent is killed, its host will count as lost", err)
+	if !a.lease.isHostKnown.Swap(true) {
+		a.goroutines.Go(func() { // a disk that hangs must not stop the renewals
+			path := filepath.Join(a.options.SpoolDirectory, knownHostFileName)
+			a.logIfFailed("cannot note that the stores know this host", atomicfile.WriteFile(path, []byte(renewal.Host), 0o600))
+		})
+	}
 }
 
 // renewLease runs until ctx ends.
 func (a *Agent) renewLease(ctx context.Context) {
 	var cancelPrevious context.CancelFunc = func() {}
 	defer func() { cancelPrevious() }()
-	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; {
+	for delay := time.Duration(0); ctx.Err() == nil; {
 		cancelPrevious() // the request to the slowest store has had until now
-		attempt, cancel := stall.WithTimeout(ctx, lease.SilenceTimeout/2)
+		roundTrip := time.Duration(a.clocks.quorumRoundTrip.Load())
+		attempt, cancel := stall.WithTimeout(ctx, lease.SilenceTimeout/2+roundTrip)
 		cancelPrevious = cancel
-		err := a.options.Stores.RenewLease(attempt, a.lease.getNextRenewal())
-		switch a.lease.isFailing.Store(err != nil); {
+		sendTime, renewal := time.Now(), a.lease.getNextRenewal()
+		switch err := a.options.Stores.RenewLease(attempt, renewal); {
 		case err == nil:
-			a.lease.confirmationTime.Store(new(time.Now()))
+			a.confirmRenewal(renewal, sendTime)
 			delay = lease.RenewalInterval
 		case errors.Is(err, quorum.ErrConflict):
 			a.logger.Warn("the lease is from an old copy of the spool; opening a new one", "error", err)
@@ -163,7 +237,21 @@ func (a *Agent) renewLease(ctx context.Context) {
 		default:
 			delay = min(2*delay+retry.MinDelay, lease.RenewalInterval)
 		}
+		a.lease.attemptCount.Add(1)
+		select {
+		case <-time.After(delay):
+		case <-a.lease.wakeup:
+		case <-ctx.Done():
+		}
 	}
+}
+
+// checkHostIsKnown fails while the agent awaits its first lease from stores that can confirm one.
+func (a *Agent) checkHostIsKnown() error {
+	if a.lease.isHostKnown.Load() || a.clocks.getSegmentVersion() < segment.TemplatedVersion { // as in release 0.4.0
+		return nil
+	}
+	return errUnknownHost
 }
 
 // releaseLease follows the last admission and renewLease. isDurable says that all events so far are saved or spooled.
@@ -172,17 +260,24 @@ func (a *Agent) releaseLease(isDurable bool) {
 	defer cancel()
 	for a.lease.hasUnsaved() && a.clocks.hasQuorum.Load() && retry.SleepFor(ctx, retry.MinDelay) == nil {
 	}
-	closing := a.lease.getNextRenewal()
-	closing.IsClosed = true
-	isClosed := !a.lease.hasUnsaved() && !a.isQuorumDown() && a.options.Stores.RenewLease(ctx, closing) == nil
-	if !isClosed {
-		if !isDurable {
-			return
-		}
-		err := atomicfile.WriteFile(filepath.Join(a.options.SpoolDirectory, leaseFileName), a.encodeLeaseFile(), 0o600)
-		if a.logIfFailed("cannot spool the lease; after a reboot the host will count as lost", err); err != nil {
-			return
-		}
+	closing, isSaved := a.lease.getNextRenewal(), !a.lease.hasUnsaved()
+	if !isSaved && !isDurable {
+		return
 	}
-	a.logIfFailed("cannot remove the lease", os.RemoveAll(filepath.Join(a.options.RingDirectory, leaseFileName)))
+	var fileCount int
+	if !isSaved {
+		a.stopUploads()
+		a.uploader.goroutines.Wait() // they remove files
+		fileCount = countSpoolFiles(a.options.SpoolDirectory)
+	}
+	a.lease.mutex.Lock()
+	content := a.encodeLeaseFile(fileCount)
+	a.lease.mutex.Unlock()
+	err := atomicfile.WriteFile(filepath.Join(a.options.SpoolDirectory, leaseFileName), content, 0o600)
+	a.logIfFailed("cannot spool the lease; after a reboot the host may count as lost", err)
+	if closing.IsClosed, closing.IsResumable = true, err == nil; isSaved && !a.isQuorumDown() {
+		attempt, cancel := context.WithTimeout(context.Background(), closeTimeout)
+		defer cancel()
+		a.logIfFailed("cannot close the lease; the host will count as silent", a.options.Stores.RenewLease(attempt, closing))
+	}
 }

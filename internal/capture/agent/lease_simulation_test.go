@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -56,6 +57,7 @@ type simulatedStart struct {
 	run           string
 	admissionTime time.Time
 	isUnderLease  bool
+	isUnconfirmed bool // its agent had not reached the stores
 	isSaved       atomic.Bool
 }
 
@@ -131,7 +133,7 @@ func (h *simulatedHost) startAgent() {
 	a := &Agent{options: h.options, bootID: fmt.Sprint(h.bootCount), logger: slog.New(slog.DiscardHandler)}
 	a.takeOverLease()
 	ctx, cancel := context.WithCancel(context.Background())
-	a.uploader = &uploader{ctx: ctx}
+	a.uploader, a.stopUploads = &uploader{ctx: ctx}, cancel
 	h.agent, h.stopAgent = a, func() { cancel(); a.goroutines.Wait(); h.agent = nil }
 	for _, start := range h.starts {
 		h.saveRegistration(start)
@@ -202,7 +204,8 @@ func (s *leaseSimulation) takeHostStep(h *simulatedHost, mayLosePower bool) {
 
 func (h *simulatedHost) admitScript(random *rand.Rand) {
 	start := &simulatedStart{run: fmt.Sprint(random.Uint64()), admissionTime: time.Now()}
-	start.isUnderLease = h.agent.lease.isValid()
+	start.isUnderLease = h.agent.lease.isHostKnown.Load()
+	start.isUnconfirmed = h.agent.lease.confirmedStartTime.Load() == nil
 	h.starts = append(h.starts, start)
 	h.saveRegistration(start)
 }
@@ -234,7 +237,12 @@ func (s *leaseSimulation) checkWindows() (checkedCount int) {
 				continue
 			}
 			checkedCount++
-			if hosts := leases.ListHosts(start.admissionTime, start.admissionTime); !slices.Contains(hosts, h.options.Host) {
+			isShown := func(known lease.Lease) bool { // the stores cannot tell that host from one that stays off
+				isStopped := known.IsStopped() && h.agent == nil && start.isUnconfirmed
+				return known.Host == h.options.Host && (known.HasWindow() || isStopped) &&
+					known.Overlaps(start.admissionTime, start.admissionTime)
+			}
+			if !slices.ContainsFunc(slices.Collect(maps.Values(leases.Leases)), isShown) {
 				s.t.Errorf("%s has lost a start at %v, which no window of %+v has", h.options.Host, start.admissionTime, leases)
 			}
 		}

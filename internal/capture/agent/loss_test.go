@@ -119,6 +119,7 @@ func TestOldSpoolDoesNotAddRefusalToRemovedRun(t *testing.T) {
 	for _, directory := range admission.ListRefusalDirectories(h.settings.SpoolDirectory, h.settings.SocketPath) {
 		h.requireNoError(os.RemoveAll(directory))
 	}
+	h.requireNoError(os.RemoveAll(filepath.Join(backup, knownHostFileName))) // the copy replaces no file
 	h.requireNoError(os.CopyFS(h.settings.SpoolDirectory, os.DirFS(backup)))
 	h.StartNodes()
 	h.flushRun("run")

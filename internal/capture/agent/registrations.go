@@ -132,23 +132,24 @@ func (a *Agent) resendEndedRegistrations() {
 	}
 }
 
-// waitForLease returns once the loss of the host would not hide a script whose registration closes saved, or when
-// waiting is futile. It waits only just after the agent's start, and with stores of release 0.4.0.
-func (a *Agent) waitForLease(ctx context.Context, saved <-chan struct{}) {
-	if a.lease.isValid() {
-		return
+// waitForLease returns nil once the loss of the host would not hide a script whose registration closes saved, and
+// errUnknownHost when waiting is futile. It waits only until a host's first lease. Release 0.4.0 refuses that.
+func (a *Agent) waitForLease(ctx context.Context, saved <-chan struct{}) error {
+	if a.lease.isHostKnown.Load() {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(maxRegistrationWait, a.options.AdmissionTimeout/2))
 	defer cancel()
-	for checks := time.Tick(retry.MinDelay); !a.lease.isValid() && !a.isQuorumDown(); {
+	for checks := time.Tick(retry.MinDelay); !a.lease.isHostKnown.Load() && !isClosed(saved); {
+		if ctx.Err() != nil || a.isQuorumDown() {
+			return errUnknownHost
+		}
 		select {
 		case <-checks:
 		case <-saved:
-			return
-		case <-ctx.Done():
-			return
 		}
 	}
+	return nil
 }
 
 // isQuorumDown reports whether probes have shown that new data cannot be saved.

@@ -29,8 +29,9 @@ const (
 type peer struct {
 	credentials
 	pid uint32
-	// memoryLimit is not from the kernel, but from the request.
+	// memoryLimit and isRequired are not from the kernel, but from the request.
 	memoryLimit uint64
+	isRequired  bool
 	mustBeStep  bool // it uses admission.StepSocketName
 }
 
@@ -101,8 +102,10 @@ func (a *Agent) serveRequest(ctx context.Context, connection *net.UnixConn, clie
 		return errNoStep
 	}
 	if request.Script != nil {
-		client.memoryLimit = request.MemoryLimit
-		return a.admitScript(ctx, request.Script, client, func(ringPath string) error { return admission.WriteResponse(connection, ringPath, nil) })
+		client.memoryLimit, client.isRequired = request.MemoryLimit, request.IsRequired
+		return a.admitScript(ctx, request.Script, client, func(ringPath string, warning error) error {
+			return admission.WriteAdmission(connection, ringPath, warning)
+		})
 	}
 	if request.NeedsHealth || request.NeedsCapacity {
 		var capacityErr error

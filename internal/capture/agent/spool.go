@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -53,6 +54,8 @@ type spool struct {
 	usedSize  atomic.Int64
 	lastName  atomic.Int64
 	isFailing atomic.Bool
+	// onRecoveredFileLost, unless it is nil, is called if the header of an earlier agent's file cannot be read.
+	onRecoveredFileLost func()
 	// writeSlots is a semaphore, which the first write creates.
 	writeSlots       chan struct{}
 	createWriteSlots sync.Once
@@ -101,12 +104,12 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 	defer cancel()
 	var files []*spoolFile
 	for _, entry := range entries {
-		if strings.HasSuffix(heldspool.TrimSuffix(entry.Name()), segmentsSuffix) {
+		if isSegmentsFile(entry) {
 			file := &spoolFile{path: filepath.Join(s.directory, entry.Name()), isRecovered: true}
 			if err := retryRead(ctx, func() error { return s.recoverFile(file) }); isResourceShortage(err) {
 				return nil, err
 			} else if err != nil {
-				s.setAside(file, err)
+				s.setAside(file, nil, err)
 			} else if file.segmentCount == 0 || file.origin == "" {
 				// Release 0.4.0 wrote it, before any script of its run was admitted. A registration
 				// was either saved or ended in a refusal, which repeats it.
@@ -123,11 +126,26 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 		if spooled := s.blobs[event.Hash(hash)]; isBlob && spooled != nil && err == nil {
 			spooled.blob.size, spooled.isWritten = int(info.Size()), true
 			s.addUsedSize(roundToBlocks(info.Size()))
-		} else if isBlob || strings.HasPrefix(name, ".") { // or a temporary file
+		} else if isBlob || strings.HasPrefix(name, ".") && name != knownHostFileName { // or a temporary file
 			s.removePath(filepath.Join(s.directory, entry.Name()))
 		}
 	}
 	return files, nil
+}
+
+func isSegmentsFile(entry fs.DirEntry) bool {
+	return strings.HasSuffix(heldspool.TrimSuffix(entry.Name()), segmentsSuffix)
+}
+
+// countSpoolFiles returns the number of segments files in directory, apart from those that an operator may delete.
+func countSpoolFiles(directory string) (count int) {
+	entries, _ := os.ReadDir(directory) // recoverFiles reports the error
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), segmentsSuffix) {
+			count++
+		}
+	}
+	return count
 }
 
 // readSpoolHeader also returns the size of the file.
@@ -274,7 +292,7 @@ func (s *spool) readFile(ctx context.Context, file *spoolFile) (content *spoolCo
 		return content.readSegments(buffered)
 	})
 	if err != nil && ctx.Err() == nil {
-		s.setAside(file, err)
+		s.setAside(file, content, err)
 	}
 	return content
 }
@@ -289,8 +307,11 @@ func retryRead(ctx context.Context, read func() error) error {
 	}
 }
 
-// setAside keeps a file that cannot be read, for an operator to examine and delete.
-func (s *spool) setAside(file *spoolFile, cause error) {
+// setAside keeps a file that cannot be read, for an operator to examine and delete. header is nil if it is lost.
+func (s *spool) setAside(file *spoolFile, header *spoolContent, cause error) {
+	if header == nil && file.isRecovered && s.onRecoveredFileLost != nil {
+		s.onRecoveredFileLost()
+	}
 	s.metrics.spoolErrors.Inc()
 	s.logger.Error("a spool file is damaged or lost; its run will show a gap", "path", file.path,
 		"error", errors.Join(cause, os.Rename(file.path, file.path+damagedSuffix)))

@@ -8,7 +8,6 @@ package record
 
 import (
 	"cmp"
-	"encoding/base32"
 	"errors"
 	"fmt"
 	"io"
@@ -127,10 +126,8 @@ func (f *Flags) describeScript(script *event.Script, argv []string, defaultRun s
 	if len(argv) == 0 {
 		return errors.New("record needs a command: reprise record [flags] -- COMMAND [ARGUMENT...]")
 	}
-	const suffixLength = 6
-	suffix := strings.ToLower(base32.StdEncoding.EncodeToString(script.ID[:])[:suffixLength])
 	script.Argv, script.Name = argv, cmp.Or(f.name, cmdline.FindScript(argv).DeriveName())
-	script.Run = cmp.Or(f.run, defaultRun, fmt.Sprintf("%s-%s-%s", script.Name, script.StartTime.UTC().Format("20060102-150405"), suffix))
+	script.Run = cmp.Or(f.run, defaultRun, script.FormatDefaultRunName())
 	for _, label := range f.labels {
 		key, value, hasValue := strings.Cut(label, "=")
 		if !hasValue || key == "" {
@@ -211,7 +208,10 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	agent := configuration.Agent
 	client := admission.Client{
 		SocketPath: agent.SocketPath, SpoolDirectory: agent.SpoolDirectory, RingDirectory: agent.RingDirectory,
-		AdmissionTimeout: agent.AdmissionTimeout.Duration,
+		AdmissionTimeout: agent.AdmissionTimeout.Duration, IsRequired: f.isRequired,
+		OnWarning: func(warning string) {
+			launch.ReportRefusal(script.Name, " of run ", script.Run, " is recorded, but ", warning)
+		},
 	}
 	if err := shim.CheckKernel(); err != nil {
 		return client.Refuse(script, 0, err)

@@ -256,7 +256,7 @@ func (f *Finder) noteExpiry(ctx context.Context, since activity.Time) {
 func (f *Finder) noteLostHosts(ctx context.Context, period activity.Interval) {
 	start, end := period.Start.GetWallTime(), min(period.End, activity.NewTime(time.Now())).GetWallTime()
 	if hosts := f.Catalog.FormatLostHosts(ctx, recording.Interval{Start: start, End: end}); hosts != "" {
-		f.addOmissions(activity.Omission("these hosts stopped reporting, and may have run unknown scripts: " + hosts))
+		f.addOmissions(activity.Omission("these hosts may have run unknown scripts: " + hosts))
 	}
 }
 

@@ -1,8 +1,9 @@
 // Package lease tells when a host may have started scripts that no store knows.
 //
 // An agent admits a script before a store has its registration. It therefore holds a lease, which two stores have
-// saved, and renews it with the age of its oldest unsaved registration. A lease that is neither renewed nor closed
-// has a window, in which its host may have started any script. Package recording turns that into a gap.
+// saved, and renews it with the age of its oldest unsaved registration. A lease whose host is silent, or has old
+// unsaved registrations, has a window, in which that host may have started any script. The window has no end until the
+// host opens another lease or is retired. Package recording turns it into a gap.
 //
 // Each store has a Table. Copies of a lease merge in any order, so the tables need no quorum among themselves.
 package lease
@@ -18,12 +19,13 @@ import (
 const (
 	// RenewalInterval is the time between two renewals.
 	RenewalInterval = 2 * time.Second
-	// SilenceTimeout is the Lease.Silence from which a lease has a window.
+	// SilenceTimeout is the sum of Lease.Silence and Renewal.UnsavedAge from which a lease has a window.
 	SilenceTimeout = 10 * time.Second
-	// Term is the Lease.Silence at which the window ends. Without it, one lost host would mark all later runs.
-	Term = 15 * time.Minute
-	// Lifetime is how long after its last renewal the stores keep a lease.
+	// Lifetime is how long the stores keep a lease that is closed or has ended. They forget no other.
 	Lifetime = 30 * 24 * time.Hour
+
+	// LocalHost is the Renewal.Host of a local cluster, since a container or a laptop may get another name at each boot.
+	LocalHost = "localhost"
 
 	maxNameSize = 255
 )
@@ -42,6 +44,9 @@ type Renewal struct {
 	UnsavedAge time.Duration `json:"unsaved_age,omitempty"`
 	// IsClosed says that all registrations are saved, and that the agent admits no further script.
 	IsClosed bool `json:"closed,omitempty"`
+	// IsResumable says that the host's next agent continues the closed lease, unless the host has lost its state.
+	// Release 0.5.0 always opens a new one.
+	IsResumable bool `json:"resumable,omitempty"`
 }
 
 func (r *Renewal) validate() error {
@@ -64,23 +69,41 @@ type Lease struct {
 	RenewalTime time.Time `json:"renewal_time"`
 	// Silence is how long a store has run since then. An outage of the stores does not count.
 	Silence time.Duration `json:"silence,omitempty"`
-	// EndTime is zero until the host has opened another lease, or Silence has reached Term.
+	// EndTime is zero until the host has opened another lease or is retired. Release 0.5.0 also sets it after 15 minutes.
 	EndTime time.Time `json:"end_time,omitzero"`
+	// IsRetired says that an operator has set EndTime.
+	IsRetired bool `json:"retired,omitempty"`
 }
 
 // GetStartTime returns the time before which all scripts of the lease are registered on two stores.
 func (l *Lease) GetStartTime() time.Time { return l.RenewalTime.Add(-l.UnsavedAge) }
 
 // HasWindow reports whether the host may have started unknown scripts from GetStartTime to EndTime.
-func (l *Lease) HasWindow() bool { return l.isSilentFor(SilenceTimeout) }
+func (l *Lease) HasWindow() bool { return l.isBehindBy(SilenceTimeout) && !l.IsStopped() }
 
-func (l *Lease) isSilentFor(duration time.Duration) bool {
-	return !l.IsClosed && (l.Silence >= duration || !l.EndTime.IsZero())
+// IsStopped reports whether the agent has stopped with everything saved, and no other has reported since. The host is
+// probably off, so this is no window. But it may have refused scripts, or an agent that reaches no store.
+func (l *Lease) IsStopped() bool {
+	return l.IsClosed && l.EndTime.IsZero() && l.isBehindBy(SilenceTimeout)
 }
 
-// Overlaps reports whether the lease has a window that overlaps the period from startTime to endTime.
+// IsPending reports whether the scripts of the lease's window may still arrive.
+func (l *Lease) IsPending() bool { return l.HasWindow() && l.EndTime.IsZero() }
+
+// isCurrent reports whether a further renewal is expected.
+func (l *Lease) isCurrent() bool { return l.EndTime.IsZero() && (!l.IsClosed || l.IsResumable) }
+
+// isBehindBy reports whether the stores may lack scripts of the lease that are older than duration.
+func (l *Lease) isBehindBy(duration time.Duration) bool {
+	if l.IsClosed && (!l.IsResumable || l.IsRetired) {
+		return false
+	}
+	return !l.EndTime.IsZero() || l.UnsavedAge >= duration-l.Silence
+}
+
+// Overlaps reports whether the time from GetStartTime to EndTime overlaps the period from startTime to endTime.
 func (l *Lease) Overlaps(startTime, endTime time.Time) bool {
-	return l.HasWindow() && !endTime.Before(l.GetStartTime()) && (l.EndTime.IsZero() || startTime.Before(l.EndTime))
+	return !endTime.Before(l.GetStartTime()) && (l.EndTime.IsZero() || startTime.Before(l.EndTime))
 }
 
 // mergeCopies returns the later of two copies of a lease, or the union of what is known about the same renewal.
@@ -90,6 +113,7 @@ func mergeCopies(first, second Lease) Lease {
 		return second
 	case order == 0:
 		first.Silence = max(first.Silence, second.Silence)
+		first.IsResumable, first.IsRetired = first.IsResumable || second.IsResumable, first.IsRetired || second.IsRetired
 		first.RenewalTime = selectEarlier(first.RenewalTime, second.RenewalTime)
 		first.EndTime = selectEarlier(first.EndTime, second.EndTime)
 	}
@@ -132,7 +156,7 @@ func (s *Set) ListKeys() []string { return slices.Sorted(maps.Keys(s.Leases)) }
 // ListHosts returns the sorted hosts that may have started unknown scripts from startTime to endTime.
 func (s *Set) ListHosts(startTime, endTime time.Time) (hosts []string) {
 	for _, known := range s.Leases {
-		if known.Overlaps(startTime, endTime) {
+		if known.HasWindow() && known.Overlaps(startTime, endTime) {
 			hosts = append(hosts, known.Host)
 		}
 	}

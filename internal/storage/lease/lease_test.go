@@ -34,26 +34,68 @@ func listHostsAt(table *Table, moment time.Time) []string {
 	return set.ListHosts(moment, moment)
 }
 
-func TestWindowLastsFromTheOldestUnsavedStartForOneTerm(t *testing.T) {
+func requireHostsAt(t *testing.T, table *Table, moment time.Time, expected ...string) {
+	t.Helper()
+	if hosts := listHostsAt(table, moment); !slices.Equal(hosts, expected) {
+		t.Errorf("at %v the hosts %v have a window, expected %v", moment, hosts, expected)
+	}
+}
+
+// runTable returns a table whose time advances. It needs synctest.
+func runTable(t *testing.T) *Table {
+	table := OpenTable(lockDirectory(t))
+	go table.Run(t.Context(), func(context.Context, []string) Set { return Set{} })
+	return table
+}
+
+func TestWindowLastsFromTheOldestUnsavedStartUntilTheHostIsRetired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, startTime := OpenTable(lockDirectory(t)), time.Now()
-		renewLease(t, table, Renewal{ID: "1", Host: "lost", UnsavedAge: time.Minute})
+		renewLease(t, table, Renewal{ID: "1", Host: "lost", UnsavedAge: time.Second})
 		renewLease(t, table, Renewal{ID: "2", Host: "stopped", IsClosed: true})
-		const outageDuration = time.Hour
-		time.Sleep(outageDuration)
-		if hosts := listHostsAt(table, startTime); hosts != nil {
-			t.Errorf("after an outage of the store the hosts %v have a window, expected none", hosts)
+		time.Sleep(time.Hour) // an outage of the store
+		requireHostsAt(t, table, startTime)
+		for range time.Hour / tickInterval {
+			time.Sleep(tickInterval)
+			table.advanceTime()
 		}
-		go table.Run(t.Context(), func(context.Context, []string) Set { return Set{} })
-		time.Sleep(2 * Term)
-		for offset, expected := range map[time.Duration][]string{
-			-time.Minute - time.Second: nil, -time.Minute: {"lost"},
-			outageDuration + Term - time.Second: {"lost"}, outageDuration + Term + time.Second: nil,
-		} {
-			if hosts := listHostsAt(table, startTime.Add(offset)); !slices.Equal(hosts, expected) {
-				t.Errorf("at %v the hosts %v have a window, expected %v", offset, hosts, expected)
-			}
+		time.Sleep(2 * Lifetime)
+		table.advanceTime()
+		requireHostsAt(t, table, startTime.Add(-2*time.Second))
+		requireHostsAt(t, table, startTime.Add(-time.Second), "lost")
+		requireHostsAt(t, table, time.Now(), "lost")
+		table.retireLeases(table.selectLeases(SilenceTimeout, nil))
+		requireHostsAt(t, table, time.Now().Add(-time.Second), "lost")
+		requireHostsAt(t, table, time.Now())
+	})
+}
+
+func TestWindowLastsUntilTheBacklogHasArrived(t *testing.T) {
+	table, startTime := OpenTable(lockDirectory(t)), time.Now()
+	renewLease(t, table, Renewal{ID: "1", Host: "sending", UnsavedAge: time.Hour})
+	requireHostsAt(t, table, startTime.Add(-time.Minute), "sending")
+	renewLease(t, table, Renewal{ID: "1", Host: "sending", Sequence: 1})
+	requireHostsAt(t, table, startTime.Add(-time.Minute))
+}
+
+func TestStoppedHostHasAWindowOnlyIfItReturnsWithoutItsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, startTime := runTable(t), time.Now()
+		for _, host := range []string{"intact", "erased"} {
+			renewLease(t, table, Renewal{ID: host, Host: host, IsClosed: true, IsResumable: true})
 		}
+		renewLease(t, table, Renewal{ID: "earlier", Host: "earlier", IsClosed: true}) // of release 0.5.0
+		time.Sleep(time.Minute)
+		set := table.selectLeases(SilenceTimeout, nil)
+		if stopped := set.Leases["agent intact"]; len(set.Leases) != 2 || !stopped.IsStopped() {
+			t.Errorf("the table lists %+v, expected the two resumable leases as stopped", set.Leases)
+		}
+		requireHostsAt(t, table, startTime)
+		renewLease(t, table, Renewal{ID: "intact", Host: "intact", Generation: 1})
+		renewLease(t, table, Renewal{ID: "1", Host: "erased"})
+		renewLease(t, table, Renewal{ID: "2", Host: "earlier"})
+		requireHostsAt(t, table, startTime.Add(time.Second), "erased")
+		requireHostsAt(t, table, time.Now())
 	})
 }
 
@@ -69,6 +111,15 @@ func TestTornFileLeavesThePreviousTable(t *testing.T) {
 	}
 	if keys := OpenTable(directory).set.ListKeys(); !slices.Equal(keys, []string{"agent 1"}) {
 		t.Errorf("the table has the leases %q, expected the first", keys)
+	}
+}
+
+func TestTableSavesOnceItHasADirectory(t *testing.T) {
+	table, directory := OpenTable(nil), lockDirectory(t)
+	table.SetDirectory(directory)
+	renewLease(t, table, Renewal{ID: "1", Host: "first"})
+	if keys := OpenTable(directory).set.ListKeys(); len(keys) != 1 {
+		t.Errorf("the directory has the leases %q, expected one", keys)
 	}
 }
 

@@ -35,8 +35,6 @@ var fileNames = [2]string{fileDirectory + "/0", fileDirectory + "/1"}
 
 // Table is the leases that one store knows. It is safe for concurrent use.
 type Table struct {
-	disk disk.Disk // nil if the store's disk was full at its start
-
 	mutex sync.Mutex
 	set   Set
 	// changeCount counts the changes that must be on the disk before a renewal is confirmed.
@@ -47,6 +45,7 @@ type Table struct {
 
 	saveMutex     sync.Mutex // lets concurrent renewals share a write
 	nextFileIndex int
+	disk          disk.Disk // nil while the store's disk is too full to create it
 }
 
 // OpenTable loads the table in directory, which may be nil. The other stores replace what is damaged.
@@ -63,6 +62,13 @@ func OpenTable(directory disk.Disk) *Table {
 	}
 	t.changeCount += latestCount
 	return t
+}
+
+// SetDirectory gives a table that was opened without a directory a new one.
+func (t *Table) SetDirectory(directory disk.Disk) {
+	t.saveMutex.Lock()
+	defer t.saveMutex.Unlock()
+	t.disk = directory
 }
 
 type tableFile struct {
@@ -91,7 +97,7 @@ func readFile(directory disk.Disk, name string) (saved tableFile, _ error) {
 	return saved, err
 }
 
-var errNoDisk = errors.New("the store's disk was full at its start, so it saves no lease")
+var errNoDisk = errors.New("the store's disk is too full to save a lease")
 
 // saveChanges returns once the first changeCount changes are on the disk.
 func (t *Table) saveChanges(changeCount uint64) error {
@@ -129,8 +135,15 @@ func (t *Table) writeFile(saved *tableFile) error {
 	return cmp.Or(t.disk.Sync(name), t.disk.Sync(fileDirectory), t.disk.Sync("."))
 }
 
-// ServeRequest answers a storerpc.MethodRenewLease or storerpc.MethodListLeases of the certificate callerName.
+// ServeRequest answers a request of the certificate callerName, with one of the methods in storerpc/leases.go.
 func (t *Table) ServeRequest(callerName string, method storerpc.Method, payload []byte) ([]byte, error) {
+	if method == storerpc.MethodRetireLeases {
+		var retired Set
+		if err := json.Unmarshal(payload, &retired); err != nil {
+			return nil, storerpc.CodeInvalid.Errorf("leases to retire: %v", err)
+		}
+		return nil, t.saveChanges(t.retireLeases(retired))
+	}
 	if method == storerpc.MethodListLeases {
 		var keys []string
 		if err := json.Unmarshal(payload, &keys); err != nil {
@@ -164,32 +177,46 @@ func (t *Table) applyRenewal(owner string, renewal Renewal) (changeCount uint64,
 		return 0, storerpc.CodeConflict.Errorf("another agent holds the lease %q in generation %d", key, known.Generation)
 	}
 	if !isKnown || renewal.compareVersion(&known.Renewal) > 0 {
-		if !isKnown || renewal.Generation != known.Generation || renewal.IsClosed != known.IsClosed || known.HasWindow() {
+		renewed := Lease{Renewal: renewal, Owner: owner, RenewalTime: now}
+		if !isKnown || renewal.Generation != known.Generation || renewal.IsClosed != known.IsClosed ||
+			!known.EndTime.IsZero() || known.HasWindow() && !renewed.HasWindow() {
 			t.changeCount++
 			t.unsavedCounts[key] = t.changeCount
 		}
-		t.set.Leases[key], t.isDirty = Lease{Renewal: renewal, Owner: owner, RenewalTime: now}, true
+		t.set.Leases[key], t.isDirty = renewed, true
 	}
 	return t.unsavedCounts[key], nil
+}
+
+// retireLeases ends each lease that has had no later renewal, and returns the number of changes to save.
+func (t *Table) retireLeases(retired Set) (changeCount uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for key, ended := range retired.Leases {
+		ended.EndTime, ended.IsRetired = time.Now().Round(0), true
+		t.set.Merge(Set{Leases: map[string]Lease{key: ended}})
+	}
+	t.changeCount++
+	return t.changeCount
 }
 
 // endLeasesOf takes a host that opens a new lease, and so has lost what it had not saved under the earlier ones.
 func (t *Table) endLeasesOf(owner, host string, now time.Time) {
 	for key, earlier := range t.set.Leases {
-		if earlier.Host == host && earlier.Owner == owner && !earlier.IsClosed && earlier.EndTime.IsZero() {
+		if earlier.Host == host && earlier.Owner == owner && earlier.isCurrent() {
 			earlier.EndTime = now
 			t.set.Leases[key] = earlier
 		}
 	}
 }
 
-// selectLeases returns those with one of keys, and the open ones that have ended or have at least minSilence.
-func (t *Table) selectLeases(minSilence time.Duration, keys []string) Set {
+// selectLeases returns those with one of keys, and those that have ended or are behind by at least minDelay.
+func (t *Table) selectLeases(minDelay time.Duration, keys []string) Set {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	selected := Set{KnownSince: t.set.KnownSince, Leases: map[string]Lease{}}
 	for key, known := range t.set.Leases {
-		if known.isSilentFor(minSilence) {
+		if known.isBehindBy(minDelay) {
 			selected.Leases[key] = known
 		}
 	}
@@ -201,7 +228,7 @@ func (t *Table) selectLeases(minSilence time.Duration, keys []string) Set {
 	return selected
 }
 
-// advanceTime adds one tick to the silence of each open lease, and forgets the leases that are older than Lifetime.
+// advanceTime adds one tick to the silence of each current lease, and applies Lifetime.
 func (t *Table) advanceTime() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -211,13 +238,12 @@ func (t *Table) advanceTime() {
 		t.set.KnownSince = oldestTime
 	}
 	for key, known := range t.set.Leases {
-		if !known.IsClosed && known.EndTime.IsZero() {
-			if known.Silence += tickInterval; known.Silence >= Term {
-				known.EndTime = now
-			}
-			t.set.Leases[key], t.isDirty = known, true
-		} else if cmp.Or(known.EndTime, known.RenewalTime).Before(oldestTime) {
+		isFinished := known.IsClosed || !known.EndTime.IsZero()
+		if isFinished && cmp.Or(known.EndTime, known.RenewalTime).Before(oldestTime) {
 			delete(t.set.Leases, key)
+		} else if known.isCurrent() {
+			known.Silence += tickInterval
+			t.set.Leases[key], t.isDirty = known, true
 		}
 	}
 }

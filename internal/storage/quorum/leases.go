@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"reprise/internal/base/stall"
@@ -42,7 +43,31 @@ func (c *Client) callAllMembers(ctx context.Context, method storerpc.Method, pay
 // RenewLease returns nil once two stores of some group have confirmed. The requests to the others go on until ctx ends.
 // The error matches ErrConflict if another agent holds the lease.
 func (c *Client) RenewLease(ctx context.Context, renewal lease.Renewal) error {
-	count, answers := c.callAllMembers(ctx, storerpc.MethodRenewLease, renewal)
+	if err := c.changeLeases(ctx, storerpc.MethodRenewLease, renewal); err != nil {
+		return fmt.Errorf("renew the lease: %w", err)
+	}
+	return nil
+}
+
+// RetireHost ends the leases of a silent or stopped host that will not return, and returns them as they were.
+func (c *Client) RetireHost(ctx context.Context, host string) (lease.Set, error) {
+	retired := c.ListLeases(ctx)
+	if retired.KnownSince.IsZero() {
+		return retired, fmt.Errorf("list the leases: %w", ErrNoQuorum)
+	}
+	maps.DeleteFunc(retired.Leases, func(_ string, known lease.Lease) bool {
+		isSilent := known.IsStopped() || known.IsPending() && known.Silence >= lease.SilenceTimeout
+		return known.Host != host || !isSilent
+	})
+	if len(retired.Leases) == 0 {
+		return retired, fmt.Errorf("no silent or stopped host is named %q; 'reprise ls' names them", host)
+	}
+	return retired, c.changeLeases(ctx, storerpc.MethodRetireLeases, retired)
+}
+
+// changeLeases returns nil once two stores of some group have confirmed.
+func (c *Client) changeLeases(ctx context.Context, method storerpc.Method, payload any) error {
+	count, answers := c.callAllMembers(ctx, method, payload)
 	confirmationCounts, failures := map[*group]int{}, []error{ErrNoQuorum}
 	for range count {
 		switch answer := <-answers; {
@@ -56,7 +81,7 @@ func (c *Client) RenewLease(ctx context.Context, renewal lease.Renewal) error {
 			}
 		}
 	}
-	return fmt.Errorf("renew the lease: %w", joinErrors(failures))
+	return joinErrors(failures)
 }
 
 // collectLeases returns the answers until two of one group have arrived, or all of them if needsAll is set.
@@ -88,8 +113,8 @@ func (c *Client) FetchLeases(ctx context.Context, keys []string) lease.Set {
 	return mergeLeaseSets(sets)
 }
 
-// ListLeases returns a set with the leases that have a window. It is the zero Set unless two stores of a group answer,
-// which those of release 0.4.0 do not.
+// ListLeases returns a set with the leases that have a window or are stopped. It is the zero Set unless two stores of a
+// group answer, which those of release 0.4.0 do not.
 func (c *Client) ListLeases(ctx context.Context) lease.Set {
 	sets, hasQuorum := c.collectLeases(ctx, nil, false)
 	merged := mergeLeaseSets(sets)

@@ -78,7 +78,8 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		return mayFollowChanges(caller.Role)
 	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations, storerpc.MethodListUnseenTombstones, storerpc.MethodSaveContacts:
 		return caller.Role == pki.RoleStore
-	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined, storerpc.MethodReadAuditLog:
+	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined, storerpc.MethodReadAuditLog,
+		storerpc.MethodRetireLeases:
 		return caller.Role == pki.RoleAdmin
 	default:
 		return mayRead(caller.Role)

@@ -214,7 +214,7 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		return e.searchRuns(request, response)
 	case storerpc.MethodSearchStarts:
 		return e.searchStarts(request, response)
-	case storerpc.MethodRenewLease, storerpc.MethodListLeases:
+	case storerpc.MethodRenewLease, storerpc.MethodListLeases, storerpc.MethodRetireLeases:
 		return e.serveLeases(caller, request, response)
 	case storerpc.MethodAnnounceWorker, storerpc.MethodListWorkers:
 		return e.store.workers.serveRequest(caller.Name, request, response)

@@ -133,7 +133,7 @@ type Options struct {
 	SearchStarts func(ctx context.Context, query []byte) ([]byte, error)
 	// SearchRuns, if not nil, serves storerpc.MethodSearchRuns.
 	SearchRuns func(ctx context.Context, query []byte) ([]byte, error)
-	// ServeLeases, if not nil, serves storerpc.MethodRenewLease and storerpc.MethodListLeases.
+	// ServeLeases, if not nil, serves the methods in storerpc/leases.go.
 	ServeLeases func(callerName string, method storerpc.Method, payload []byte) ([]byte, error)
 	// ListLostRuns, if not nil, returns the LostRunNames and the LostRunCount of the status.
 	ListLostRuns func() (names []string, count int)
