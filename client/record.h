@@ -161,7 +161,9 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
 _Noreturn void run_script(struct record_thread *thread);
 
 // record_loader.c
-extern uint64_t *initial_stack; // the argument count, followed by argv
+extern struct parameters shim_parameters;
+extern const char *own_paths[PATH_COUNT]; // in private memory; see shim.Parameters
+extern uint64_t *initial_stack;           // the argument count, followed by argv
 _Noreturn void start_program(int descriptor, const char *path);
 
 // record_execute.c
@@ -339,6 +341,7 @@ struct program {
        segment < (program)->segments + (program)->header.e_phnum; segment++)                       \
     if (segment->p_type == (type))
 extern bool is_carrier;
+long open_ring(void);
 bool read_program(int descriptor, struct program *program);
 int find_obstacle(int descriptor, struct program *program);
 bool reserve_scratch(struct record_thread *thread, size_t size);

@@ -19,7 +19,7 @@ static void *map_ring_part(size_t offset, size_t size, int protection) {
     return NULL;
   int kept = ((struct record_thread *)get_thread())->process->kept_descriptor;
   int mode = protection & PROT_WRITE ? O_RDWR : O_RDONLY;
-  long descriptor = INVOKE(SYS_open, ring->path, mode | O_CLOEXEC);
+  long descriptor = INVOKE(SYS_open, own_paths[PATH_RING], mode | O_CLOEXEC);
   long address = INVOKE(SYS_mmap, 0, size, protection, MAP_SHARED,
                         descriptor < 0 && kept ? kept : descriptor, offset);
   INVOKE(SYS_close, descriptor);

@@ -128,10 +128,10 @@ static bool is_exec_denied(const char *path, struct exec_plan *plan) {
 // Another release at the same path might not know the flags of execute_launcher.
 static bool can_launch(void) {
   struct stat status;
-  return *ring->launcher.path && IS_PERMITTED(HELPERS) && !has_foreign_root &&
-         !INVOKE(SYS_access, ring->launcher.path, X_OK) &&
-         !INVOKE(SYS_stat, ring->launcher.path, &status) && status.st_ino == ring->launcher.inode &&
-         TO_NANOSECONDS(status.st_mtim) == ring->launcher.modification_time;
+  const char *path = own_paths[PATH_LAUNCHER];
+  return *path && IS_PERMITTED(HELPERS) && !has_foreign_root && !INVOKE(SYS_access, path, X_OK) &&
+         !INVOKE(SYS_stat, path, &status) && status.st_ino == shim_parameters.launcher_inode &&
+         TO_NANOSECONDS(status.st_mtim) == shim_parameters.launcher_modification_time;
 }
 
 // Returns a descriptor of the program that path leads to, NOT_RECORDABLE, or the error of execve.
@@ -201,15 +201,28 @@ bool reserve_scratch(struct record_thread *thread, size_t size) {
   return thread->scratch_size;
 }
 
+// A process of root that has lowered only its effective user can regain root. It keeps root's ring,
+// since the effective user could open that of a step.
+long open_ring(void) {
+  long descriptor = INVOKE(SYS_open, own_paths[PATH_RING], O_RDWR);
+  if (descriptor != -EACCES || !IS_PERMITTED(UNFILTERED) || INVOKE(SYS_getuid, 0))
+    return descriptor;
+  long user = INVOKE(SYS_setfsuid, 0);
+  descriptor = INVOKE(SYS_open, own_paths[PATH_RING], O_RDWR);
+  INVOKE(SYS_setfsuid, user);
+  return descriptor;
+}
+
 static long execute_shim(struct record_thread *thread, int program, struct exec_plan *plan,
                          const char *path, const char **argv, const char **environment) {
   size_t argument_count = count_strings(argv), variable_count = count_strings(environment);
   size_t skipped_count = plan->count && argument_count;
   size_t path_size = measure_string(path) + 1;
   size_t slot_count = plan->count + argument_count + variable_count + 3;
-  size_t ring_path_size = measure_checked((uint64_t)ring->path, sizeof ring->path - 1);
-  char variable[sizeof PARAMETER_PREFIX + 2 * sizeof(struct parameters) + ring_path_size +
-                path_size];
+  size_t paths_size = path_size;
+  for (int index = 0; index < PATH_COUNT; index++)
+    paths_size += shim_parameters.path_sizes[index];
+  char variable[sizeof PARAMETER_PREFIX + 2 * sizeof(struct parameters) + paths_size];
   const char *stack_slots[slot_count <= MAX_STACK_SLOT_COUNT ? slot_count : 1];
   if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *)))
     return report_gap(plan, -ENOMEM);
@@ -219,31 +232,30 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   if (kept && INVOKE(SYS_fcntl, kept, F_SETFD, FD_CLOEXEC))
     kept = 0; // a seccomp filter keeps them from surviving the exec
   long ring_descriptor = kept ? INVOKE(SYS_faccessat2, kept, "", W_OK, AT_EMPTY_PATH) ?: kept :
-      INVOKE(SYS_access, ring->path, W_OK) ?: INVOKE(SYS_open, ring->path, O_RDWR);
+      INVOKE(SYS_access, own_paths[PATH_RING], W_OK) ?: open_ring();
   if (ring_descriptor < 0)
     return report_gap(plan, ring_descriptor);
   const char *shim_path = kept ? NULL : get_shim_path();
   long shim = kept ? kept + KEPT_SHIM : shim_path ? AT_FDCWD : open_shim();
-  if (shim == -EMFILE) { // the exec closes the shim's descriptor, and the ring gets it back
+  struct parameters parameters = shim_parameters;
+  parameters.is_ring_closed = shim == -EMFILE;
+  if (parameters.is_ring_closed) { // the exec closes the shim's descriptor, and the ring gets it
     INVOKE(SYS_close, ring_descriptor);
     shim = open_shim();
-  } else {
-    ring_path_size = 0;
   }
-  struct parameters parameters = {ring_descriptor,
-                                  ring_path_size,
-                                  kept != 0,
-                                  program,
-                                  plan->is_carrier ? NO_CHUNK
-                                                   : get_chunk_index(thread->process->chunk),
-                                  mapped_chunk_count,
-                                  persistent_denials,
-                                  clock_offset,
-                                  has_pending_time_namespace ? read_clock_origin() : 0};
+  parameters.ring_descriptor = ring_descriptor;
+  parameters.is_ring_kept = kept != 0;
+  parameters.program = program;
+  parameters.chunk_index = plan->is_carrier ? NO_CHUNK : get_chunk_index(thread->process->chunk);
+  parameters.denials = persistent_denials;
+  parameters.clock_offset = clock_offset;
+  parameters.clock_origin = has_pending_time_namespace ? read_clock_origin() : 0;
   char *cursor = append_string(variable, PARAMETER_PREFIX);
   for (size_t offset = 0; offset < sizeof parameters; offset++)
     cursor = append_number(cursor, ((uint8_t *)&parameters)[offset], 16, 2);
-  append_string(memcpy(cursor, ring->path, ring_path_size) + ring_path_size, path);
+  for (int index = 0; index < PATH_COUNT; index++)
+    cursor = append_string(cursor, own_paths[index]);
+  append_string(cursor, path);
 
   const char **new_argv =
       slot_count <= MAX_STACK_SLOT_COUNT ? stack_slots : (const char **)thread->scratch;
@@ -267,7 +279,7 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
                                   new_argv, slot));
   set_kept_descriptor_flags(thread->process, FD_CLOEXEC);
   if (!kept) {
-    if (!ring_path_size)
+    if (!parameters.is_ring_closed)
       INVOKE(SYS_close, ring_descriptor);
     INVOKE(SYS_close, shim);
   }
@@ -286,7 +298,9 @@ static bool can_launch_step(const char *path, const struct exec_plan *plan) {
 // The launcher then becomes the program at path.
 static void execute_launcher(struct record_thread *thread, const char *flag, const char *path,
                              const uint64_t *arguments) {
-  const char *prefix[] = {(char *)ring->launcher.path, "record", flag, (char *)ring->path, path};
+  const char *prefix[] = {own_paths[PATH_LAUNCHER], "record", flag, own_paths[PATH_RING], path};
+  uint32_t pid = INVOKE(SYS_getpid, 0);
+  STORE(ring->launcher.step_pids[pid % STEP_PID_COUNT], pid);
   size_t size = (count_strings((const char **)arguments[1]) + 1) * sizeof path;
   if (reserve_scratch(thread, sizeof prefix + size) &&
       copy_checked(thread->scratch + sizeof prefix, (void *)arguments[1], size) >= 0)

@@ -33,7 +33,8 @@ const char *get_shim_path(void) {
   char *cursor =
       append_number(append_string(mapped_path, MAPPED_FILES), (uint64_t)__ehdr_start, 16, 1);
   append_number(append_string(cursor, "-"), (uint64_t)__ehdr_start + TEXT_SIZE, 16, 1);
-  return INVOKE(SYS_access, mapped_path, X_OK) ? NULL : mapped_path;
+  // access has the capabilities of the real user, and an exec those of the effective one.
+  return INVOKE(SYS_geteuid, 0) || INVOKE(SYS_access, mapped_path, X_OK) ? NULL : mapped_path;
 }
 
 // Returns a descriptor or an error.

@@ -22,9 +22,9 @@ OUT_OF_LINE void keep_descriptors(struct process *process) {
   if (process->kept_descriptor || !IS_PERMITTED(LIMITS) ||
       INVOKE(SYS_getrlimit, RLIMIT_NOFILE, &limit))
     return;
-  long table = INVOKE(SYS_open, ring->site_table_path, O_RDONLY);
+  long table = INVOKE(SYS_open, own_paths[PATH_SITE_TABLE], O_RDONLY);
   long agent = HAS_FEATURE(FEATURE_SENT_FILES) ? connect_to_agent() : -1;
-  long opened[KEPT_COUNT] = {INVOKE(SYS_open, ring->path, O_RDWR), open_shim(),
+  long opened[KEPT_COUNT] = {INVOKE(SYS_open, own_paths[PATH_RING], O_RDWR), open_shim(),
                              table < 0 ? INVOKE(SYS_eventfd, 0) : table,
                              agent < 0 ? INVOKE(SYS_eventfd, 0) : agent},
        kept[KEPT_COUNT];

@@ -88,6 +88,8 @@ static Elf64_auxv_t *find_auxiliary(Elf64_auxv_t *entry, uint64_t type) {
 
 // What the kernel gave the shim.
 uint64_t *initial_stack;
+struct parameters shim_parameters;
+const char *own_paths[PATH_COUNT];
 static Elf64_auxv_t *auxiliary;
 static const char *parameter_variable;
 
@@ -169,6 +171,20 @@ static _Noreturn void start_script(const char *path, uint64_t *argv, char **envi
 
 static int parse_digit(char digit) { return digit <= '9' ? digit - '0' : digit - 'a' + 10; }
 
+// Returns the end of the paths in text, which the program may overwrite.
+static const char *copy_own_paths(const char *text) {
+  static char buffer[sizeof ring->path + sizeof ring->site_table_path + sizeof ring->scanner_path +
+                     sizeof ring->launcher.path];
+  char *cursor = buffer;
+  for (int index = 0; index < PATH_COUNT; index++) {
+    size_t size = shim_parameters.path_sizes[index];
+    own_paths[index] = memcpy(cursor, text, size);
+    cursor += size + 1;
+    text += size;
+  }
+  return text;
+}
+
 __attribute__((used)) void start_shim(uint64_t *stack) {
   char **environment = (char **)stack + stack[0] + 2, **slot = environment;
   while (*slot)
@@ -181,6 +197,8 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   struct parameters parameters;
   for (size_t offset = 0; offset < sizeof parameters; offset++, text += 2)
     ((uint8_t *)&parameters)[offset] = parse_digit(text[0]) << 4 | parse_digit(text[1]);
+  shim_parameters = parameters;
+  text = copy_own_paths(text);
   uint32_t ring_descriptor = parameters.ring_descriptor, program = parameters.program;
   mapped_chunk_count = parameters.mapped_chunk_count;
   persistent_denials = parameters.denials;
@@ -189,11 +207,8 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   parameter_variable = *slot;
   if (program != NO_PROGRAM) // while few pages of the shim are mapped
     initialize_identity(program, stack, *slot);
-  if (parameters.ring_path_size) {
-    char ring_path[sizeof ring->path] = "";
-    ring_descriptor = INVOKE(SYS_open, memcpy(ring_path, text, parameters.ring_path_size), O_RDWR);
-    text += parameters.ring_path_size;
-  }
+  if (parameters.is_ring_closed)
+    ring_descriptor = open_ring();
   struct rlimit limit;
   if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit) &&
       exchange_address_space_limit(NULL, (uint64_t)&limit, 0)) {

@@ -66,7 +66,7 @@ struct copier {
 static void start_copier(struct thread *base) {
   struct copier *copier = (struct copier *)base;
   struct stat status, ring_status;
-  long target = INVOKE(SYS_open, ring->path, O_WRONLY);
+  long target = INVOKE(SYS_open, own_paths[PATH_RING], O_WRONLY);
   long source = INVOKE(SYS_openat, copier->directory, copier->path, O_NOFOLLOW | O_NONBLOCK);
   if (INVOKE(SYS_fstat, source, &status) || INVOKE(SYS_fstat, target, &ring_status) ||
       ring_status.st_blocks * S_BLKSIZE + status.st_size > LOAD(ring->chunk_limit) / 2 * CHUNK_SIZE)

@@ -6,7 +6,8 @@
 // The socket is unconnected if the agent is down or its path is hidden.
 long connect_to_agent(void) {
   struct sockaddr_un address = {.sun_family = AF_UNIX};
-  memcpy(address.sun_path, ring->scanner_path, sizeof address.sun_path);
+  memcpy(address.sun_path, own_paths[PATH_SCANNER],
+         MIN(shim_parameters.path_sizes[PATH_SCANNER], sizeof address.sun_path));
   long server = INVOKE(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
   INVOKE(SYS_connect, server, &address, sizeof address);
   return server;

@@ -7,7 +7,7 @@ static const struct table_header *table;
 
 // Maps the current table, which the agent replaces when it is full.
 void map_site_table(int kept_descriptor) {
-  long descriptor = INVOKE(SYS_open, ring->site_table_path, O_RDONLY | O_CLOEXEC);
+  long descriptor = INVOKE(SYS_open, own_paths[PATH_SITE_TABLE], O_RDONLY | O_CLOEXEC);
   if (descriptor < 0 && !kept_descriptor)
     return;
   long address =

@@ -1,12 +1,14 @@
 package operations
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"reprise/internal/admin/cluster"
 	"reprise/internal/fleet/testcluster"
 )
 
@@ -73,5 +75,33 @@ func waitForProgress(t *testing.T, outputs map[string]*os.File) {
 	}
 	for name, output := range outputs {
 		testcluster.WaitUntil(t, name+" has made progress", func() bool { return getSize(output) >= targetSizes[name] })
+	}
+}
+
+// The polling script always has a child that the agent has not read yet.
+func TestLoopOfForksDoesNotDelayTheStopOfTheAgent(t *testing.T) {
+	home := testcluster.Start(t)
+	directory := t.TempDir()
+	poller := home.NewCommand("record", "--required", "--run", "poller", "--", "bash", "-c",
+		": >started; until [ -e stop ]; do for index in 1 2 3; do sleep 0.01 & done; wait; done")
+	poller.Dir = directory
+	requireNoError(t, poller.Start())
+	testcluster.WaitUntil(t, "the poller runs", func() bool {
+		_, err := os.Stat(filepath.Join(directory, "started"))
+		return err == nil
+	})
+	for range 3 {
+		home.StopNode("agent")
+		// A client waits for the next agent only briefly, so the stop must end by itself and not by its timeout.
+		log, err := os.ReadFile(cluster.GetLogPath(home.Home, "agent"))
+		if err != nil || bytes.Contains(log, []byte("the stop timed out")) {
+			t.Errorf("the agent logged\n%s\n(error %v), expected a stop without a timeout", log, err)
+		}
+		home.StartNodes()
+	}
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "stop"), nil, 0o600))
+	requireNoError(t, poller.Wait())
+	if summary := sealRun(t, home, "poller"); summary.GapCount != 0 {
+		t.Errorf("sealed %+v, expected no gap", summary)
 	}
 }

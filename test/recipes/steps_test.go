@@ -76,7 +76,13 @@ func TestStepMustDescendFromItsCaller(t *testing.T) {
 	if output := testcluster.RequireOutput(t, command); output != "unrelated\n" {
 		t.Errorf("the output is %q, expected the program to run", output)
 	}
-	if listing := home.RequireSuccess("ps", "case"); strings.Contains(listing, "unrelated") {
-		t.Errorf("the run has the processes\n%s\nexpected no step", listing)
+	requireRefusal(t, home, "sh.echo", "does not descend")
+}
+
+func TestBackgroundSudoIsAStep(t *testing.T) {
+	home, recorded := recordAsRoot(t, `mkfifo -m 666 /opt/done; sudo -b -u daemon sh -c 'date +%N; : >/opt/done'
+		cat /opt/done`)
+	if replayed := home.RequireSuccess("replay", "case"); recorded.Stdout == "" || replayed != recorded.Stdout {
+		t.Errorf("replayed %q, expected %q", replayed, recorded.Stdout)
 	}
 }

@@ -63,8 +63,6 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 		"root-noexec":   {caller: "root", rules: anyCommand + "\nDefaults noexec", step: "! sudo env id -un", isLinked: true},
 		"root-traced":   {caller: "root", rules: anyCommand + "\nDefaults log_subcmds", step: step, output: "daemon\n"},
 		"root-excluded": {policy: exclusion, caller: "root", rules: anyCommand, step: step, output: "daemon\n"},
-		"root-excluded-pipe": {policy: exclusion, caller: "root", rules: anyCommand, step: "echo echo piped | sudo sh",
-			output: "piped\n"},
 		"hidden-program": {caller: "root", rules: anyCommand, output: "daemon\n",
 			step: "mkdir -m700 /opt/private; cp /bin/id /opt/private; setpriv --reuid=1 /opt/private/id -un"},
 		"command-variable": {caller: "nobody", rules: anyCommand, step: "sudo printenv SUDO_COMMAND",
@@ -148,13 +146,6 @@ func TestLauncherOfSudoDoesNotMapTheRing(t *testing.T) {
 	output, replayed := recordWithLinkedSudo(t, script)
 	if output != "140000\n200000\n" || regexp.MustCompile(`\[.*\] *`).ReplaceAllString(replayed, "") != output {
 		t.Errorf("recorded %q and replayed %q, expected both limits in each", output, replayed)
-	}
-}
-
-func TestSudoIsNotLinkedUnderALowAddressSpaceLimit(t *testing.T) {
-	output, replayed := recordWithLinkedSudo(t, `(ulimit -v 130000; sudo -u daemon echo unlinked); echo $?`)
-	if output != "unlinked\n0\n" || strings.Contains(replayed, "unlinked") {
-		t.Errorf("recorded %q and replayed %q, expected the command to run unrecorded", output, replayed)
 	}
 }
 

@@ -45,9 +45,13 @@ var ErrNoAgent = errors.New("the agent is not running")
 // ErrStopping is the response of an agent that admits no further script.
 const ErrStopping AgentError = "the agent is stopping"
 
+// ErrSkipped is the response for a step that the recording policy leaves out. That is no refusal.
+const ErrSkipped AgentError = "the recording policy skips it"
+
 // Client asks for admission. Its fields are those of the agent's configuration.
 type Client struct {
-	SocketPath       string
+	SocketPath string
+	// SpoolDirectory is empty for a step. Its refusal is then on tmpfs, as the unsaved events of its caller are.
 	SpoolDirectory   string
 	AdmissionTimeout time.Duration
 	// RingDirectory is modified every second while an agent runs. If it is empty, the client waits for no restart.
@@ -62,9 +66,12 @@ type Client struct {
 
 // Admit registers the calling process as script and returns the path of its ring. It
 // gives script a random ID if it has none, and returns within the admission timeout plus
-// refusalMargin whatever the agent and the disk do. Any error is a refusal, as of Refuse.
+// refusalMargin whatever the agent and the disk do. Any error but ErrSkipped is a refusal, as of Refuse.
 func (c Client) Admit(script *event.Script) (ringPath string, err error) {
 	IdentifyScript(script)
+	if script.IsStep() && !c.hasAgentRunRecently() { // a loop of steps does not wait for each
+		return "", c.Refuse(script, 0, ErrNoAgent)
+	}
 	startTime, timeout := time.Now(), c.AdmissionTimeout+responseMargin
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
 	defer cancel()
@@ -77,29 +84,13 @@ func (c Client) Admit(script *event.Script) (ringPath string, err error) {
 				c.OnWarning(response.Warning)
 			}
 			return response.RingPath, nil
+		} else if errors.Is(err, ErrSkipped) {
+			return "", err
 		}
 		if time.Since(startTime) >= min(c.AdmissionTimeout, maxRestartWait) || !c.isRestarting(err) {
 			return "", c.Refuse(script, min(time.Since(startTime), timeout), err)
 		}
 		time.Sleep(retry.MinDelay)
-	}
-}
-
-// AdmitStep is Admit for a script with a Caller. It saves no refusal, since the caller's recording shows an unrecorded
-// program. It fails at once if no agent has run for maxDowntime, so that a loop of steps does not wait for each.
-func (c Client) AdmitStep(script *event.Script) (ringPath string, err error) {
-	if !c.hasAgentRunRecently() {
-		return "", ErrNoAgent
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), c.AdmissionTimeout)
-	defer cancel()
-	abridged := abridgeScript(*script)
-	for {
-		ringPath, err = sendRequest(ctx, c.SocketPath, Request{Version: Version, Script: &abridged,
-			MemoryLimit: c.MemoryLimit})
-		if err == nil || !c.isRestarting(err) || retry.SleepFor(ctx, retry.MinDelay) != nil {
-			return ringPath, err
-		}
 	}
 }
 
@@ -220,12 +211,6 @@ const probeRun = "reprise-doctor-probe"
 // CheckAgent returns an AgentError if the agent answers that it would refuse a script, or could not save it.
 func CheckAgent(ctx context.Context, socketPath string) error {
 	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: probeRun, NeedsHealth: true})
-	return err
-}
-
-// CheckCapacity returns an AgentError if the agent answers that it would refuse a script.
-func CheckCapacity(ctx context.Context, socketPath string) error {
-	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: probeRun, NeedsCapacity: true})
 	return err
 }
 

@@ -111,49 +111,67 @@ func ListDefaultRefusalDirectories(home string) (paths [2]string) {
 // starting. It cannot parse flags or the configuration, so it leaves the arguments of record for the agent to parse, and
 // only in a default directory that exists. It reports whether the refusal became durable within refusalMargin.
 func RefuseWithoutRuntime(arguments, environment []*byte, reason ...string) (isDurable bool) {
-	var content earlyText
+	var content, primary, fallback earlyText
+	name := content.addRefusal(arguments, environment, reason)
+	primary.addDefaultDirectory(environment, false)
+	fallback.addDefaultDirectory(environment, true)
+	status := writeEarlyRefusal(&content, name, &primary, false)
+	fallbackStatus := writeEarlyRefusal(&content, name, &fallback, true)
+	// Without a child process nothing bounds the wait for the spool's disk. The agent saves the other copy once it runs.
+	if status == noProcessStatus && fallbackStatus != 0 && fallbackStatus != volatileStatus {
+		status = writeEarlyRefusal(&content, name, &primary, true)
+	}
+	return status == 0 || fallbackStatus == 0
+}
+
+// RefuseStepWithoutRuntime is RefuseWithoutRuntime for the arguments FLAG RING PATH of the launcher.
+func RefuseStepWithoutRuntime(arguments []*byte, reason ...string) {
+	var content, directory earlyText
+	name := content.addRefusal(arguments, nil, reason)
+	ringDirectory := GetCString(arguments[1])
+	for ringDirectory != "" && ringDirectory[len(ringDirectory)-1] != '/' {
+		ringDirectory = ringDirectory[:len(ringDirectory)-1]
+	}
+	directory.add(ringDirectory, StepRefusalDirectoryName)
+	writeEarlyRefusal(&content, name, &directory, true)
+}
+
+// addRefusal adds the content of a refusal file, and returns a random name for it.
+func (t *earlyText) addRefusal(arguments, environment []*byte, reason []string) (name [16]byte) {
 	fileSizeLimit := getFileSizeLimit() // SIGXFSZ would kill the caller
 	if fileSizeLimit < maxArgvSize {
-		content.unusedSize = maxArgvSize - max(maxLinkSize, int(fileSizeLimit))
+		t.unusedSize = maxArgvSize - max(maxLinkSize, int(fileSizeLimit))
 	}
 	var now unix.Timespec
 	callKernel(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0)
-	content.add(`{"version":1,"time":`)
-	content.addDecimal(uint64(now.Nano()))
-	content.add(`,"reason":`)
-	content.addQuoted(reason...)
-	content.add(`,"default_run":`)
-	content.addQuoted(getVariable(environment, RunVariable))
-	content.add(`,"record_arguments":[`)
+	t.add(`{"version":1,"time":`)
+	t.addDecimal(uint64(now.Nano()))
+	t.add(`,"reason":`)
+	t.addQuoted(reason...)
+	t.add(`,"default_run":`)
+	t.addQuoted(getVariable(environment, RunVariable))
+	t.add(`,"record_arguments":[`)
 	for index, argument := range arguments {
 		if index != 0 {
-			content.add(",")
+			t.add(",")
 		}
-		if !content.addQuoted(GetCString(argument)) {
+		if !t.addQuoted(GetCString(argument)) {
 			break
 		}
 	}
-	content.add("]}")
-	checksum := computeChecksum(content.bytes[:content.size])
-	content.add("\n")
-	content.addDecimal(checksum)
-	var name [16]byte
+	t.add("]}")
+	checksum := computeChecksum(t.bytes[:t.size])
+	t.add("\n")
+	t.addDecimal(checksum)
 	callKernel(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&name)), uintptr(len(name)), unix.GRND_INSECURE)
-	status := writeEarlyRefusal(&content, name, environment, false, false)
-	fallbackStatus := writeEarlyRefusal(&content, name, environment, true, true)
-	// Without a child process nothing bounds the wait for the spool's disk. The agent saves the other copy once it runs.
-	if status == noProcessStatus && fallbackStatus != 0 && fallbackStatus != volatileStatus {
-		status = writeEarlyRefusal(&content, name, environment, false, true)
-	}
-	return status == 0 || fallbackStatus == 0
+	return name
 }
 
 const noProcessStatus = -1
 
 // writeEarlyRefusal returns the exit status of the writer, or ETIMEDOUT. If it cannot start one, it writes the file itself if mayBlock is true, and otherwise returns noProcessStatus.
-func writeEarlyRefusal(content *earlyText, name [16]byte, environment []*byte, isFallback, mayBlock bool) (status int) {
-	var directory, path earlyText
-	directory.addDefaultDirectory(environment, isFallback)
+func writeEarlyRefusal(content *earlyText, name [16]byte, directory *earlyText, mayBlock bool) (status int) {
+	var path earlyText
 	path.add(GetCString(&directory.bytes[0]), "/")
 	for _, value := range name {
 		path.addHexadecimal(value)

@@ -24,6 +24,9 @@ const MaxMessageSize = 256 << 10
 // be able to read the configuration or to reach the first.
 const StepSocketName = "steps.sock"
 
+// StepRefusalDirectoryName is where, in the ring directory, a step leaves its refusal.
+const StepRefusalDirectoryName = StepSocketName + refusalDirectorySuffix
+
 // Request has exactly one of Script and FlushRun.
 type Request struct {
 	Version int `json:"version"`
@@ -37,7 +40,7 @@ type Request struct {
 	// FlushRun is a glob, or the name, of the runs to flush.
 	FlushRun string `json:"flush_run,omitempty"`
 	// NeedsCapacity makes a flush fail if the agent would refuse a script, and NeedsHealth also if it could not save
-	// one. Earlier releases ignore them.
+	// one. Earlier releases ignore them. Only the launcher of 0.5.0 sets NeedsCapacity.
 	NeedsCapacity bool `json:"needs_capacity,omitempty"`
 	NeedsHealth   bool `json:"needs_health,omitempty"`
 }

@@ -26,7 +26,7 @@ import (
 const RefusalDirectoryMode = fs.ModeSticky | 0o777
 
 const (
-	refusalSuffix = ".json"
+	refusalSuffix, refusalDirectorySuffix = ".json", ".refusals"
 	// A refusal that is on tmpfs, and after flushDelay not on the disk, waits up to flushTimeout for the stores.
 	flushDelay, flushTimeout = 100 * time.Millisecond, 300 * time.Millisecond
 )
@@ -77,8 +77,7 @@ func decodeRefusal(input io.Reader) (*Refusal, error) {
 // ListRefusalDirectories returns where clients leave refusal files: beside the spool, which is on a disk,
 // and beside the socket, in case that disk is full, hangs or is lost. A refusal has the same name and content in both.
 func ListRefusalDirectories(spoolDirectory, socketPath string) [2]string {
-	const suffix = ".refusals"
-	return [2]string{filepath.Clean(spoolDirectory) + suffix, socketPath + suffix}
+	return [2]string{filepath.Clean(spoolDirectory) + refusalDirectorySuffix, socketPath + refusalDirectorySuffix}
 }
 
 // ReadBootID returns the ID of the current boot of this host.
@@ -94,7 +93,8 @@ func (c Client) saveRefusal(ctx context.Context, script event.Script, reason str
 	content, err := refusal.Encode()
 	if getFileSizeLimit() < uint64(len(content)) { // a link is short, and every user can read it
 		const maxReasonSize = 160
-		refusal.Script = event.Script{ID: script.ID, Run: script.Run, Name: script.Name, BootID: script.BootID, PID: script.PID, StartTime: script.StartTime}
+		refusal.Script = event.Script{ID: script.ID, Run: script.Run, Name: script.Name, BootID: script.BootID, PID: script.PID,
+			StartTime: script.StartTime, Caller: script.Caller}
 		refusal.Reason = reason[:min(len(reason), maxReasonSize)]
 		content, err = refusal.Encode()
 	}
@@ -102,6 +102,13 @@ func (c Client) saveRefusal(ctx context.Context, script event.Script, reason str
 		return err
 	}
 	directories, name := ListRefusalDirectories(c.SpoolDirectory, c.SocketPath), script.ID.String()+refusalSuffix
+	if c.SpoolDirectory == "" {
+		err := startDurableWrite(filepath.Join(directories[1], name), content, true).wait(ctx)
+		if errors.Is(err, errVolatile) {
+			return nil
+		}
+		return err
+	}
 	primary := startDurableWrite(filepath.Join(directories[0], name), content, false)
 	fallbackError := startDurableWrite(filepath.Join(directories[1], name), content, true).wait(ctx)
 	if fallbackError != nil && !errors.Is(fallbackError, errVolatile) && errors.Is(primary.wait(ctx), errNoProcess) {

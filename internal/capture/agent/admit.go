@@ -51,6 +51,9 @@ func (a *Agent) admitScript(
 	if offset, isKnown := readMonotonicOffset(fmt.Sprint(client.pid)); isKnown && offset != ownOffset {
 		return fmt.Errorf("the script's time namespace has the offset %v, but the agent's has %v", offset, ownOffset)
 	}
+	if err := checkPrivileges(client); err != nil {
+		return err
+	}
 	description.UID, description.Host, description.BootID = client.UID, a.options.Host, a.bootID
 	description.Processor = a.encodedProcessor
 	if description.HostAddresses == nil {

@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,8 @@ import (
 const (
 	// refusalInterval is the time between scans for refusal files.
 	refusalInterval = 250 * time.Millisecond
-	// shutdownTimeout bounds the wait for drained events to be saved or spooled. The rings keep the rest.
+	// shutdownTimeout bounds the wait for the rings to be read, and then that for their events to be saved or spooled.
+	// The rings keep the rest.
 	shutdownTimeout = 3 * time.Second
 )
 
@@ -103,12 +105,13 @@ type Agent struct {
 	sites            *sites.Server
 	encodedProcessor string
 	checkpoints      checkpointTaker
+	callers          callerTable
 	goroutines       sync.WaitGroup
 
-	refusalDirectories   [4]refusalDirectory // the configured ones, and then any other default ones
-	refusalSubmitMutex   sync.Mutex          // makes an addition to pendingRefusals and the submission of its task atomic
-	pendingRefusals      sync.Map            // the file names of the refusals that are not yet saved
-	volatileRefusalCount atomic.Int64        // those of them that are not spooled either
+	refusalDirectories   [stepRefusalIndex + 1]refusalDirectory
+	refusalSubmitMutex   sync.Mutex   // makes an addition to pendingRefusals and the submission of its task atomic
+	pendingRefusals      sync.Map     // the file names of the refusals that are not yet saved
+	volatileRefusalCount atomic.Int64 // those of them that are not spooled either
 
 	// durableBatches await the next pass, which needs no wakeup of the drain loop for each.
 	durableMutex   sync.Mutex
@@ -136,6 +139,7 @@ type Agent struct {
 	openBatchSize int64 // of the events in the batches of all runs
 	hasBusyScript bool
 	needsPass     bool // a process that was held has events to read
+	isDraining    bool // the agent reads its backlog before it stops
 	isStopping    bool
 	isPaused      bool // the agent is stopping and reads no further events
 }
@@ -194,6 +198,12 @@ func (a *Agent) takeOver() error {
 		}
 		a.locks = append(a.locks, lock)
 	}
+	stepRefusalPath := filepath.Join(a.options.RingDirectory, admission.StepRefusalDirectoryName)
+	lock, err := lockDirectory(stepRefusalPath, admission.RefusalDirectoryMode)
+	if err != nil {
+		return err
+	}
+	a.locks, a.refusalDirectories[stepRefusalIndex].path = append(a.locks, lock), stepRefusalPath
 	a.addDefaultRefusalDirectories()
 	a.markAlive()
 	a.takeOverLease()
@@ -250,9 +260,11 @@ func (a *Agent) CheckReadiness() error {
 	return cmp.Or(a.CheckHealth(), socketErr, a.uploader.spool.checkFreeSpace())
 }
 
-// Run serves until ctx is done. Scripts that still run keep their rings, for the next agent.
-func (a *Agent) Run(ctx context.Context) {
+// Run serves until stopRequest is done. Scripts that still run keep their rings, for the next agent.
+func (a *Agent) Run(stopRequest context.Context) {
 	defer a.close()
+	ctx, stopServing := context.WithCancel(context.WithoutCancel(stopRequest))
+	defer stopServing()
 	a.goroutines.Go(func() { a.clocks.probeStores(ctx, a.options.Stores) })
 	var renewals sync.WaitGroup
 	renewals.Go(func() { a.renewLease(ctx) })
@@ -271,12 +283,20 @@ func (a *Agent) Run(ctx context.Context) {
 			}
 		})
 	}
-	a.runDrainLoop(ctx, func() bool { return false })
+	a.runDrainLoop(stopRequest, func() bool { return false })
 
+	// A client waits only briefly for the next agent, so this one admits scripts while it reads its backlog.
+	lastDrain, cancelDrain := context.WithTimeout(ctx, shutdownTimeout)
+	defer cancelDrain()
+	a.isDraining = true
+	a.runDrainLoop(lastDrain, a.newDrainCheck())
+	drainError := lastDrain.Err()
+	stopServing()
 	a.logIfFailed("cannot close the socket", a.listener.Close())
 	shutdown, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	a.runDrainLoop(shutdown, a.newShutdownCheck())
+	a.logIfFailed("the stop timed out; the rings keep the unsaved events", cmp.Or(drainError, shutdown.Err()))
 	renewals.Wait()
 	a.releaseLease(shutdown.Err() == nil)
 	a.markAlive()

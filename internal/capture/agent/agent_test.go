@@ -49,8 +49,9 @@ func TestScriptsAreRegisteredSavedAndRemoved(t *testing.T) {
 	}
 	testcluster.WaitUntil(t, "the rings are removed", func() bool {
 		entries, err := os.ReadDir(h.settings.RingDirectory)
-		return err == nil && len(entries) == 3 && entries[0].Name() == ".lease" &&
-			strings.HasPrefix(entries[1].Name(), "sites-") && entries[2].Name() == admission.StepSocketName
+		return err == nil && len(entries) == 4 && entries[0].Name() == ".lease" &&
+			strings.HasPrefix(entries[1].Name(), "sites-") && entries[2].Name() == admission.StepSocketName &&
+			entries[3].Name() == admission.StepRefusalDirectoryName
 	})
 }
 

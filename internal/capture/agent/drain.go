@@ -53,7 +53,7 @@ func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
 }
 
 func (a *Agent) drainScript(s *script) (hasBacklog bool) {
-	sources := s.reader.ListProcesses()
+	sources, previousPass := s.reader.ListProcesses(), s.visitedPass
 	s.visitedPass = a.pass
 	s.reader.ResetSentFileCount()
 	if s.pending != nil {
@@ -68,7 +68,8 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 		}
 		p := s.processes[source]
 		if p == nil {
-			p = &process{script: s, source: source, position: source.GetPosition()}
+			// It had no events at the previous visit, so a loop of forks delays no flush.
+			p = &process{script: s, source: source, position: source.GetPosition(), drainedPass: previousPass}
 			s.processes[source] = p
 			p.restoreState()
 			a.resumeCheckpoint(p)

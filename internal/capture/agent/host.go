@@ -13,6 +13,7 @@ import (
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
+	"reprise/internal/capture/ring"
 	"reprise/internal/capture/sites"
 
 	"golang.org/x/sys/unix"
@@ -55,6 +56,7 @@ func syncAncestors(path string) error {
 // ownFilePatterns match the rings, the spool, and what the agent keeps beside its socket. Temporary files start with a dot.
 var ownFilePatterns = []string{
 	"*" + ringSuffix, "*" + registrationSuffix, "*" + sizeSuffix, "*" + stateSuffix, "*" + unsavedSuffix,
+	ring.GroupDirectoryPrefix + "*",
 	sites.TablePattern, "*" + segmentsSuffix, "*" + blobSuffix, "*" + damagedSuffix,
 	"*.sock", "*.scan", "*.refusals", "agent", "agent.*", ".*", "lost+found",
 }

@@ -18,18 +18,31 @@ const (
 	cleanupInterval = time.Second
 )
 
-// newShutdownCheck returns a function that reports whether all that the scripts have done so far is durable and released.
-func (a *Agent) newShutdownCheck() func() bool {
+// newDrainCheck returns a function that reports whether all that the scripts have done so far has been read.
+func (a *Agent) newDrainCheck() func() bool {
 	startPass := a.pass
-	a.isStopping = true
-	a.sites.StopReceiving()
 	return func() bool {
 		for _, r := range a.runs {
 			if !r.isDrainedAfter(startPass) {
 				return false
 			}
 		}
+		return true
+	}
+}
+
+// newShutdownCheck returns a function that reports whether all events that were read are durable and released.
+// The sockets are closed, so it reads further events for at most closedDrainTimeout.
+func (a *Agent) newShutdownCheck() func() bool {
+	const closedDrainTimeout = 250 * time.Millisecond
+	isDrained, deadline := a.newDrainCheck(), time.Now().Add(closedDrainTimeout)
+	a.isStopping = true
+	a.sites.StopReceiving()
+	return func() bool {
 		if !a.isPaused {
+			if !isDrained() && time.Now().Before(deadline) {
+				return false
+			}
 			a.isPaused = true
 			a.sources.isStopping.Store(true)
 			a.releaseIdleSources(time.Now())
@@ -90,7 +103,7 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 }
 
 // isAwaited reports whether a client or the shutdown waits for a full pass.
-func (a *Agent) isAwaited() bool { return len(a.flushRequests) != 0 || a.isStopping }
+func (a *Agent) isAwaited() bool { return len(a.flushRequests) != 0 || a.isDraining }
 
 // runTasksUntil returns at deadline, or earlier if a task has made a pass necessary.
 func (a *Agent) runTasksUntil(ctx context.Context, timer *time.Timer, deadline time.Time) {

@@ -15,7 +15,7 @@ func TestScriptThatMovesKeepsNoOriginOfEarlierScripts(t *testing.T) {
 	earlier.events.origin.Store(new("earlier"))
 	earlier.wasReset.Store(true)
 	a.options.Stores = a.uploader.stores
-	a.lease.unsavedTimes, a.isStopping = map[*time.Time]bool{}, true
+	a.lease.unsavedTimes, a.isDraining = map[*time.Time]bool{}, true
 	s := &script{
 		pathPrefix: filepath.Join(t.TempDir(), "script"), run: earlier, pending: &pendingRegistration{},
 		processes: map[*ring.Process]*process{}, stateLog: stateLog{spareCount: 1},

@@ -37,6 +37,9 @@ const (
 	refusalStreamPrefix = storerpc.RefusalStreamPrefix
 )
 
+// stepRefusalIndex follows the configured directories and any other default ones.
+const stepRefusalIndex = 4
+
 type refusalDirectory struct {
 	path      string
 	scanMutex sync.Mutex
@@ -88,6 +91,11 @@ func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 			}
 		} else if refusal.RecordArguments != nil {
 			err = a.options.DescribeScript(refusal)
+		}
+		if err == nil && refusal.Script.IsStep() {
+			err = a.describeRefusedStep(&refusal.Script)
+		} else if err == nil && source == &a.refusalDirectories[stepRefusalIndex] {
+			err = errNoStep
 		}
 		if err == nil {
 			err = a.addRefusal(name, refusal)

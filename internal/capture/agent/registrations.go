@@ -74,7 +74,7 @@ func (r *run) getOrigin() string {
 // scripts have other streams, so s moves unless a confirmation has shown in time that its run is intact.
 func (a *Agent) resolvePending(s *script) {
 	isSaved := isClosed(s.pending.saved)
-	isPressed := a.isStopping || !a.clocks.hasQuorum.Load() || s.reader.GetUsedChunkCount() > s.chunkLimit/4
+	isPressed := a.isDraining || !a.clocks.hasQuorum.Load() || s.reader.GetUsedChunkCount() > s.chunkLimit/4
 	if !isSaved && !isPressed && time.Now().Before(s.pending.deadline) {
 		return
 	}

@@ -146,8 +146,8 @@ func createScript(directory string, description *event.Script, owner peer, siteS
 	parameters.ChunkLimit, parameters.SiteTablePath, parameters.ScannerPath = minChunkLimit, siteServer.TablePath, siteServer.SocketPath
 	parameters.ScanTimeout = cmp.Or(scanTimeout, parameters.ScanTimeout)
 	parameters.HasHiddenFiles = hasOtherSystemFiles(owner.pid)
-	s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, InitPID: description.InitPID, UID: owner.UID},
-		parameters)
+	s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, InitPID: description.InitPID,
+		UID: owner.UID, Groups: append([]uint32{owner.GID}, owner.Groups...)}, parameters)
 	if err != nil {
 		return nil, err
 	}
@@ -217,7 +217,7 @@ func (s *script) remove() error {
 
 func removeScriptFiles(pathPrefix string) error {
 	return errors.Join(os.RemoveAll(pathPrefix+sizeSuffix), os.RemoveAll(pathPrefix+stateSuffix),
-		os.RemoveAll(pathPrefix+registrationSuffix), os.RemoveAll(pathPrefix+ringSuffix))
+		os.RemoveAll(pathPrefix+registrationSuffix), ring.Remove(pathPrefix+ringSuffix))
 }
 
 // resumeScripts takes over the rings in the ring directory.
@@ -282,6 +282,8 @@ func (a *Agent) resumeStart(scripts []*script, recovered *stream) {
 func (a *Agent) addScript(s *script) {
 	s.run = a.getRun(s.Script.Run)
 	s.run.scripts[s], s.run.hasUnlistedScripts = true, true
+	a.callers.add(&s.Script)
+	s.visitedPass = a.pass // it has no events that precede an earlier flush
 	a.scripts = append(a.scripts, s)
 	a.distributeRingQuota()
 }
@@ -295,6 +297,7 @@ func (a *Agent) removeScript(s *script) {
 		a.exits.forgetProcess(p)
 	}
 	s.run.removeScript(s)
+	a.callers.markEnded(s.Script.ID)
 	s.processes = nil
 	a.goroutines.Go(func() { a.logIfFailed("cannot remove a ring", s.remove()) }) // freeing its pages takes milliseconds
 }

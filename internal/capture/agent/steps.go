@@ -24,7 +24,10 @@ const (
 	maxNamePartSize = 96
 )
 
-var errNoStep = errors.New("the process does not descend from the recorded script that it names as its caller")
+var (
+	errNoStep      = errors.New("the process does not descend from the recorded script that it names as its caller")
+	errEndedCaller = errors.New("the script that started it had ended")
+)
 
 func (a *Agent) serveSteps(ctx context.Context) {
 	if a.options.PrepareStep == nil {
@@ -48,37 +51,68 @@ func (a *Agent) describeStep(ctx context.Context, step *event.Script, client pee
 	lineage := append(admission.ListAncestorPIDs(client.pid), client.pid)
 	ctx, cancel := context.WithTimeout(ctx, callerTimeout)
 	defer cancel()
-	var caller *event.Script
-	for caller == nil {
-		if !a.runTask(func() { caller = a.findCaller(step.Caller, lineage) }) {
+	for isCalled := false; !isCalled; {
+		var caller *script
+		if !a.runTask(func() {
+			caller = a.findScript(step.Caller)
+			isCalled = caller != nil && caller.hasStarted(lineage)
+		}) {
 			return nil, errStopping
 		}
-		if a.options.PrepareStep == nil || caller == nil && retry.SleepFor(ctx, time.Millisecond) != nil {
+		if caller == nil {
+			return nil, errEndedCaller
+		}
+		if !isCalled && retry.SleepFor(ctx, time.Millisecond) != nil {
 			return nil, errNoStep
 		}
 	}
-	step.Run, step.Labels, step.Host = caller.Run, nil, caller.Host
+	return a.adoptStep(step)
+}
+
+// adoptStep makes step a part of its caller, and applies the policy.
+func (a *Agent) adoptStep(step *event.Script) ([]ring.AutomatonState, error) {
+	caller, isKnown := a.callers.find(step.Caller)
+	if !isKnown || a.options.PrepareStep == nil {
+		return nil, errEndedCaller
+	}
+	step.Run, step.Labels, step.Host = caller.run, caller.labels, a.options.Host
 	exclusion, err := a.options.PrepareStep(step)
-	step.Name = abridgeName(caller.Name) + "." + abridgeName(step.Name)
+	step.Name = abridgeName(caller.name) + "." + abridgeName(step.Name)
 	return exclusion, err
+}
+
+// describeRefusedStep returns an error if the refusal is to be discarded.
+func (a *Agent) describeRefusedStep(step *event.Script) error {
+	switch _, err := a.adoptStep(step); {
+	case errors.Is(err, admission.ErrSkipped), errors.Is(err, errEndedCaller):
+		return err
+	case errors.Is(err, admission.ErrPolicyUnknown): // it may be excluded
+		step.Argv, step.Descriptors = nil, nil
+	}
+	return nil
 }
 
 func abridgeName(name string) string {
 	return strings.ToValidUTF8(name[:min(len(name), maxNamePartSize)], "")
 }
 
-// findCaller returns the script with id if one of its running processes is in lineage.
-func (a *Agent) findCaller(id event.ScriptID, lineage []uint32) *event.Script {
-	index := slices.IndexFunc(a.scripts, func(s *script) bool { return s.Script.ID == id })
+// findScript returns nil unless the script with id has a ring.
+func (a *Agent) findScript(id event.ScriptID) *script {
+	index := slices.IndexFunc(a.scripts, func(s *script) bool { return s.Script.ID == id && s.processes != nil })
 	if index < 0 {
 		return nil
 	}
-	for source, p := range a.scripts[index].processes {
+	return a.scripts[index]
+}
+
+// hasStarted reports whether the last process of lineage descends from s. After `sudo -b` it has no ancestor there.
+func (s *script) hasStarted(lineage []uint32) bool {
+	for source, p := range s.processes {
 		if pid := source.GetWatchedPID(); pid != 0 && !p.hasExited && !p.hasEnded() && slices.Contains(lineage, pid) {
-			return &a.scripts[index].Script
+			return true
 		}
 	}
-	return nil
+	return s.mapping.HasLaunched(lineage[len(lineage)-1])
 }
 
 func (s *script) setExclusion(states []ring.AutomatonState) error {

@@ -189,6 +189,7 @@ func (s *initialStack) isLaunchedByShim() bool {
 // execWithoutRuntime runs the command of `reprise record` unrecorded. It returns only if there is none.
 func execWithoutRuntime(stack *initialStack, reason, reasonEnd string) {
 	if stack.isLaunchedByShim() {
+		admission.RefuseStepWithoutRuntime(stack[3:2+childPathIndex], reason, reasonEnd)
 		_ = inherited.exec(stack[1+childPathIndex], &stack[2+childPathIndex], unsafe.SliceData(inherited.environment))
 		writeMessage(standardError, messagePrefix, "cannot execute ", stack.getArgument(childPathIndex))
 		unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)

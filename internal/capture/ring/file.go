@@ -48,6 +48,8 @@ var DefaultParameters = Parameters{
 type Owner struct {
 	PID, UID uint32
 	InitPID  uint32 // see ChunkHeader
+	// Groups are its primary and supplementary groups. A process of UID that lacks one of them cannot open the ring.
+	Groups []uint32
 }
 
 // Mapping is the shared memory of a ring file. Its owner can truncate the file, so any
@@ -70,22 +72,22 @@ func (m Mapping) GetChunkData(chunk int) []byte {
 // Unmap releases the address space.
 func (m Mapping) Unmap() error { return unix.Munmap(m) }
 
-// Create makes a ring file whose first chunk awaits the events of owner.PID. Only the caller and owner.UID can open it.
+// Create makes a ring file whose first chunk awaits the events of owner.PID. Only the caller and owner can open it.
 func Create(path string, owner Owner, parameters Parameters) (Mapping, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := createFile(path, owner)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	mapping, err := initializeFile(file, owner, parameters)
+	mapping, err := initializeFile(file, path, owner, parameters)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("create ring %s: %w", path, err), os.Remove(path))
+		return nil, errors.Join(fmt.Errorf("create ring %s: %w", path, err), Remove(path))
 	}
 	return mapping, nil
 }
 
-func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping, error) {
-	if maxSize := len(Header{}.Path) - 1; len(file.Name()) > maxSize {
+func initializeFile(file *os.File, path string, owner Owner, parameters Parameters) (Mapping, error) {
+	if maxSize := len(Header{}.Path) - 1; len(path) > maxSize {
 		return nil, fmt.Errorf("the path is longer than %d bytes", maxSize)
 	}
 	if err := file.Truncate(excludedPipeListEnd); err != nil {
@@ -112,7 +114,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 		Features: uint64(parameters.Features), ScanTimeout: int64(parameters.ScanTimeout), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
 		MaxPacingCredit: int32(parameters.MaxPacingTime),
 	}
-	copy(mapping.GetHeader().Path[:], file.Name())
+	copy(mapping.GetHeader().Path[:], path)
 	copy(mapping.GetHeader().SiteTablePath[:], parameters.SiteTablePath)
 	copy(mapping.GetHeader().ScannerPath[:], parameters.ScannerPath)
 	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID, InitPID: owner.InitPID,
@@ -134,9 +136,9 @@ func AllocateChunks(path string, chunkCount int) error {
 	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, HeaderSize, int64(chunkCount)*ChunkSize)
 }
 
-// OpenFile opens an existing ring file.
+// OpenFile opens an existing ring file. Only the agent can create a link in the ring directory.
 func OpenFile(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	return os.OpenFile(path, os.O_RDWR|unix.O_NONBLOCK, 0)
 }
 
 // Map maps an existing ring file. It does not check the contents.

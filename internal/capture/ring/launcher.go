@@ -2,6 +2,7 @@ package ring
 
 import (
 	"fmt"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,8 +19,20 @@ type Launcher struct {
 	ModificationTime int64
 	// CheckTimeout bounds the checks that precede one command, in nanoseconds. It is 0 in the ring of an earlier release.
 	CheckTimeout int64
-	// FormerRun is used only by the launcher of 0.4.0 or earlier, in a script that it has started.
-	FormerRun [256]byte
+	// StepPIDs has each process that has lately executed the launcher, at the index PID % StepPIDCount. The launcher of
+	// 0.4.0 or earlier has the name of the run here.
+	StepPIDs [StepPIDCount]uint32
+}
+
+// StepPIDCount is the length of Launcher.StepPIDs.
+const StepPIDCount = 64
+
+// HasLaunched reports whether pid has executed the launcher as a process of this ring. Its parent may have ended.
+func (m Mapping) HasLaunched(pid uint32) (hasLaunched bool) {
+	m.catchFault(func() {
+		hasLaunched = pid != 0 && atomic.LoadUint32(&m.GetHeader().Launcher.StepPIDs[pid%StepPIDCount]) == pid
+	})
+	return hasLaunched
 }
 
 // SetLauncher writes launcher to the open ring file.

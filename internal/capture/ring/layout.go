@@ -74,7 +74,7 @@ type Header struct {
 	OutputStreams [2]OutputStream
 	// Allocated has the bits of the chunks that have all of their pages. Only whoever has claimed a chunk changes its bit.
 	Allocated [ChunkCount / 64]uint64
-	// Path is the ring's own, terminated by a zero byte. The shim opens it before an exec.
+	// Path is the ring's own, terminated by a zero byte. The shim gets the paths of the header in shim.Parameters.
 	Path     [512]byte
 	Launcher Launcher
 	// FormerTickScale is 0, which makes a shim of 0.4.0 or earlier read the clock for every event, as later ones always do.

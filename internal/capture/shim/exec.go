@@ -25,8 +25,8 @@ const ParameterPrefix = "REPRISE_SHIM="
 // Parameters follow ParameterPrefix in hexadecimal.
 type Parameters struct {
 	RingDescriptor int32
-	// RingPathSize, unless it is 0, replaces RingDescriptor. The ring's path then precedes the program's.
-	RingPathSize uint16
+	// IsRingClosed is 1 if the shim is to open the ring by its path, in place of RingDescriptor.
+	IsRingClosed uint16
 	// IsRingKept is 1 if RingDescriptor is the first of the descriptors of client/record_isolation.c.
 	IsRingKept uint16
 	// Program is a descriptor or NoProgram.
@@ -35,6 +35,37 @@ type Parameters struct {
 	Denials                      Capabilities
 	// ClockOffset and ClockOrigin follow time namespaces; see client/record_isolation.c.
 	ClockOffset, ClockOrigin int64
+	// PathSizes are the lengths of the paths that precede the program's. The shim takes no path from the ring, which a
+	// process that has dropped its privileges can still write.
+	PathSizes [PathCount]uint16
+	// LauncherInode and LauncherModificationTime are those of ring.Launcher.
+	LauncherInode            uint64
+	LauncherModificationTime int64
+}
+
+// The indexes of Parameters.PathSizes.
+const (
+	PathRing = iota
+	PathSiteTable
+	PathScanner
+	PathLauncher
+	PathCount
+)
+
+// formatVariable returns the last environment variable of a script's first shim. No other process has the ring yet.
+func formatVariable(parameters Parameters, header *ring.Header, programPath string) string {
+	var paths string
+	for index, field := range [PathCount][]byte{
+		PathRing: header.Path[:], PathSiteTable: header.SiteTablePath[:], PathScanner: header.ScannerPath[:],
+		PathLauncher: header.Launcher.Path[:],
+	} {
+		path := unix.ByteSliceToString(field[:len(field)-1])
+		paths, parameters.PathSizes[index] = paths+path, uint16(len(path))
+	}
+	parameters.LauncherInode = header.Launcher.Inode
+	parameters.LauncherModificationTime = header.Launcher.ModificationTime
+	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&parameters)), unsafe.Sizeof(parameters))
+	return fmt.Sprintf("%s%x%s%s", ParameterPrefix, encoded, paths, programPath)
 }
 
 // ThreadsVariable is an environment variable whose value "parallel" lets a script's threads run at the same time, so that they have
@@ -69,6 +100,10 @@ func ExecRecorded(image *os.File, ringPath string, restrictions Restrictions, pa
 	if err == nil && os.Getenv(ThreadsVariable) == "parallel" {
 		err = ring.SetParallelThreads(ringDescriptor)
 	}
+	var header *ring.Header
+	if err == nil {
+		header, err = ring.ReadHeader(ringDescriptor)
+	}
 	if err != nil {
 		return errors.Join(err, unix.Close(ringDescriptor))
 	}
@@ -76,8 +111,7 @@ func ExecRecorded(image *os.File, ringPath string, restrictions Restrictions, pa
 		RingDescriptor: int32(ringDescriptor), Program: NoProgram,
 		MappedChunkCount: uint32(getMappedChunkCount()), Denials: restrictions.Denied,
 	}
-	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&parameters)), unsafe.Sizeof(parameters))
-	err = launch.Exec(GetDescriptorPath(image), argv, fmt.Sprintf("%s%x%s", ParameterPrefix, encoded, path))
+	err = launch.Exec(GetDescriptorPath(image), argv, formatVariable(parameters, header, path))
 	runtime.KeepAlive(image) // its finalizer would close the descriptor before the exec
 	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
 }

@@ -64,8 +64,11 @@ func linkCommand(path string, argv []string, ringPath string, timeout time.Durat
 	timeout = cmp.Or(timeout, defaultCheckTimeout)
 	program, err := checkLink(path, options, command, os.Args[0], ringPath, timeout)
 	if errors.Is(err, context.DeadlineExceeded) {
-		launch.ReportRefusal(fmt.Sprintf(
-			"the command of %s runs unrecorded: the checks of link_sudo exceeded admission_timeout (%v)", path, timeout))
+		reason := fmt.Errorf("the checks of link_sudo exceeded admission_timeout (%v)", timeout)
+		if step, client, err := newStep(ringPath, command[0], command); err == nil {
+			reason = client.Refuse(step, 0, reason)
+		}
+		launch.ReportRefusal(fmt.Sprintf("the command of %s runs unrecorded: %v", path, reason))
 	}
 	if err != nil {
 		return nil

@@ -4,7 +4,6 @@ package record
 // root (client/record_exec.c).
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/capture/admission"
 	"reprise/internal/capture/launch"
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim"
@@ -89,7 +87,8 @@ func printProgram(name string) error {
 	return err
 }
 
-// checkAgent returns nil if the caller's configuration leads to the agent of ringDirectory, and that admits scripts.
+// checkAgent returns nil if the caller's configuration leads to the agent of ringDirectory. The step itself
+// waits for that agent, or leaves a gap.
 func checkAgent(ringDirectory string) error {
 	configuration, err := config.Load()
 	if err != nil {
@@ -98,7 +97,5 @@ func checkAgent(ringDirectory string) error {
 	if filepath.Clean(configuration.Agent.RingDirectory) != ringDirectory {
 		return fmt.Errorf("the configuration has the ring directory %s, expected %s", configuration.Agent.RingDirectory, ringDirectory)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), configuration.Agent.AdmissionTimeout.Duration)
-	defer cancel()
-	return admission.CheckCapacity(ctx, configuration.Agent.SocketPath)
+	return nil
 }

@@ -144,7 +144,7 @@ func (f *Flags) describeScript(script *event.Script, argv []string, defaultRun s
 	return admission.ValidateScript(script)
 }
 
-var errSkipped = errors.New("the recording policy skips it")
+var errSkipped error = admission.ErrSkipped
 
 func checkRecordingPolicy(configuration *config.Config, script *event.Script) error {
 	host := configuration.GetHostName() // an unknown name matches no selector
@@ -157,6 +157,10 @@ func checkRecordingPolicy(configuration *config.Config, script *event.Script) er
 // DescribeRefusedScript does in the agent what record could not do without the Go runtime or the configuration. The policy changes
 // without a restart, so it reads the file again. While that is invalid, initial can include a script, but not skip it.
 func DescribeRefusedScript(initial *config.Config, refusal *admission.Refusal) error {
+	if arguments := refusal.RecordArguments; len(arguments) == 3 &&
+		(arguments[0] == launch.StepFlag || arguments[0] == launch.ChildFlag) {
+		return nameStep(&refusal.Script, arguments[1], arguments[2], arguments[2:])
+	}
 	flags, argv, err := parseArguments(refusal.RecordArguments)
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ import (
 )
 
 // execStep returns only if the program cannot be executed. One that cannot be recorded runs without a message, since
-// its streams are the script's, and replay reports an unrecorded program.
+// its streams are the script's, and leaves a gap.
 func execStep(callerRingPath, path string, argv []string) error {
 	restoreSudoCommand(callerRingPath, path, argv)
 	_ = execRecordedStep(callerRingPath, path, argv)
@@ -46,58 +46,78 @@ func restoreSudoCommand(callerRingPath, path string, argv []string) {
 	}
 }
 
-func execRecordedStep(callerRingPath, path string, argv []string) error {
-	if len(argv) == 0 {
-		return errors.New("the step has no arguments")
-	}
-	step := &event.Script{StartTime: time.Now(), Descriptors: launch.ListInherited(), Argv: argv}
-	step.WorkingDirectory, _ = os.Getwd() // it may be deleted, or hidden from this user
-	step.Name = cmdline.FindScript(append([]string{path}, argv[1:]...)).DeriveName()
+// nameStep completes step from the arguments of the launcher.
+func nameStep(step *event.Script, callerRingPath, path string, argv []string) error {
+	step.Argv, step.Name = argv, cmdline.FindScript(append([]string{path}, argv[min(len(argv), 1):]...)).DeriveName()
 	id, err := hex.DecodeString(strings.TrimSuffix(filepath.Base(callerRingPath), filepath.Ext(callerRingPath)))
-	if copy(step.Caller[:], id); err != nil {
-		return err
+	if copy(step.Caller[:], id); err != nil || !step.IsStep() {
+		return fmt.Errorf("%s is not the path of a ring", callerRingPath)
 	}
-	admission.IdentifyScript(step)
-	denied, err := shim.FindDeniedCapabilities()
-	if err != nil {
-		return err
-	}
-	image, err := shim.RecordImage.Open()
-	if err != nil {
-		return err
-	}
-	defer image.Close()
+	return nil
+}
+
+// newStep describes the calling process as a step.
+func newStep(callerRingPath, path string, argv []string) (*event.Script, admission.Client, error) {
+	step := &event.Script{StartTime: time.Now(), Descriptors: launch.ListInherited()}
+	step.WorkingDirectory, _ = os.Getwd() // it may be deleted, or hidden from this user
 	directory := filepath.Dir(callerRingPath)
 	client := admission.Client{
 		SocketPath: filepath.Join(directory, admission.StepSocketName), RingDirectory: directory,
-		AdmissionTimeout: defaultCheckTimeout, MemoryLimit: cgroup.ReadMemoryLimit(os.DirFS("/")),
+		AdmissionTimeout: defaultCheckTimeout,
 	}
-	ringPath, err := client.AdmitStep(step)
+	return step, client, nameStep(step, callerRingPath, path, argv)
+}
+
+func execRecordedStep(callerRingPath, path string, argv []string) error {
+	step, client, err := newStep(callerRingPath, path, argv)
 	if err != nil {
 		return err
 	}
-	return shim.ExecRecorded(image, ringPath, shim.Restrictions{Denied: denied, Launcher: describeLauncher(0)}, path, argv)
+	if len(argv) == 0 {
+		return client.Refuse(step, 0, errors.New("the step has no arguments"))
+	}
+	denied, err := shim.FindDeniedCapabilities()
+	if err != nil {
+		return client.Refuse(step, 0, err)
+	}
+	image, err := shim.RecordImage.Open()
+	if err != nil {
+		return client.Refuse(step, 0, err)
+	}
+	defer image.Close()
+	client.MemoryLimit = cgroup.ReadMemoryLimit(os.DirFS("/"))
+	ringPath, err := client.Admit(step)
+	if err != nil {
+		return err
+	}
+	restrictions := shim.Restrictions{Denied: denied, Launcher: describeLauncher(0)}
+	return client.Refuse(step, 0, shim.ExecRecorded(image, ringPath, restrictions, path, argv))
 }
 
 // PrepareStep applies the current policy of home in the agent. The caller was included and sampled, so its steps are.
+// The error is admission.ErrSkipped unless the step is to leave a gap.
 func PrepareStep(home string, step *event.Script) ([]ring.AutomatonState, error) {
 	configuration, err := config.LoadHome(home)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", admission.ErrPolicyUnknown, err)
 	}
 	policy := &configuration.Recording
-	policy.Include, policy.Percentage = nil, 100
+	isEnabled := policy.Enabled
+	policy.Enabled, policy.Include, policy.Percentage = true, nil, 100
+	if !policy.LinkSudo || checkRecordingPolicy(configuration, step) != nil {
+		return nil, admission.ErrSkipped
+	}
+	if !isEnabled {
+		return nil, errors.New("recording.enabled has become false since its script started")
+	}
 	expression := policy.BuildExclusionExpression()
 	// Only the caller's ring says which pipes carry the text of an excluded script.
 	isInputPipe := func(inherited event.Inherited) bool {
 		isOutput := inherited.Descriptor == unix.Stdout || inherited.Descriptor == unix.Stderr
 		return inherited.Mode&unix.S_IFMT == unix.S_IFIFO && !isOutput
 	}
-	if !policy.LinkSudo || expression != "" && slices.ContainsFunc(step.Descriptors, isInputPipe) {
-		return nil, errSkipped
-	}
-	if err := checkRecordingPolicy(configuration, step); err != nil {
-		return nil, err
+	if expression != "" && slices.ContainsFunc(step.Descriptors, isInputPipe) {
+		return nil, errors.New("it inherits a pipe, which may carry a script that recording.exclude lists")
 	}
 	return ring.CompileAutomaton(expression)
 }
