@@ -83,7 +83,7 @@ func TestLoopOfForksDoesNotDelayTheStopOfTheAgent(t *testing.T) {
 	home := testcluster.Start(t)
 	directory := t.TempDir()
 	poller := home.NewCommand("record", "--required", "--run", "poller", "--", "bash", "-c",
-		": >started; until [ -e stop ]; do for index in 1 2 3; do sleep 0.01 & done; wait; done")
+		": >started; for index in 1 2 3; do until [ -e stop ]; do sleep 0.01; done & done; wait")
 	poller.Dir = directory
 	requireNoError(t, poller.Start())
 	testcluster.WaitUntil(t, "the poller runs", func() bool {

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/cgroup"
 	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/model/event"
@@ -56,8 +57,8 @@ type Client struct {
 	AdmissionTimeout time.Duration
 	// RingDirectory is modified every second while an agent runs. If it is empty, the client waits for no restart.
 	RingDirectory string
-	// MemoryLimit is that of Request.
-	MemoryLimit uint64
+	// MemoryLimits are those of Request.
+	MemoryLimits []cgroup.MemoryLimit
 	// IsRequired is that of Request.
 	IsRequired bool
 	// OnWarning, unless it is nil, gets a Response.Warning that is not empty.
@@ -76,7 +77,8 @@ func (c Client) Admit(script *event.Script) (ringPath string, err error) {
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
 	defer cancel()
 	abridged := abridgeScript(*script)
-	request := Request{Version: Version, Script: &abridged, MemoryLimit: c.MemoryLimit, IsRequired: c.IsRequired}
+	request := Request{Version: Version, Script: &abridged, IsRequired: c.IsRequired, MemoryLimits: c.MemoryLimits,
+		MemoryLimit: cgroup.GetLowestSize(c.MemoryLimits)}
 	for {
 		response, err := exchangeMessages(ctx, c.SocketPath, request)
 		if err == nil {

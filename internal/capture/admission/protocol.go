@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 
+	"reprise/internal/base/cgroup"
 	"reprise/internal/model/event"
 )
 
@@ -33,8 +34,9 @@ type Request struct {
 	// Script asks for a ring. The agent sets its UID, PID, Host and BootID, and its
 	// HostAddresses if there are none. For a step it also sets the Run, and prefixes the Name with that of the Caller.
 	Script *event.Script `json:"script,omitempty"`
-	// MemoryLimit is the lowest of the script's control groups in bytes, or 0. Earlier releases ignore it.
-	MemoryLimit uint64 `json:"memory_limit,omitempty"`
+	// MemoryLimits are those of the script's control groups. Release 0.5.0 has only MemoryLimit: the lowest, or 0.
+	MemoryLimits []cgroup.MemoryLimit `json:"memory_limits,omitempty"`
+	MemoryLimit  uint64               `json:"memory_limit,omitempty"`
 	// IsRequired makes the agent refuse a script that it would admit with a Response.Warning. Earlier releases ignore it.
 	IsRequired bool `json:"required,omitempty"`
 	// FlushRun is a glob, or the name, of the runs to flush.

@@ -59,7 +59,7 @@ func (a *Agent) admitScript(
 	if description.HostAddresses == nil {
 		description.HostAddresses = listHostAddresses()
 	}
-	exclusion, err := a.describeStep(ctx, description, client)
+	exclusion, err := a.describeStep(ctx, description, &client)
 	if err := cmp.Or(err, validateScript(description)); err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/cgroup"
 	"reprise/internal/base/retry"
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/ring"
@@ -105,6 +106,7 @@ type Agent struct {
 	sites            *sites.Server
 	encodedProcessor string
 	checkpoints      checkpointTaker
+	memoryLimits     []cgroup.MemoryLimit // of the agent itself
 	callers          callerTable
 	goroutines       sync.WaitGroup
 
@@ -123,6 +125,7 @@ type Agent struct {
 	// The drain loop owns the remaining fields.
 	scripts        []*script
 	runs           map[string]*run
+	accounts       map[event.ScriptID]*quotaAccount
 	backlog        backlog
 	exits          *exitWatcher
 	contents       *contentCache
@@ -168,6 +171,7 @@ func Open(options Options) (*Agent, error) {
 	// A store that is slow, but within the admission timeout, must not count as down.
 	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}}
 	a.clocks.onQuorum = a.lease.requestRenewal
+	a.memoryLimits = cgroup.ListMemoryLimits(os.DirFS("/"))
 	a.clocks.closingRequests = make(chan struct{}, 1)
 	a.clocks.configuredCount = len(options.Stores.GetStoreNames())
 	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())

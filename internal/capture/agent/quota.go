@@ -1,10 +1,8 @@
 package agent
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 
 	"reprise/internal/capture/ring"
 )
@@ -33,23 +31,34 @@ func (a *Agent) getFreeMemory(r *run) int64 {
 	return limit - r.events.memorySize.Load() - int64(r.batch.size+r.batch.blobSize)
 }
 
+// divideChunks returns a limit for each script. Their sum is within budget, half of which is divided equally.
+// The other half goes to the scripts whose getCount exceeds their share, and what is left of it to all.
+func divideChunks(budget int, scripts []*script, getCount func(*script) int) (limits []int) {
+	scriptCount := max(len(scripts), 1)
+	share, unassigned := budget/2/scriptCount, budget/2
+	limits = make([]int, len(scripts))
+	for index, s := range scripts {
+		limits[index] = max(share, getCount(s))
+		unassigned -= limits[index] - share
+	}
+	for index := range limits {
+		limits[index] += unassigned / scriptCount
+	}
+	return limits
+}
+
 // distributeRingQuota sets the chunk limits so that their sum is within HostRingQuota, which
-// therefore holds even while the agent is frozen. Half of the quota is divided equally.
-// The other half goes to the scripts that exceed their share, and what is left of it to all.
+// therefore holds even while the agent is frozen. So do the budgets of applyMemoryLimits.
 func (a *Agent) distributeRingQuota() {
-	scriptCount, half := max(len(a.scripts), 1), int(a.options.HostRingQuota/ring.ChunkSize/2)
-	share, unassigned := half/scriptCount, half
 	a.usedChunkCount = 0
-	assignedCounts := make([]int, len(a.scripts))
+	limits := divideChunks(int(a.options.HostRingQuota/ring.ChunkSize), a.scripts, (*script).countAllocatedChunks)
 	for index, s := range a.scripts {
 		a.usedChunkCount += s.reader.GetUsedChunkCount()
-		assignedCounts[index] = max(share, s.reader.CountResidentChunks(), s.reservation.chunkCount)
-		unassigned -= assignedCounts[index] - share
+		s.reservation.quotaCount = min(max(limits[index], minChunkLimit), int(a.options.RingQuota/ring.ChunkSize))
 	}
-	for index, s := range a.scripts {
-		limit := assignedCounts[index] + unassigned/scriptCount
-		limit = min(max(limit, minChunkLimit), int(a.options.RingQuota/ring.ChunkSize))
-		s.reservation.quotaCount, limit = limit, min(limit, s.getUsableChunkCount())
+	a.applyMemoryLimits()
+	for _, s := range a.scripts {
+		limit := min(s.reservation.quotaCount, s.getUsableChunkCount())
 		if s.processes != nil && limit != s.chunkLimit {
 			s.chunkLimit = limit
 			s.reader.SetChunkLimit(limit)
@@ -105,34 +114,4 @@ func (a *Agent) checkCapacity() error {
 		return errors.New("the stores are down, and the spool cannot be written")
 	}
 	return a.uploader.spool.checkHighWaterMark()
-}
-
-func (a *Agent) chargeScriptQuota(s *script, size int64) {
-	quota, previous := a.options.ScriptQuota, s.recordedSize
-	const saveCount = 1024
-	if s.recordedSize += size; quota != 0 && previous/(quota/saveCount+1) != s.recordedSize/(quota/saveCount+1) {
-		a.logIfFailed("cannot save the recorded size of a script", s.saveRecordedSize())
-	}
-	if quota != 0 && previous <= quota && s.recordedSize > quota {
-		s.reader.StopRecording()
-		a.logger.Warn("a script exceeded its quota; its further events become an overflow gap",
-			"run", s.Script.Run, "script", s.Script.Name, "script_quota", quota)
-	}
-}
-
-// saveRecordedSize stores it for the next agent.
-func (s *script) saveRecordedSize() error {
-	file, err := os.OpenFile(s.pathPrefix+sizeSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(binary.LittleEndian.AppendUint64(nil, uint64(s.recordedSize)))
-	return errors.Join(err, file.Close())
-}
-
-// readRecordedSize returns what earlier agents have saved with saveRecordedSize, or 0.
-func (s *script) readRecordedSize() (size int64) {
-	content, _ := os.ReadFile(s.pathPrefix + sizeSuffix)
-	_, _ = binary.Decode(content, binary.LittleEndian, &size)
-	return size
 }

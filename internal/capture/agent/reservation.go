@@ -1,38 +1,84 @@
 package agent
 
 // The kernel charges a page of a ring to the control group that allocates it, and may kill a script for it. Under a
-// memory limit a ring therefore grows beyond a small share of that limit only through pages that the agent allocates.
+// memory limit, all rings together therefore grow beyond a small share of that limit only through pages that the agent
+// allocates.
 
 import (
+	"math"
+	"slices"
+
+	"reprise/internal/base/cgroup"
 	"reprise/internal/capture/ring"
 )
 
 const (
-	// ownMemoryDivisor gives the share of its memory limit that a script may allocate for its ring.
+	// ownMemoryDivisor gives the share of a memory limit that the scripts under it may allocate for their rings.
 	ownMemoryDivisor = 16
+	// sharedMemoryDivisor gives the share of all those rings if the agent is under the same limit.
+	sharedMemoryDivisor = 8
 	// minReservedRingSize holds the start of an interpreter.
 	minReservedRingSize = 8 << 20
 )
 
-// reservation is the state of a script with a MemoryLimit.
+// reservation is the state of a script with MemoryLimits.
 type reservation struct {
 	chunkCount int // that the agent has allocated, from the first on
+	// ownCount is how many chunks, from the first on, the script may allocate itself. It has allocated at most chargedCount.
+	ownCount, chargedCount int
 	// quotaCount is the ring's share of the host's quota.
 	quotaCount   int
 	isInProgress bool
 }
 
-// getOwnChunkCount returns how many chunks the script may allocate itself.
-func (s *script) getOwnChunkCount() int {
-	if s.MemoryLimit == 0 {
-		return ring.ChunkCount
+// listMemoryLimits accepts the lowestSize of release 0.5.0, which names no group.
+func listMemoryLimits(limits []cgroup.MemoryLimit, lowestSize uint64) []cgroup.MemoryLimit {
+	if len(limits) == 0 && lowestSize != 0 && lowestSize < math.MaxInt64/2 {
+		return []cgroup.MemoryLimit{{Size: lowestSize}}
 	}
-	return int(min(s.MemoryLimit/ownMemoryDivisor/ring.ChunkSize, ring.ChunkCount))
+	return limits
+}
+
+// applyMemoryLimits divides a budget among the scripts and steps under each limit.
+func (a *Agent) applyMemoryLimits() {
+	members := map[cgroup.MemoryLimit][]*script{}
+	for _, s := range a.scripts {
+		s.reservation.ownCount = ring.ChunkCount
+		for _, limit := range s.MemoryLimits {
+			members[limit] = append(members[limit], s)
+		}
+	}
+	for limit, scripts := range members {
+		chunkCount := int(limit.Size / ring.ChunkSize)
+		if slices.Contains(a.memoryLimits, limit) { // it is the same to the kernel who allocates a page
+			for index, count := range divideChunks(chunkCount/sharedMemoryDivisor, scripts, (*script).countAllocatedChunks) {
+				state := &scripts[index].reservation
+				state.quotaCount = min(state.quotaCount, max(count, minChunkLimit))
+			}
+			continue
+		}
+		for index, count := range divideChunks(chunkCount/ownMemoryDivisor, scripts, (*script).countChargedChunks) {
+			scripts[index].reservation.ownCount = min(scripts[index].reservation.ownCount, count)
+		}
+	}
+}
+
+func (s *script) countAllocatedChunks() int {
+	return max(s.reader.CountResidentChunks(), s.reservation.chunkCount)
+}
+
+// countChargedChunks includes the chunks that the script had allocated before a reservation covered them.
+func (s *script) countChargedChunks() int {
+	residentCount := s.reader.CountResidentChunks()
+	if residentCount > s.reservation.chunkCount || residentCount < s.reservation.chargedCount {
+		s.reservation.chargedCount = residentCount
+	}
+	return s.reservation.chargedCount
 }
 
 // getUsableChunkCount bounds the ring's chunk limit.
 func (s *script) getUsableChunkCount() int {
-	return max(s.getOwnChunkCount(), s.reservation.chunkCount, minChunkLimit)
+	return max(s.reservation.ownCount, s.reservation.chunkCount, minChunkLimit)
 }
 
 // startReservation returns the number of chunks that the agent must now allocate, or 0.
@@ -67,7 +113,7 @@ func (s *script) setReservation(chunkCount int) {
 
 // growReservation doubles a ring that is half full.
 func (a *Agent) growReservation(s *script) {
-	if s.MemoryLimit == 0 || s.processes == nil || a.isStopping {
+	if len(s.MemoryLimits) == 0 || s.processes == nil || a.isStopping {
 		return
 	}
 	if chunkCount := s.startReservation(); chunkCount != 0 {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/cgroup"
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/segment"
 	"reprise/internal/capture/sites"
@@ -44,8 +45,11 @@ type registration struct {
 	HostPID uint32 `json:"host_pid,omitempty"`
 	// ClockOffset is that of the time namespace in which the script was admitted. Earlier releases omit it.
 	ClockOffset *time.Duration `json:"clock_offset,omitempty"`
-	// MemoryLimit is that of admission.Request.
-	MemoryLimit uint64 `json:"memory_limit,omitempty"`
+	// MemoryLimits and MemoryLimit are those of admission.Request.
+	MemoryLimits []cgroup.MemoryLimit `json:"memory_limits,omitempty"`
+	MemoryLimit  uint64               `json:"memory_limit,omitempty"`
+	// Owner is the script that a step belongs to, through any other steps. Release 0.5.0 omits it.
+	Owner event.ScriptID `json:"owner,omitzero"`
 }
 
 // script is an admitted script.
@@ -72,7 +76,7 @@ type script struct {
 	trimTime           time.Time
 	chunkLimit         int
 	reservation        reservation
-	recordedSize       int64
+	account            *quotaAccount
 	trackers           resource.ScriptTrackers
 	stateLog           stateLog
 	references         referenceState
@@ -136,7 +140,8 @@ func createScript(directory string, description *event.Script, owner peer, siteS
 	s := &script{pathPrefix: filepath.Join(directory, description.ID.String()),
 		registration: registration{Version: registrationVersion, Script: *description, Credentials: owner.credentials,
 			AdmissionTime: getBootTime(), HostPID: owner.pid, ClockOffset: new(getClockOffset()),
-			MemoryLimit: owner.memoryLimit}}
+			MemoryLimits: owner.memoryLimits, MemoryLimit: cgroup.GetLowestSize(owner.memoryLimits),
+			Owner: owner.ownerID}}
 	content, err := json.Marshal(&s.registration)
 	if err != nil {
 		return nil, err
@@ -179,6 +184,7 @@ func (s *script) loadRegistration(path string) error {
 	if s.Version != registrationVersion {
 		return fmt.Errorf("registration has version %d, expected %d", s.Version, registrationVersion)
 	}
+	s.MemoryLimits = listMemoryLimits(s.MemoryLimits, s.MemoryLimit)
 	return nil
 }
 
@@ -266,7 +272,7 @@ func (a *Agent) resumeStart(scripts []*script, recovered *stream) {
 		if a.addScript(s); !isMissing(s.pathPrefix + unsavedSuffix) {
 			a.saveRegistration(s)
 		}
-		a.chargeScriptQuota(s, s.readRecordedSize())
+		a.chargeScriptQuota(s, max(0, s.readRecordedSize()-s.account.recordedSize))
 		a.logger.Info("resumed a script", "run", s.Script.Run, "script", s.Script.Name)
 	}
 	last := scripts[len(scripts)-1]
@@ -283,6 +289,7 @@ func (a *Agent) addScript(s *script) {
 	s.run = a.getRun(s.Script.Run)
 	s.run.scripts[s], s.run.hasUnlistedScripts = true, true
 	a.callers.add(&s.Script)
+	a.joinAccount(s)
 	s.visitedPass = a.pass // it has no events that precede an earlier flush
 	a.scripts = append(a.scripts, s)
 	a.distributeRingQuota()
@@ -298,6 +305,7 @@ func (a *Agent) removeScript(s *script) {
 	}
 	s.run.removeScript(s)
 	a.callers.markEnded(s.Script.ID)
+	a.leaveAccount(s)
 	s.processes = nil
 	a.goroutines.Go(func() { a.logIfFailed("cannot remove a ring", s.remove()) }) // freeing its pages takes milliseconds
 }

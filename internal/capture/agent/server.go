@@ -14,8 +14,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/cgroup"
 	"reprise/internal/base/retry"
 	"reprise/internal/capture/admission"
+	"reprise/internal/model/event"
 )
 
 const (
@@ -29,10 +31,11 @@ const (
 type peer struct {
 	credentials
 	pid uint32
-	// memoryLimit and isRequired are not from the kernel, but from the request.
-	memoryLimit uint64
-	isRequired  bool
-	mustBeStep  bool // it uses admission.StepSocketName
+	// memoryLimits and isRequired are not from the kernel, but from the request.
+	memoryLimits []cgroup.MemoryLimit
+	isRequired   bool
+	ownerID      event.ScriptID // see registration.Owner
+	mustBeStep   bool           // it uses admission.StepSocketName
 }
 
 // listen replaces the socket of an earlier agent. The directory locks show that none is running.
@@ -102,7 +105,8 @@ func (a *Agent) serveRequest(ctx context.Context, connection *net.UnixConn, clie
 		return errNoStep
 	}
 	if request.Script != nil {
-		client.memoryLimit, client.isRequired = request.MemoryLimit, request.IsRequired
+		client.memoryLimits = listMemoryLimits(request.MemoryLimits, request.MemoryLimit)
+		client.isRequired = request.IsRequired
 		return a.admitScript(ctx, request.Script, client, func(ringPath string, warning error) error {
 			return admission.WriteAdmission(connection, ringPath, warning)
 		})

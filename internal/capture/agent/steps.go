@@ -44,7 +44,7 @@ func (a *Agent) serveSteps(ctx context.Context) {
 
 // describeStep gives a step the run and the name that follow from its caller, and returns the exclusions for its ring.
 // It leaves any other script unchanged.
-func (a *Agent) describeStep(ctx context.Context, step *event.Script, client peer) ([]ring.AutomatonState, error) {
+func (a *Agent) describeStep(ctx context.Context, step *event.Script, client *peer) ([]ring.AutomatonState, error) {
 	if !step.IsStep() {
 		return nil, nil
 	}
@@ -53,14 +53,20 @@ func (a *Agent) describeStep(ctx context.Context, step *event.Script, client pee
 	defer cancel()
 	for isCalled := false; !isCalled; {
 		var caller *script
+		var quotaError error
 		if !a.runTask(func() {
-			caller = a.findScript(step.Caller)
-			isCalled = caller != nil && caller.hasStarted(lineage)
+			if caller = a.findScript(step.Caller); caller != nil {
+				isCalled, client.ownerID = caller.hasStarted(lineage), caller.getOwnerID()
+				quotaError = a.checkScriptQuota(caller.account)
+			}
 		}) {
 			return nil, errStopping
 		}
 		if caller == nil {
 			return nil, errEndedCaller
+		}
+		if quotaError != nil {
+			return nil, quotaError
 		}
 		if !isCalled && retry.SleepFor(ctx, time.Millisecond) != nil {
 			return nil, errNoStep

@@ -228,7 +228,7 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	preparation.Go(func() { restrictions, restrictionError = findRestrictions(configuration) })
 	preparation.Go(func() { image, imageError = shim.RecordImage.Open() })
 	preparation.Go(func() { programError = f.checkPrograms(script.Argv) })
-	client.MemoryLimit = cgroup.ReadMemoryLimit(os.DirFS("/"))
+	client.MemoryLimits = cgroup.ListMemoryLimits(os.DirFS("/"))
 	startTime := time.Now()
 	ringPath, err := client.Admit(script)
 	elapsed := time.Since(startTime)

@@ -85,7 +85,7 @@ func execRecordedStep(callerRingPath, path string, argv []string) error {
 		return client.Refuse(step, 0, err)
 	}
 	defer image.Close()
-	client.MemoryLimit = cgroup.ReadMemoryLimit(os.DirFS("/"))
+	client.MemoryLimits = cgroup.ListMemoryLimits(os.DirFS("/"))
 	ringPath, err := client.Admit(step)
 	if err != nil {
 		return err
