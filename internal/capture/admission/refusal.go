@@ -93,8 +93,8 @@ func (c Client) saveRefusal(ctx context.Context, script event.Script, reason str
 	content, err := refusal.Encode()
 	if getFileSizeLimit() < uint64(len(content)) { // a link is short, and every user can read it
 		const maxReasonSize = 160
-		refusal.Script = event.Script{ID: script.ID, Run: script.Run, Name: script.Name, BootID: script.BootID, PID: script.PID,
-			StartTime: script.StartTime, Caller: script.Caller}
+		refusal.Script = event.Script{ID: script.ID, Run: script.Run, Name: script.Name, BootID: script.BootID,
+			PID: script.PID, StartTime: script.StartTime, Caller: script.Caller}
 		refusal.Reason = reason[:min(len(reason), maxReasonSize)]
 		content, err = refusal.Encode()
 	}

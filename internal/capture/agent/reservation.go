@@ -24,7 +24,8 @@ const (
 // reservation is the state of a script with MemoryLimits.
 type reservation struct {
 	chunkCount int // that the agent has allocated, from the first on
-	// ownCount is how many chunks, from the first on, the script may allocate itself. It has allocated at most chargedCount.
+	// ownCount is how many chunks, from the first on, the script may allocate itself.
+	// It has allocated at most chargedCount.
 	ownCount, chargedCount int
 	// quotaCount is the ring's share of the host's quota.
 	quotaCount   int

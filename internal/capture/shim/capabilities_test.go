@@ -14,7 +14,8 @@ func TestEachCallOfTheShimIsProbedOrKnownToBePermitted(t *testing.T) {
 	const callsOfRecord = "arch_prctl clone close connect execve exit exit_group fcntl fstat futex getpeername getpid getsockname gettid " +
 		"madvise memfd_create mmap mprotect munmap nanosleep newfstatat openat prctl pread64 prlimit64 pwrite64 read rt_sigaction " +
 		"rt_sigprocmask sigaltstack socket wait4 write"
-	const callsOfScript, callsWithoutFilter, callsThatEndTheProcess = "copy_file_range mlockall set_robust_list", "ioctl open_tree recvfrom setfsuid tee vmsplice", "kill"
+	const callsOfScript, callsThatEndTheProcess = "copy_file_range mlockall set_robust_list", "kill"
+	const callsWithoutFilter = "ioctl open_tree recvfrom setfsuid tee vmsplice"
 	known := strings.Fields(strings.Join([]string{callsOfRecord, callsOfScript, callsWithoutFilter, callsThatEndTheProcess}, " "))
 	for _, call := range listProbedCalls() {
 		known = append(known, call.String())
