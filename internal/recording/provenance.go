@@ -5,6 +5,7 @@ package recording
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -39,13 +40,23 @@ func ListLabels(script *event.Script) (labels []string) {
 	return labels
 }
 
+// addOrigins gives each step the labels of the script that it is part of, unless that is of another host.
+func addOrigins(origins map[event.ScriptID]Origin, scripts []event.Script) {
+	owners := event.MapOwners(scripts)
+	for index := range scripts {
+		script := &scripts[index]
+		origin := Origin{script.Host, ListLabels(script)}
+		if owner := owners[script.ID]; script.IsStep() && owner.ID != script.ID && owner.Host == script.Host {
+			origin.Labels = append(origin.Labels, ListLabels(owner)...)
+		}
+		origins[script.ID] = origin
+	}
+}
+
 func (m *Manifest) getProvenance() *Provenance {
 	provenance := &Provenance{Origins: map[event.ScriptID]Origin{}, Runs: slices.Clone(m.Runs)}
-	for index := range m.Scripts {
-		if script := &m.Scripts[index]; script.ID != (event.ScriptID{}) { // see newMissingScripts
-			provenance.Origins[script.ID] = Origin{script.Host, ListLabels(script)}
-		}
-	}
+	addOrigins(provenance.Origins, m.Scripts)
+	delete(provenance.Origins, event.ScriptID{}) // see newMissingScripts
 	for _, stream := range m.Streams {
 		provenance.Runs = append(provenance.Runs, stream.Run)
 	}
@@ -61,14 +72,14 @@ func getScannedProvenance(runName string, scans map[string]*streamScan) *Provena
 			origins[key.Script] = Origin{}
 		}
 	}
+	var scripts []event.Script
 	for _, scan := range scans {
-		for id, script := range scan.Scripts {
-			origins[id] = Origin{script.Host, ListLabels(&script)}
-		}
-		for id, refusal := range scan.Refusals {
-			origins[id] = Origin{refusal.Script.Host, ListLabels(&refusal.Script)}
+		scripts = slices.AppendSeq(scripts, maps.Values(scan.Scripts))
+		for _, refusal := range scan.Refusals {
+			scripts = append(scripts, refusal.Script)
 		}
 	}
+	addOrigins(origins, scripts)
 	return &Provenance{Origins: origins, Runs: []string{runName}}
 }
 
