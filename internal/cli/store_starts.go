@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 
 	"reprise/internal/analysis/startindex"
+	"reprise/internal/analysis/summarize"
+	"reprise/internal/debug/crossrun"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/node"
 	"reprise/internal/recording"
@@ -59,5 +61,8 @@ func serveSummaries(ctx context.Context, storeName string, catalog *recording.Ca
 	options := catalog.GetOptions()
 	options.Client = options.Client.ForGroupOfStore(storeName)
 	examiner := &startindex.LocalExaminer{Catalog: recording.NewCatalog(options), Services: services}
+	examiner.NewSelector = func(catalog *recording.Catalog, references summarize.References) startindex.CauseSelector {
+		return &crossrun.Finder{Catalog: catalog, Config: inference, References: references}
+	}
 	return startindex.ServeRequests(ctx, examiner, os.Stdin, os.Stdout)
 }

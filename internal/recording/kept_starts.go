@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"reprise/internal/model/event"
 )
 
 // MaxNearbyStartDistance is the longest time between a failed start and a repetition that stays with it, for any retention period.
@@ -70,19 +72,19 @@ func FindRepetitions(scriptsByStart [][]ScriptKey, normalizeKey func(ScriptKey) 
 
 // listStarts returns the lifetime and the scripts of each Start that has events.
 func (m *Manifest) listStarts() (lifetimes []Interval, scriptsByStart [][]ScriptKey) {
-	scriptsByStream := make([][]int, len(m.Streams))
+	scriptsByStream, owners := make([][]*event.Script, len(m.Streams)), event.MapOwners(m.Scripts)
 	for _, process := range m.Processes {
 		for _, span := range process.Spans {
-			scriptsByStream[span.Stream] = append(scriptsByStream[span.Stream], process.Script)
+			scriptsByStream[span.Stream] = append(scriptsByStream[span.Stream], owners[m.Scripts[process.Script].ID])
 		}
 	}
 	for _, streamIndexes := range findComponents(scriptsByStream) {
 		var intervals []Interval
-		scripts := map[int]ScriptKey{}
+		scripts := map[*event.Script]ScriptKey{}
 		for _, streamIndex := range streamIndexes {
-			for _, index := range slices.Compact(scriptsByStream[streamIndex]) {
-				if script := &m.Scripts[index]; !script.StartTime.IsZero() {
-					scripts[index] = newScriptKey(script)
+			for _, script := range slices.Compact(scriptsByStream[streamIndex]) {
+				if !script.StartTime.IsZero() {
+					scripts[script] = newScriptKey(script)
 					intervals = append(intervals, Interval{script.StartTime.UTC(), time.Unix(0, max(script.StartTime.UnixNano(), m.Streams[streamIndex].LastTime)).UTC()})
 				}
 			}

@@ -74,6 +74,11 @@ func listRecords(run *quorum.Run, prefix string) []quorum.Object {
 // CountMarks returns how often run has been marked.
 func CountMarks(run *quorum.Run) int { return len(listRecords(run, markRecord)) }
 
+// IsMarked reports whether a run of the recording had a mark when it was opened from the stores.
+func (r *Recording) IsMarked() bool {
+	return slices.ContainsFunc(r.runs, func(run *quorum.Run) bool { return CountMarks(run) > 0 })
+}
+
 // MarkTimes describes the marks of a run. It is zero if a mark covers all streams or none.
 type MarkTimes struct {
 	// MarkedEnds are, sorted, the times at which the starts that each mark covers have ended.

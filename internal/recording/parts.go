@@ -26,6 +26,22 @@ type Part struct {
 	KeepsIndexes bool
 }
 
+// NewScriptPart returns the part with the script id, which is the first of its Scripts, and the steps of that.
+// r may be nil.
+func (r *Recording) NewScriptPart(id event.ScriptID) Part {
+	part := Part{Recording: r, Scripts: []event.ScriptID{id}}
+	if r == nil || !slices.ContainsFunc(r.manifest.Scripts, func(script event.Script) bool { return script.Caller == id }) {
+		return part
+	}
+	owners := event.MapOwners(r.manifest.Scripts)
+	for index := range r.manifest.Scripts {
+		if step := r.manifest.Scripts[index].ID; step != id && owners[step].ID == id {
+			part.Scripts = append(part.Scripts, step)
+		}
+	}
+	return part
+}
+
 // MaxWholePartEventCount is the size up to which a recording is combined whole with scripts of other runs.
 const MaxWholePartEventCount = 2_000_000
 

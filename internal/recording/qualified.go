@@ -96,7 +96,8 @@ func (c *Catalog) IncludeOtherRuns(ctx context.Context, own *Recording, patterns
 	if len(ofOwnRun) > 0 {
 		scripts, _ = selectScriptIDs(own.processes, ofOwnRun) // the caller reports an unknown name
 	}
-	if len(scripts) <= 1 && first.CountEvents() > MaxWholePartEventCount {
+	isOneScript := len(scripts) <= 1 || len(own.NewScriptPart(scripts[0]).Scripts) >= len(scripts)
+	if isOneScript && first.CountEvents() > MaxWholePartEventCount {
 		first.Scripts, first.KeepsIndexes = scripts, true
 	}
 	combined, err := c.CombineParts(MergeParts(append([]Part{first}, others...)), 1)

@@ -47,8 +47,8 @@ const (
 	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps, NearbyStarts and UseSpan.
 	// Version 4 has HasLegacyStreams. Version 5 has inherited peers, and resource.Unknown after a gap.
 	// Version 6 has LostEnds, the aliases of loopback peers, and inherited data files under /usr.
-	// Version 7 has the servers behind ControlMasters.
-	summaryVersion = 7
+	// Version 7 has the servers behind ControlMasters. In version 8 no step is a repeated script.
+	summaryVersion = 8
 	// minGapVersion is the first summaryVersion that has all resources of a run with a gap.
 	minGapVersion = 6
 	// minCompleteVersion is the first summaryVersion with all fields.
@@ -261,12 +261,12 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		}
 	}
 	summary.LostEnds = m.listLostEnds(processes)
-	isSeen := map[[2]string]bool{}
-	for _, script := range m.Scripts {
+	isSeen, owners := map[[2]string]bool{}, m.listOwners()
+	for _, script := range owners {
 		isSeen[[2]string{script.Host, script.Name}] = true
 	}
-	summary.SimilarScriptSpan = m.computeSimilarScriptSpan()
-	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript || summary.SimilarScriptSpan > minRestartInterval {
+	summary.SimilarScriptSpan = computeSimilarScriptSpan(owners)
+	if summary.HasRepeatedScript = len(isSeen) < len(owners); summary.HasRepeatedScript || summary.SimilarScriptSpan > minRestartInterval {
 		summary.Failures = m.listLifetimes(processes, func(root *event.Process) bool {
 			return root.WaitStatus != 0 && root.IsScript()
 		})
@@ -311,10 +311,10 @@ func (m *Manifest) hasDroppedEvents() bool {
 	return slices.ContainsFunc(m.Processes, func(process ProcessEntry) bool { return slices.ContainsFunc(process.Gaps, isDropped) })
 }
 
-func (m *Manifest) computeSimilarScriptSpan() (span time.Duration) {
+func computeSimilarScriptSpan(scripts []*event.Script) (span time.Duration) {
 	firstTimes := map[ScriptKey]time.Time{}
-	for _, script := range m.Scripts { // in order of start time
-		key := newScriptKey(&script).GetPattern()
+	for _, script := range scripts { // in order of start time
+		key := newScriptKey(script).GetPattern()
 		firstTimes[key] = cmp.Or(firstTimes[key], script.StartTime)
 		span = max(span, script.StartTime.Sub(firstTimes[key]))
 	}

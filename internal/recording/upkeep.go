@@ -115,6 +115,17 @@ func computeUptimes(scans []*streamScan) map[string]Interval {
 	return uptimes
 }
 
+// listOwners returns, in order, the scripts that are no step of another one in the manifest.
+func (m *Manifest) listOwners() (scripts []*event.Script) {
+	owners := event.MapOwners(m.Scripts)
+	for index := range m.Scripts {
+		if script := &m.Scripts[index]; !script.IsStep() || owners[script.ID] == script {
+			scripts = append(scripts, script)
+		}
+	}
+	return scripts
+}
+
 // ScriptKey is the same for two starts of one command.
 type ScriptKey struct{ Host, Name, Command string }
 
@@ -212,20 +223,33 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 			if script.ID != (event.ScriptID{}) { // see newMissingScripts
 				start.ScriptIDs = append(start.ScriptIDs, script.ID)
 			}
-			start.Scripts = append(start.Scripts, newScriptKey(&script))
+		}
+		for _, script := range manifest.listOwners() {
+			start.Scripts = append(start.Scripts, newScriptKey(script))
 		}
 		starts = append(starts, start)
 	}
 	return starts, nil
 }
 
-// groupByScript returns the connected components of scans, where a script connects those that mention it.
+// groupByScript returns the connected components of scans, where a script connects those that mention it or one of its steps.
 func groupByScript(scans []*streamScan) [][]*streamScan {
 	ids := make([][]event.ScriptID, len(scans))
 	for index, scan := range scans {
 		ids[index] = slices.Concat(slices.Collect(maps.Keys(scan.Scripts)), slices.Collect(maps.Keys(scan.Refusals)), slices.Collect(maps.Keys(scan.LostChildren)))
 		for key := range scan.Processes {
 			ids[index] = append(ids[index], key.Script)
+		}
+		addCaller := func(script *event.Script) {
+			if script.IsStep() {
+				ids[index] = append(ids[index], script.Caller)
+			}
+		}
+		for _, script := range scan.Scripts {
+			addCaller(&script)
+		}
+		for _, refusal := range scan.Refusals {
+			addCaller(&refusal.Script)
 		}
 	}
 	var groups [][]*streamScan

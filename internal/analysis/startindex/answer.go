@@ -12,7 +12,7 @@ import (
 
 const (
 	maxQueryWait = 5 * time.Second
-	// A query does not wait for a large run that is known to be running and took maxAwaitedDuration to read.
+	// A query waits for a growing run that took maxAwaitedDuration to read only if it has NeedsGrowingRuns.
 	maxAwaitedDuration = 100 * time.Millisecond
 	// saveMargin is the time within which an event is usually saved.
 	saveMargin = 5 * time.Second
@@ -27,7 +27,7 @@ func (x *Indexer) AnswerQuery(ctx context.Context, encoded []byte) ([]byte, erro
 	case err != nil:
 		return nil, err
 	case len(query.Runs) > 0:
-		return activity.EncodeMessage(x.copyRuns(query.Runs))
+		return activity.EncodeMessage(x.copyRuns(query.Runs, query.IndexVersion))
 	}
 	return x.answerQuery(ctx, query)
 }
@@ -47,15 +47,23 @@ func (x *Indexer) answerQuery(ctx context.Context, query *activity.Query) ([]byt
 	if query.Until != 0 && time.Since(query.Until.GetWallTime()) > maxLag {
 		query.MaxWait = min(query.MaxWait, lagDelay)
 	}
+	demandTime := neededTime
+	if query.Until != 0 {
+		neededTime = getEarlier(neededTime, query.Until.Add(saveMargin).GetWallTime())
+	}
+	isNeeded := func(run *queuedRun) bool {
+		return !x.isGrowing(run) ||
+			query.NeedsGrowingRuns && run.since.Before(neededTime) && !slices.Contains(query.KnownRuns, run.name)
+	}
 	if query.MaxWait > 0 {
-		x.waitUntilCurrent(ctx, neededTime, min(query.MaxWait, maxQueryWait))
+		x.waitUntilCurrent(ctx, demandTime, min(query.MaxWait, maxQueryWait), isNeeded)
 	}
 	if query.HoldWait > 0 {
 		x.waitForHolds(ctx, min(query.HoldWait, maxQueryWait))
 		return activity.EncodeMessage(&activity.Result{})
 	}
 	x.mutex.Lock()
-	indexedTime, holdTime := x.getIndexedTime(x.isMissing), x.getHoldTime()
+	indexedTime, holdTime := x.getIndexedTime(isNeeded), x.getHoldTime()
 	isLagging := time.Since(x.getIndexedTime(x.isPending)) > maxLag
 	x.mutex.Unlock()
 	if isLagging {
@@ -68,9 +76,6 @@ func (x *Indexer) answerQuery(ctx context.Context, query *activity.Query) ([]byt
 		}
 		return nil, err
 	}
-	if query.Until != 0 {
-		neededTime = getEarlier(neededTime, query.Until.Add(saveMargin).GetWallTime())
-	}
 	if indexedTime.Before(neededTime) {
 		result.Omissions.Add(activity.OmissionUnindexed)
 	}
@@ -78,10 +83,11 @@ func (x *Indexer) answerQuery(ctx context.Context, query *activity.Query) ([]byt
 	return activity.EncodeMessage(result)
 }
 
-// isMissing is false for a large run that is known to be running, since its coarse uses last for as long as it runs.
-func (x *Indexer) isMissing(run *queuedRun) bool {
+// isGrowing reports whether run is large and known to be running. Its coarse uses last for as long as it runs, but lack
+// the peers that it has first used since its last reading.
+func (x *Indexer) isGrowing(run *queuedRun) bool {
 	state := x.getRunState(run)
-	return !state.IsLarge || !slices.ContainsFunc(state.Groups, func(group Group) bool { return group.IsOpen })
+	return state.IsLarge && slices.ContainsFunc(state.Groups, func(group Group) bool { return group.IsOpen })
 }
 
 // getIndexedTime returns the time before which only runs that isCounted rejects have changes that the index lacks. It
@@ -93,10 +99,8 @@ func (x *Indexer) getIndexedTime(isCounted func(*queuedRun) bool) time.Time {
 	return x.queue.findOldestChange(x.readTime, isCounted)
 }
 
-// isPending is isMissing for a run that has not failed to be read for an hour.
-func (x *Indexer) isPending(run *queuedRun) bool {
-	return x.isMissing(run) && (run.errorTime.IsZero() || time.Since(run.errorTime) < time.Hour)
-}
+// isPending reports whether the wait of run counts as a delay of the index.
+func (x *Indexer) isPending(run *queuedRun) bool { return !x.isGrowing(run) && !run.isAbandoned() }
 
 func hasNoError(run *queuedRun) bool { return run.errorTime.IsZero() }
 
@@ -108,9 +112,12 @@ func (x *Indexer) getIndexDelay() float64 {
 }
 
 // waitUntilCurrent waits for the changes before demandTime, except for work that has failed or is too expensive to
-// repeat yet.
-func (x *Indexer) waitUntilCurrent(ctx context.Context, demandTime time.Time, maxWait time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
+// repeat in time. isNeeded, which may be nil, selects growing runs that are worth the wait.
+func (x *Indexer) waitUntilCurrent(
+	ctx context.Context, demandTime time.Time, maxWait time.Duration, isNeeded func(*queuedRun) bool,
+) {
+	deadline := time.Now().Add(maxWait)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -121,8 +128,14 @@ func (x *Indexer) waitUntilCurrent(ctx context.Context, demandTime time.Time, ma
 	x.wakeLoops(x.wakeups[:2])
 	for ctx.Err() == nil {
 		reachedTime := x.getIndexedTime(func(run *queuedRun) bool {
-			isAwaited := x.isMissing(run) || x.getRunState(run).Duration < maxAwaitedDuration
-			return isAwaited && hasNoError(run) && (x.queue.active[run.name] != nil || x.mayReadAgain(run, urgentFactor))
+			readTime := time.Now()
+			if state := x.getRunState(run); x.isGrowing(run) && state.Duration >= maxAwaitedDuration {
+				if isNeeded == nil || !isNeeded(run) {
+					return false
+				}
+				readTime = getLater(readTime, deadline.Add(-state.Duration-passInterval))
+			}
+			return hasNoError(run) && (x.queue.active[run.name] != nil || x.mayReadAt(run, urgentFactor, readTime))
 		})
 		if !reachedTime.Before(demandTime) || x.readErrorTime.After(demandTime) {
 			return

@@ -39,6 +39,6 @@ func TestPackOfAnInterruptedDecodingIsDeleted(t *testing.T) {
 		Disk: f.disks[0], StartExaminer: killedExaminer{leavePack},
 	})
 	requireNoPack("a restart")
-	indexer.decodeStart(t.Context(), &activity.Start{Run: "run"})
+	indexer.selectInChild(t.Context(), []*task{{summary: &activity.Summary{Start: activity.Start{Run: "run"}}}})
 	requireNoPack("the kill of the child")
 }

@@ -1,6 +1,7 @@
 package startindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/recording/activity"
+	"reprise/internal/recording/causes"
 	"reprise/internal/storage/quorum"
 )
 
@@ -28,8 +30,6 @@ const (
 	maxTinyDuration                               = 10 * time.Millisecond
 	// A run with more new bytes or streams than these is left to the slow queue.
 	maxQuickSize, maxQuickStreamCount = 2 << 20, 64
-	// maxCoarseFailureCount bounds the failed starts of one group that get a copy of its coarse uses.
-	maxCoarseFailureCount = 16
 )
 
 // Request is a batch of work for an Examiner.
@@ -38,8 +38,9 @@ type Request struct {
 	Runs []RunRequest
 	// AllowsLargeRuns is false in the queue that must not be delayed.
 	AllowsLargeRuns bool
-	// Start, unless it is nil, asks for Response.Summary instead: the exact one of a coarse start.
-	Start *activity.Start
+	// Subjects, if there are any, ask for Response.Selections instead. RunStarts has all starts of their runs, by name.
+	Subjects  []*activity.Summary
+	RunStarts map[string][]activity.StartID
 }
 
 // RunRequest asks for the summaries of a run that Groups lacks.
@@ -53,8 +54,10 @@ type RunRequest struct {
 // Group describes a recording.StreamGroup that has been summarized.
 type Group struct {
 	// Tags are hashes of the name and the content of each stream.
-	Tags     []uint64
-	StartIDs []activity.StartID
+	Tags []uint64
+	// ScriptTags are hashes of the IDs of its scripts and steps, and of their callers.
+	ScriptTags []uint64
+	StartIDs   []activity.StartID
 	// IsOpen says that some process has no end.
 	IsOpen bool
 }
@@ -62,7 +65,21 @@ type Group struct {
 // Response is the answer to a Request.
 type Response struct {
 	Reports []Report
-	Summary *activity.Summary
+	// Selections has an element for each of Request.Subjects.
+	Selections []SelectionReport
+}
+
+// SelectionReport is the causal set of one subject.
+type SelectionReport struct {
+	causes.Selection
+	// Error is empty if Selection is valid.
+	Error string
+}
+
+// CauseSelector selects causal sets as why does. Package crossrun implements it.
+type CauseSelector interface {
+	SelectStoredCauses(context.Context, *activity.Summary, causes.Options) (*causes.Selection, error)
+	Close() error
 }
 
 // Report is the state of a run.
@@ -76,6 +93,8 @@ type Report struct {
 	Summaries []*activity.Summary
 	Duration  time.Duration
 	MarkCount int
+	// DecodingError says why some of Summaries are coarse although their streams are small.
+	DecodingError string
 }
 
 // Examiner reads runs. Its calls must not overlap.
@@ -87,6 +106,8 @@ type Examiner interface {
 type LocalExaminer struct {
 	Catalog  *recording.Catalog
 	Services []traffic.Service
+	// NewSelector serves one request with Subjects.
+	NewSelector func(*recording.Catalog, summarize.References) CauseSelector
 
 	references    summarize.References
 	referenceTime time.Time
@@ -94,9 +115,8 @@ type LocalExaminer struct {
 
 // Examine implements Examiner.
 func (e *LocalExaminer) Examine(ctx context.Context, request *Request) (*Response, error) {
-	if e.updateReferences(ctx); request.Start != nil {
-		summary, err := e.decodeStart(ctx, request.Start)
-		return &Response{Summary: summary}, err
+	if e.updateReferences(ctx); len(request.Subjects) > 0 {
+		return e.selectCauses(ctx, request)
 	}
 	var names []string
 	for _, run := range request.Runs {
@@ -140,7 +160,7 @@ func computeTag(streamName string, head [32]byte) uint64 {
 }
 
 // splitGroups returns those of known that run still has as they were, and a copy of run with only the other streams.
-// A new stream may continue any open group.
+// A new stream may continue any open group. If it continues another, only its scan shows that.
 func splitGroups(run *quorum.Run, known []Group, rereadsOpenGroups bool) (unchanged []Group, rest *quorum.Run) {
 	isListed, isCovered := map[uint64]bool{}, map[uint64]bool{}
 	for _, stream := range run.Streams {
@@ -181,40 +201,84 @@ func (e *LocalExaminer) examineRun(
 	ctx context.Context, run *quorum.Run, request *RunRequest, allowsLargeRun bool, report *Report,
 ) error {
 	// A run whose objects are all in groups that answer is read without the others.
-	if !run.IsVerified && (len(run.AbsentGroups) == 0 || len(run.Streams) == 0) {
-		return quorum.ErrNoQuorum
-	} else if !slices.ContainsFunc(run.Streams, e.Catalog.GetOptions().Client.IsInOwnGroup) {
+	isOwn := slices.ContainsFunc(run.Streams, e.Catalog.GetOptions().Client.IsInOwnGroup)
+	if !run.IsVerified && (len(run.AbsentGroups) == 0 || len(run.Streams) == 0 ||
+		len(run.Streams) < countStreams(request.Groups) || !isOwn && len(request.Groups) > 0) {
+		return quorum.ErrNoQuorum // the others may be in an absent group
+	} else if !isOwn {
 		return nil
 	}
 	hasSeal := recording.HasSeal(run)
-	report.MarkCount = recording.CountMarks(run)
-	var rest *quorum.Run
-	report.Groups, rest = splitGroups(run, request.Groups, hasSeal)
-	if report.IsLarge = isLarge(rest); report.IsLarge && !allowsLargeRun {
+	unchanged, rest := splitGroups(run, request.Groups, hasSeal)
+	*report = Report{MarkCount: recording.CountMarks(run), IsLarge: isLarge(rest)}
+	if report.IsLarge && !allowsLargeRun {
 		return nil
 	}
 	err := e.Catalog.VisitStreamGroups(ctx, rest, !request.SkipsEvents, func(streams recording.StreamGroup) error {
-		summaries, err := e.summarizeGroup(ctx, streams)
-		isDuplicate := e.isInAnotherGroup(run, streams.Manifest)
-		for _, summary := range summaries {
-			summary.IsDuplicate = isDuplicate
-			// It may not be read again for a while.
-			if report.IsLarge && summary.Outcome == activity.OutcomeOpen && !summary.IsCoarse {
-				summarize.AddCoarseTail(summary)
-			}
-		}
-		report.Groups, report.Summaries = append(report.Groups, newGroup(streams.Manifest, summaries)),
-			append(report.Summaries,
-				summaries...)
-		return err
+		return e.addGroup(ctx, run, streams, report)
 	})
-	if err == nil && !run.IsVerified && len(listStartIDs(report.Groups)) < len(listStartIDs(request.Groups)) {
-		err = quorum.ErrNoQuorum // the others may be in an absent group
-	}
-	if err != nil || !hasSeal || !slices.ContainsFunc(report.Groups, func(group Group) bool { return group.IsOpen }) {
+	if err != nil {
 		return err
+	}
+	// A repeated end or a late step belongs to a script that has ended. Alone it would replace that script's summary.
+	if others := listUnrelatedGroups(unchanged, report.Groups); len(others) < len(unchanged) {
+		return e.examineRun(ctx, run, &RunRequest{Groups: others, SkipsEvents: request.SkipsEvents}, allowsLargeRun, report)
+	}
+	report.Groups = append(unchanged, report.Groups...)
+	if !run.IsVerified && len(listStartIDs(report.Groups)) < len(listStartIDs(request.Groups)) {
+		return quorum.ErrNoQuorum
+	} else if !hasSeal || !slices.ContainsFunc(report.Groups, func(group Group) bool { return group.IsOpen }) {
+		return nil
 	}
 	return e.closeLostStarts(ctx, run.Name, report.Summaries)
+}
+
+func countStreams(groups []Group) (count int) {
+	for _, group := range groups {
+		count += len(group.Tags)
+	}
+	return count
+}
+
+// listUnrelatedGroups returns those of groups that share no script with added.
+func listUnrelatedGroups(groups, added []Group) []Group {
+	isAdded := map[uint64]bool{}
+	for _, group := range added {
+		for _, tag := range group.ScriptTags {
+			isAdded[tag] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(groups), func(group Group) bool {
+		return slices.ContainsFunc(group.ScriptTags, func(tag uint64) bool { return isAdded[tag] })
+	})
+}
+
+// addGroup adds streams, which are of run, and their summaries to report.
+func (e *LocalExaminer) addGroup(
+	ctx context.Context, run *quorum.Run, streams recording.StreamGroup, report *Report,
+) (err error) {
+	var summaries []*activity.Summary
+	if streams.Log != nil {
+		if summaries, err = e.decodeGroup(ctx, streams); ctx.Err() != nil || errors.Is(err, quorum.ErrNoQuorum) {
+			return cmp.Or(err, ctx.Err())
+		} else if err != nil {
+			report.DecodingError = err.Error()
+		}
+	}
+	if streams.Log == nil || err != nil {
+		summaries = summarize.ListCoarseSummaries(streams.Manifest)
+	}
+	isDuplicate := e.isInAnotherGroup(run, streams.Manifest)
+	for _, summary := range summaries {
+		summary.IsDuplicate = isDuplicate
+		// It may not be read again for a while.
+		if report.IsLarge && summary.Outcome == activity.OutcomeOpen && !summary.IsCoarse {
+			summarize.AddCoarseTail(summary)
+		}
+	}
+	report.Groups = append(report.Groups, newGroup(streams.Manifest, summaries))
+	report.Summaries = append(report.Summaries, summaries...)
+	return nil
 }
 
 // isInAnotherGroup examines the first stream of manifest. Each group of stores indexes all of a run of which it has a
@@ -237,21 +301,18 @@ func newGroup(manifest *recording.Manifest, summaries []*activity.Summary) (grou
 	for _, summary := range summaries {
 		group.StartIDs = append(group.StartIDs, summary.ID)
 	}
-	// A registration may arrive after the events.
-	group.IsOpen = len(summaries) < len(manifest.Scripts) || manifest.IsRunning()
-	return group
-}
-
-func (e *LocalExaminer) summarizeGroup(
-	ctx context.Context, streams recording.StreamGroup,
-) ([]*activity.Summary, error) {
-	if streams.Log != nil {
-		summaries, err := e.decodeGroup(ctx, streams)
-		if err == nil || ctx.Err() != nil || errors.Is(err, quorum.ErrNoQuorum) {
-			return summaries, err
+	group.IsOpen = manifest.IsRunning()
+	for _, script := range manifest.Scripts {
+		group.IsOpen = group.IsOpen || script.StartTime.IsZero() // a registration may arrive after the events
+		for _, id := range []event.ScriptID{script.ID, script.Caller} {
+			if id != (event.ScriptID{}) {
+				group.ScriptTags = append(group.ScriptTags, xxhash.Sum64(id[:]))
+			}
 		}
 	}
-	return summarize.ListCoarseSummaries(streams.Manifest, maxCoarseFailureCount), nil
+	slices.Sort(group.ScriptTags)
+	group.ScriptTags = slices.Compact(group.ScriptTags)
+	return group
 }
 
 func (e *LocalExaminer) decodeGroup(
@@ -300,26 +361,24 @@ func getDecodingDirectory(catalog *recording.Catalog) string {
 	return filepath.Join(catalog.GetOptions().CacheDirectory, "start")
 }
 
-// decodeStart uses a cache of its own, since no removal would reach a pack that stayed in the store's.
-func (e *LocalExaminer) decodeStart(ctx context.Context, start *activity.Start) (*activity.Summary, error) {
+// selectCauses uses a cache of its own, since no removal would reach a pack that stayed in the store's.
+func (e *LocalExaminer) selectCauses(ctx context.Context, request *Request) (*Response, error) {
 	options := e.Catalog.GetOptions()
 	options.CacheDirectory = getDecodingDirectory(e.Catalog)
 	defer os.RemoveAll(options.CacheDirectory)
 	if err := os.MkdirAll(options.CacheDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	opening := recording.WithSharedSeal(ctx, recording.SealRequirements{EndsAtFailure: true})
-	opened, err := recording.NewCatalog(options).OpenListedRun(opening, &recording.RunStatus{Name: start.Run})
-	if err != nil {
-		return nil, err
+	selector := e.NewSelector(recording.NewCatalog(options), e.references)
+	defer selector.Close()
+	response := &Response{Selections: make([]SelectionReport, len(request.Subjects))}
+	for index, subject := range request.Subjects {
+		selection, err := selector.SelectStoredCauses(ctx, subject, newHoldOptions(subject.Run, request.RunStarts[subject.Run]))
+		if err != nil {
+			response.Selections[index].Error = err.Error()
+		} else {
+			response.Selections[index].Selection = *selection
+		}
 	}
-	defer opened.Close()
-	rootIndex := slices.IndexFunc(opened.ListProcesses(), func(process event.Process) bool {
-		return process.Key.Script == start.Script
-	})
-	if rootIndex < 0 {
-		return nil, fmt.Errorf("run %q no longer has script %s", start.Run, start.Script)
-	}
-	summaryOptions := summarize.Options{Resources: opened.GetContent().Manifest.Resources, References: e.references}
-	return summarize.New(opened, e.Services).SummarizeScript(ctx, rootIndex, summaryOptions)
+	return response, ctx.Err()
 }

@@ -2,7 +2,8 @@ package startindex
 
 // A failed start becomes a task, which selects its causal set and saves a recording.Hold in the run of each member.
 // Holds are only added. Each store of the group does each task, one after the other, so that none depends on another
-// and the later ones see the starts that were saved late.
+// and the later ones see the starts that were saved late. If the index alone does not decide the set, a decoding task
+// follows (decoding_tasks.go).
 
 import (
 	"cmp"
@@ -10,13 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"reprise/internal/base/parallel"
-	"reprise/internal/base/stall"
 	"reprise/internal/recording"
 	"reprise/internal/recording/activity"
 	"reprise/internal/recording/causes"
@@ -28,19 +27,15 @@ const (
 	// takeoverDelay times the rank of the store is added to it.
 	selectionDelay, takeoverDelay = 3 * time.Second, 10 * time.Second
 	selectionWait                 = 2 * time.Second
-	// maxMarkedStartCount bounds the starts of a marked run that count as failed. They are its latest.
-	maxMarkedStartCount = 16
-	// maxDecodedCount bounds the coarse starts of one run that a batch decodes. Hundreds can fail together.
-	maxDecodedCount = 4
 )
 
 // stage says when a causal set is selected.
 type stage string
 
 const (
-	stageFailed  stage = "failed"  // as soon as the failure or the mark is saved
+	stageFailed  stage = "failed"  // as soon as the failure, the mark or more of its events are saved
 	stageSettled stage = "settled" // half a hold period later, for the events of hosts that were cut off
-	stageRunning stage = "running" // after a script has run for half a hold period, since it may still fail
+	stageRunning stage = "running" // after each half hold period of a script, since it may still fail
 )
 
 // errIncomplete says that a selection may lack a start that a later one will find.
@@ -52,15 +47,19 @@ type task struct {
 	dueTime time.Time
 	stage   stage
 	summary *activity.Summary
-	// mayDecode allows the exact summary of a coarse start.
-	mayDecode bool
+	// needsDecoding asks for a decoding task once this one is done.
+	needsDecoding bool
 	// holds are by the name of the run that they keep.
 	holds map[string][]recording.Hold
 	err   error
 }
 
 // taskAttempt is zero until an attempt has not completed the task.
-type taskAttempt struct{ errorTime, retryTime time.Time }
+type taskAttempt struct {
+	errorTime, retryTime time.Time
+	// unreadableCount counts the attempts of a decoding task that could not read a run.
+	unreadableCount int
+}
 
 // getHoldPeriod returns the time after which a start may have expired unless it has a hold.
 func (x *Indexer) getHoldPeriod() time.Duration {
@@ -83,29 +82,43 @@ func (x *Indexer) addFailureTasks(run *queuedRun, id activity.StartID) {
 	}
 }
 
-// addOutcomeTasks follows the change of a summary from previous, which may be nil, to next.
-func (x *Indexer) addOutcomeTasks(run *queuedRun, previous, next *activity.Summary) {
-	switch {
-	case previous != nil && previous.Outcome == next.Outcome:
-	case next.Outcome == activity.OutcomeFailed:
+// addChangeTasks follows the change of a summary from previous, which may be nil, to next.
+func (x *Indexer) addChangeTasks(run *queuedRun, previous, next *activity.Summary, isMarked bool) {
+	switch period := x.getHoldPeriod() / 2; {
+	case previous != nil && previous.Outcome == next.Outcome && previous.AccessCount == next.AccessCount &&
+		previous.HasGap == next.HasGap && (next.IsCoarse || !previous.IsCoarse):
+	case next.Outcome == activity.OutcomeFailed || next.Outcome == activity.OutcomePassed && isMarked:
 		x.addFailureTasks(run, next.ID)
-	case next.Outcome == activity.OutcomeOpen:
-		age := min(max(time.Since(next.Lifetime.Start.GetWallTime()), 0), x.getHoldPeriod()/2)
-		x.addTask(time.Now().Add(x.getHoldPeriod()/2-age), next.ID, stageRunning)
+	case next.Outcome == activity.OutcomeOpen: // all changes within one period give the same key
+		startTime := getEarlier(next.Lifetime.Start.GetWallTime(), time.Now())
+		dueTime := startTime.Add(time.Since(startTime).Truncate(period) + period)
+		if previous == nil && time.Since(startTime) > period {
+			x.addTask(run.since, next.ID, stageRunning)
+		}
+		x.addTask(dueTime, next.ID, stageRunning)
 	}
 }
 
-func (x *Indexer) addMarkTasks(run *queuedRun, report *Report) {
-	ids := slices.Sorted(slices.Values(listStartIDs(report.Groups)))
-	for _, id := range ids[max(len(ids)-maxMarkedStartCount, 0):] {
-		x.addFailureTasks(run, id)
+// addMarkTasks follows a new mark, which may be meant for any script that the run has. It returns the last of those.
+func (x *Indexer) addMarkTasks(run *queuedRun, report *Report, previous *runState) (lastID activity.StartID) {
+	isOpen := map[activity.StartID]bool{}
+	for _, group := range previous.Groups {
+		for _, id := range group.StartIDs {
+			isOpen[id] = group.IsOpen
+		}
 	}
+	for _, id := range listStartIDs(report.Groups) {
+		if lastID = max(lastID, id); id > previous.LastMarkedID || isOpen[id] {
+			x.addFailureTasks(run, id)
+		}
+	}
+	return lastID
 }
 
-// findOldestTask returns the earliest of limit and the due time of each task that isCounted accepts. It needs the
-// mutex.
-func (x *Indexer) findOldestTask(limit time.Time, isCounted func(taskAttempt) bool) time.Time {
-	x.scanDueKeys(taskPrefix, limit, func(key string, dueTime time.Time, _ string) bool {
+// findOldestTask returns the earliest of limit and the due time of each task under prefix that isCounted accepts.
+// It needs the mutex.
+func (x *Indexer) findOldestTask(prefix string, limit time.Time, isCounted func(taskAttempt) bool) time.Time {
+	x.scanDueKeys(prefix, limit, func(key string, dueTime time.Time, _ string) bool {
 		if isCounted(x.taskAttempts[key]) {
 			limit = getEarlier(limit, dueTime)
 			return false
@@ -117,7 +130,11 @@ func (x *Indexer) findOldestTask(limit time.Time, isCounted func(taskAttempt) bo
 
 // getHoldTime returns the time before which each failure that was saved has its holds. It needs the mutex.
 func (x *Indexer) getHoldTime() time.Time {
-	return x.findOldestTask(x.getIndexedTime(x.isPending), func(taskAttempt) bool { return true })
+	holdTime := x.getIndexedTime(func(run *queuedRun) bool { return !run.isAbandoned() })
+	for _, prefix := range []string{taskPrefix, decodingTaskPrefix} {
+		holdTime = x.findOldestTask(prefix, holdTime, func(taskAttempt) bool { return true })
+	}
+	return holdTime
 }
 
 // waitForHolds makes the tasks that are due start at once, and waits up to maxWait for their first attempts. It
@@ -129,12 +146,12 @@ func (x *Indexer) waitForHolds(ctx context.Context, maxWait time.Duration) {
 	demandTime, isQueueShort := time.Now(), len(x.queue.waiting) <= batchLength/2
 	x.mutex.Unlock()
 	if isQueueShort {
-		x.waitUntilCurrent(ctx, demandTime, maxWait)
+		x.waitUntilCurrent(ctx, demandTime, maxWait, nil)
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	isNew := func(attempt taskAttempt) bool { return attempt.retryTime.IsZero() }
-	for ctx.Err() == nil && !x.isScanning() && x.findOldestTask(demandTime, isNew).Before(demandTime) {
+	for ctx.Err() == nil && !x.isScanning() && x.findOldestTask(taskPrefix, demandTime, isNew).Before(demandTime) {
 		x.holdDemandTime = getLater(x.holdDemandTime, demandTime)
 		x.wakeLoops(x.wakeups[2:])
 		x.waitForProgress(ctx)
@@ -144,8 +161,8 @@ func (x *Indexer) waitForHolds(ctx context.Context, maxWait time.Duration) {
 // isScanning needs the mutex.
 func (x *Indexer) isScanning() bool { return x.getIndexedTime(hasNoError).IsZero() }
 
-// takeDueTasks also deletes the tasks whose start is gone, or has ended since.
-func (x *Indexer) takeDueTasks() (tasks []*task) {
+// takeDueTasks also deletes the tasks under prefix whose start is gone, or has ended since.
+func (x *Indexer) takeDueTasks(prefix string, maxCount int) (tasks []*task) {
 	x.mutex.Lock()
 	attempts, demandTime, isScanning := maps.Clone(x.taskAttempts), x.holdDemandTime, x.isScanning()
 	x.mutex.Unlock()
@@ -153,8 +170,7 @@ func (x *Indexer) takeDueTasks() (tasks []*task) {
 		return nil
 	}
 	var obsolete []*task
-	decodedCounts := map[string]int{}
-	x.scanDueKeys(taskPrefix, time.Now(), func(key string, dueTime time.Time, rest string) bool {
+	x.scanDueKeys(prefix, time.Now(), func(key string, dueTime time.Time, rest string) bool {
 		if time.Now().Before(attempts[key].retryTime) {
 			return true
 		}
@@ -167,11 +183,9 @@ func (x *Indexer) takeDueTasks() (tasks []*task) {
 		run := next.summary.Run
 		delay := x.scaleDelay(selectionDelay) + time.Duration(x.getRank(run))*x.scaleDelay(takeoverDelay)
 		if dueTime.Before(demandTime) || time.Since(dueTime) >= delay {
-			decodedCounts[run]++
-			next.mayDecode = next.stage != stageRunning && decodedCounts[run] <= maxDecodedCount
 			tasks = append(tasks, next)
 		}
-		return len(tasks) < taskBatchLength
+		return len(tasks) < maxCount
 	})
 	if len(obsolete) > 0 {
 		_ = x.finishTasks(obsolete) // they have no error
@@ -180,18 +194,45 @@ func (x *Indexer) takeDueTasks() (tasks []*task) {
 }
 
 func (x *Indexer) runTasks(ctx context.Context) error {
-	tasks := x.takeDueTasks()
+	tasks := x.takeDueTasks(taskPrefix, taskBatchLength)
 	if len(tasks) == 0 {
 		return nil
 	}
+	options := map[string]causes.Options{}
+	for run, ids := range x.listRunStarts(tasks) {
+		options[run] = newHoldOptions(run, ids)
+	}
 	_ = parallel.RunWithLimit(ctx, len(tasks), taskConcurrency, func(ctx context.Context, index int) error {
-		tasks[index].err = x.selectMembers(ctx, tasks[index])
+		tasks[index].err = x.selectMembers(ctx, tasks[index], options[tasks[index].summary.Run])
 		return nil
 	})
 	if x.saveHolds(ctx, tasks); ctx.Err() != nil {
 		return ctx.Err()
 	}
+	defer x.wakeLoops(x.wakeups[3:])
 	return cmp.Or(x.finishTasks(tasks), errMoreWork)
+}
+
+// listRunStarts returns all starts of the runs of tasks, by name.
+func (x *Indexer) listRunStarts(tasks []*task) map[string][]activity.StartID {
+	ids := map[string][]activity.StartID{}
+	for _, t := range tasks {
+		if _, isListed := ids[t.summary.Run]; !isListed {
+			ids[t.summary.Run] = listStartIDs(x.loadRunState(t.summary.Run).Groups)
+		}
+	}
+	return ids
+}
+
+// newHoldOptions returns the options that select all that why may for a script of run, which has the starts ids.
+func newHoldOptions(run string, ids []activity.StartID) causes.Options {
+	options := causes.Options{
+		DecodedRuns: []string{run}, SuspectPeer: causes.AllPeers, IsOwnScript: map[string]bool{}, NeedsOwnScripts: true,
+	}
+	for _, id := range ids {
+		options.IsOwnScript[id.GetScriptPart()] = true
+	}
+	return options
 }
 
 // finishTasks returns the first error that has persisted.
@@ -201,13 +242,16 @@ func (x *Indexer) finishTasks(tasks []*task) (firstErr error) {
 	defer x.announceProgress()
 	for _, t := range tasks {
 		if t.err == nil {
+			if t.needsDecoding {
+				x.tree.Load().Set(decodingTaskPrefix+t.key[len(taskPrefix):], "1")
+			}
 			x.tree.Load().Set(t.key, "")
 			delete(x.taskAttempts, t.key)
 			continue
 		}
 		attempt := x.taskAttempts[t.key]
 		attempt.errorTime = cmp.Or(attempt.errorTime, time.Now())
-		delay := min(max(retryDelay, time.Since(attempt.errorTime)/4), max(x.scaleDelay(time.Minute), retryDelay))
+		delay := min(max(retryDelay, time.Since(attempt.errorTime)/2), max(x.scaleDelay(time.Minute), retryDelay))
 		attempt.retryTime = time.Now().Add(delay)
 		if time.Since(attempt.errorTime) > maxLag {
 			firstErr = cmp.Or(firstErr, fmt.Errorf("keep the starts that run %q depends on: %w", t.summary.Run, t.err))
@@ -217,26 +261,34 @@ func (x *Indexer) finishTasks(tasks []*task) (firstErr error) {
 	return firstErr
 }
 
-func (x *Indexer) selectMembers(ctx context.Context, t *task) error {
+// selectMembers is the first step of the selection of why, and all of it unless it sets needsDecoding.
+func (x *Indexer) selectMembers(ctx context.Context, t *task, options causes.Options) error {
 	source := &lagRecorder{Source: causes.Stores{Client: x.client}}
-	options := causes.Options{MaxWait: selectionWait, DecodedRuns: []string{t.summary.Run}, SuspectPeer: causes.AllPeers}
 	// A pass that was delayed gives a due time long before the failure.
 	options.MinAge = min(time.Since(t.dueTime), time.Since(t.summary.Lifetime.End.GetWallTime()), maxDelay) - passInterval
+	options.MaxWait = selectionWait
 	selection, err := causes.Select(ctx, source, t.summary, options)
-	if err == nil && t.summary.IsCoarse && t.mayDecode && (len(selection.Members) > 0 || len(t.summary.Uses) == 0) {
-		if exact := x.decodeStart(ctx, &t.summary.Start); exact != nil {
-			selection, err = causes.Select(ctx, source, exact, options)
+	if err == nil && t.summary.IsCoarse && len(t.summary.Uses) == 0 { // Select has made no query
+		query := &activity.Query{MaxWait: options.MaxWait, MinAge: options.MinAge, Until: t.summary.GetOpenLifetime().End,
+			NeedsGrowingRuns: true, KnownRuns: options.DecodedRuns}
+		var result *activity.Result
+		if result, err = source.RunQuery(ctx, query); err == nil {
+			selection.Omissions = result.Omissions
 		}
 	}
 	if err != nil {
 		return err
 	}
-	t.holds = map[string][]recording.Hold{}
-	for _, member := range selection.Members {
-		x.addMember(t, &member)
+	// A new index has a task for each failure. The causes of an old one have their holds, or have expired.
+	isOld := t.dueTime.Unix() <= 0 && time.Since(t.summary.Lifetime.End.GetWallTime()) > x.retention
+	needsEvents := func(member causes.Member) bool { return member.NeedsDecoding || !t.summary.IsExactSubject() }
+	t.needsDecoding = t.stage != stageRunning &&
+		(t.summary.IsCoarse || !isOld && slices.ContainsFunc(selection.Members, needsEvents))
+	if !t.summary.IsCoarse || t.stage == stageRunning { // its peers alone would select unrelated starts
+		x.addMembers(t, selection.Members)
 	}
-	// No selection follows the settled one. Beyond maxLag, source.isLagging covers a run that is still unindexed.
-	isPremature := t.stage == stageSettled && time.Since(t.dueTime) < x.scaleDelay(maxLag) &&
+	// Beyond maxLag, source.isLagging covers a run that is still unindexed.
+	isPremature := time.Since(t.dueTime) < x.scaleDelay(maxLag) &&
 		slices.Contains(selection.Omissions, activity.OmissionUnindexed)
 	if source.isLagging || isPremature {
 		return errIncomplete
@@ -245,7 +297,6 @@ func (x *Indexer) selectMembers(ctx context.Context, t *task) error {
 }
 
 // lagRecorder notes whether a query has lacked a group, or got the answer of a store that is still building its index.
-// A run that is only seconds late is left to the other stores and to stageSettled.
 type lagRecorder struct {
 	activity.Source
 	isLagging bool
@@ -259,20 +310,13 @@ func (r *lagRecorder) RunQuery(ctx context.Context, query *activity.Query) (*act
 	return result, err
 }
 
-// decodeStart returns nil if the start cannot be decoded. Its coarse summary then selects by peers.
-func (x *Indexer) decodeStart(ctx context.Context, start *activity.Start) *activity.Summary {
-	if x.StartExaminer == nil {
-		return nil
+func (x *Indexer) addMembers(t *task, members []causes.Member) {
+	if t.holds == nil {
+		t.holds = map[string][]recording.Hold{}
 	}
-	ctx, cancel := stall.WithTimeout(ctx, slowTimeout)
-	defer cancel()
-	response, err := x.StartExaminer.Examine(ctx, &Request{Start: start})
-	if err != nil {
-		_ = os.RemoveAll(getDecodingDirectory(x.Catalog)) // a child that was killed has left it
-		x.Logger.Info("a failed script was not decoded, so it keeps starts by their peers", "run", start.Run, "error", err)
-		return nil
+	for index := range members {
+		x.addMember(t, &members[index])
 	}
-	return response.Summary
 }
 
 func (x *Indexer) addMember(t *task, member *causes.Member) {

@@ -21,7 +21,7 @@ func (f *fixture) waitForHolds() {
 	for index := range f.indexers {
 		if x := f.indexers[index].Load(); x != nil {
 			f.WaitUntil("the holds are saved", func() bool {
-				x.waitUntilCurrent(f.t.Context(), time.Now(), maxQueryWait)
+				x.waitUntilCurrent(f.t.Context(), time.Now(), maxQueryWait, nil)
 				x.waitForHolds(f.t.Context(), maxQueryWait)
 				x.mutex.Lock()
 				defer x.mutex.Unlock()

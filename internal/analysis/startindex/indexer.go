@@ -63,8 +63,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// Disk, if not nil, holds the index, which otherwise stays in memory.
 	Disk disk.Disk
-	// Examiner reads small runs, and SlowExaminer large ones. StartExaminer, which may be nil, reads single failed
-	// starts of those.
+	// Examiner reads small runs, and SlowExaminer large ones. StartExaminer, which may be nil, selects the causal
+	// sets that need the events of a run.
 	Examiner, SlowExaminer, StartExaminer Examiner
 }
 
@@ -79,7 +79,7 @@ type Indexer struct {
 	// peerErrorTimes has, by name, when each other store of the group last failed to answer.
 	peerErrorTimes sync.Map
 	// wakeups has a channel for each loop of RunPasses that a query may wait for.
-	wakeups [3]chan struct{}
+	wakeups [4]chan struct{}
 
 	// Only the loop of runPass uses these.
 	savedState []byte // nil until the tree is on the disk
@@ -123,7 +123,8 @@ func New(options Options) *Indexer {
 // RunPasses keeps the index current until ctx ends.
 func (x *Indexer) RunPasses(ctx context.Context) {
 	var loops sync.WaitGroup
-	for index, runStep := range []func(context.Context) error{x.runPass, x.examineSlowRun, x.runTasks} {
+	steps := []func(context.Context) error{x.runPass, x.examineSlowRun, x.runTasks, x.runDecodingTasks}
+	for index, runStep := range steps {
 		loops.Go(func() { x.runLoop(ctx, x.wakeups[index], runStep) })
 	}
 	loops.Go(func() { x.runLoop(ctx, nil, x.mergeTables) })
@@ -278,16 +279,16 @@ func (x *Indexer) getRunState(run *queuedRun) *runState {
 	return run.state
 }
 
-// mayReadAgain reports whether the run has rested for factor times the duration of its last reading. It needs the
-// mutex.
-func (x *Indexer) mayReadAgain(run *queuedRun, factor int) bool {
+// mayReadAt reports whether, at moment, the run has rested for factor times the duration of its last reading. It needs
+// the mutex.
+func (x *Indexer) mayReadAt(run *queuedRun, factor int, moment time.Time) bool {
 	restTime := time.Duration(factor) * x.getRunState(run).Duration
 	if factor == urgentFactor && !run.state.IsLarge {
 		restTime = 0
 	} else if run.state.Duration >= maxAwaitedDuration {
 		restTime = max(restTime, costlyFactor*run.state.Duration)
 	}
-	return time.Now().After(run.retryTime) && time.Since(run.state.LookTime).Abs() >= restTime
+	return moment.After(run.retryTime) && moment.Sub(run.state.LookTime).Abs() >= restTime
 }
 
 // takeDueRuns waits for a run to stop changing, so that most scripts are read once.
@@ -302,9 +303,9 @@ func (x *Indexer) takeDueRuns(maxCount int, isSlow bool) []*queuedRun {
 		if x.getRank(run.name) != 0 {
 			quietTime += peerDelay
 		}
-		isUrgent := run.since.Before(x.runDemandTime) || time.Since(run.since) > maxDelay
-		return isUrgent && x.mayReadAgain(run, urgentFactor) ||
-			time.Since(run.changeTime) > quietTime && x.mayReadAgain(run, idleFactor)
+		isUrgent := run.since.Before(x.runDemandTime) || time.Since(run.since) > x.scaleDelay(maxDelay)
+		return isUrgent && x.mayReadAt(run, urgentFactor, time.Now()) ||
+			time.Since(run.changeTime) > quietTime && x.mayReadAt(run, idleFactor, time.Now())
 	})
 }
 
@@ -322,9 +323,13 @@ func (x *Indexer) examineRuns(ctx context.Context, batch []*queuedRun, isSlow bo
 	}
 	request, copied := newRequest(batch, results)
 	request.AllowsLargeRuns = isSlow
-	ctx, cancel := stall.WithTimeout(ctx, timeout)
+	examining, cancel := stall.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, batchErr := examiner.Examine(ctx, request)
+	response, batchErr := examiner.Examine(examining, request)
+	if half := len(batch) / 2; errors.Is(batchErr, errChildFailed) && half > 0 && ctx.Err() == nil {
+		// Only the run that ends the child process by itself counts as having crashed it.
+		return cmp.Or(x.examineRuns(ctx, batch[:half], isSlow), x.examineRuns(ctx, batch[half:], isSlow))
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	defer x.announceProgress()
@@ -346,7 +351,7 @@ func (x *Indexer) examineRuns(ctx context.Context, batch []*queuedRun, isSlow bo
 	return firstErr
 }
 
-// postponeRun returns the error once it has persisted. After a crash, the slow queue finds the run that has caused it.
+// postponeRun returns the error once it has persisted. After a crash, the run moves to the slow queue.
 func (x *Indexer) postponeRun(run *queuedRun, err error) error {
 	run.errorTime = cmp.Or(run.errorTime, time.Now())
 	run.retryTime = time.Now().Add(min(max(retryDelay, time.Since(run.errorTime)/4), time.Hour))
@@ -373,9 +378,14 @@ func (x *Indexer) applyReport(run *queuedRun, report *Report, copied map[activit
 	if len(report.Summaries) > 0 {
 		next.LookTime, next.Duration, next.IsLarge = time.Now(), report.Duration, report.IsLarge
 	}
+	if report.DecodingError != "" {
+		x.Logger.Warn("a run is indexed only by its peers and files", "run", run.name, "error", report.DecodingError)
+	}
 	x.replaceSummaries(run, report, previous, copied)
 	if next.MarkCount > previous.MarkCount {
-		x.addMarkTasks(run, report)
+		next.LastMarkedID = x.addMarkTasks(run, report, previous)
+	} else if next.MarkCount == 0 {
+		next.LastMarkedID = ""
 	}
 	if len(next.Groups) == 0 {
 		if len(previous.Groups) > 0 {
@@ -408,7 +418,7 @@ func (x *Indexer) replaceSummaries(
 				replaced = x.loadSummary(id)
 			}
 			x.getIndex().ReplaceSummary(replaced, summary)
-			x.addOutcomeTasks(run, replaced, summary)
+			x.addChangeTasks(run, replaced, summary, id <= previous.LastMarkedID)
 		}
 		delete(isObsolete, id)
 	}

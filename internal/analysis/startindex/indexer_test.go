@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/analysis/summarize"
+	"reprise/internal/debug/crossrun"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/activity"
@@ -38,7 +40,9 @@ type fixture struct {
 	decodedCount atomic.Int64
 	// crashingRun, if it is set, names a run whose events end the examiner.
 	crashingRun string
-	stopAll     func()
+	// crashesSelections makes each request with Subjects end it.
+	crashesSelections bool
+	stopAll           func()
 }
 
 func newFixture(t *testing.T, groupCount int) *fixture {
@@ -64,6 +68,9 @@ type countingExaminer struct {
 }
 
 func (e *countingExaminer) Examine(ctx context.Context, request *Request) (*Response, error) {
+	if e.crashesSelections && len(request.Subjects) > 0 {
+		return nil, errChildFailed
+	}
 	if slices.ContainsFunc(request.Runs, func(run RunRequest) bool {
 		return run.Name == e.crashingRun &&
 			!run.SkipsEvents
@@ -75,6 +82,10 @@ func (e *countingExaminer) Examine(ctx context.Context, request *Request) (*Resp
 		e.decodedCount.Add(int64(len(response.Reports[index].Summaries)))
 	}
 	return response, err
+}
+
+func newSelector(catalog *recording.Catalog, references summarize.References) CauseSelector {
+	return &crossrun.Finder{Catalog: catalog, References: references}
 }
 
 // largeRunSize is exceeded by a script with largeCommandCount commands.
@@ -92,7 +103,7 @@ func (f *fixture) startIndexers(storeCount int) *fixture {
 	newExaminer := func(storeName string) Examiner {
 		options := f.newCatalog().GetOptions()
 		options.Client = options.Client.ForGroupOfStore(storeName) // as in the child process of a store
-		return &countingExaminer{LocalExaminer{Catalog: recording.NewCatalog(options)}, f}
+		return &countingExaminer{LocalExaminer{Catalog: recording.NewCatalog(options), NewSelector: newSelector}, f}
 	}
 	names := f.Client.GetStoreNames()
 	for index, name := range names[:storeCount] {
@@ -153,7 +164,7 @@ func (f *fixture) waitForIndex() {
 			continue
 		}
 		f.WaitUntil("the runs are indexed", func() bool {
-			x.waitUntilCurrent(f.t.Context(), time.Now(), maxQueryWait)
+			x.waitUntilCurrent(f.t.Context(), time.Now(), maxQueryWait, nil)
 			x.mutex.Lock()
 			defer x.mutex.Unlock()
 			return x.getIndexedTime(func(*queuedRun) bool { return true }).After(savedTime)

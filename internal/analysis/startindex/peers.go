@@ -108,7 +108,7 @@ func newRequest(batch []*queuedRun, results []*activity.Result) (*Request, map[a
 
 // askPeer returns nil if the store has nothing to offer.
 func (x *Indexer) askPeer(ctx context.Context, storeName string, batch []*queuedRun) *activity.Result {
-	var query activity.Query
+	query := activity.Query{IndexVersion: formatVersion}
 	for _, run := range batch {
 		// A run that this store has whole has usually only been sealed. After a scan, any store may have it.
 		isNew := len(run.state.Groups) == 0 || len(run.state.Groups) == 1 && run.state.Groups[0].IsOpen
@@ -129,6 +129,8 @@ func (x *Indexer) askPeer(ctx context.Context, storeName string, batch []*queued
 	result, decodeErr := activity.DecodeMessage[activity.Result](payload)
 	if err != nil || decodeErr != nil {
 		x.peerErrorTimes.Store(storeName, time.Now())
+		return nil
+	} else if result.IndexVersion != formatVersion {
 		return nil
 	}
 	return result
@@ -157,9 +159,12 @@ func adoptGroups(
 }
 
 // copyRuns answers activity.Query.Runs.
-func (x *Indexer) copyRuns(names []string) *activity.Result {
+func (x *Indexer) copyRuns(names []string, indexVersion int) *activity.Result {
+	if indexVersion != formatVersion { // release 0.5.0 would wait for this store if ReadDelay were 0
+		return &activity.Result{ReadDelay: -maxDelay}
+	}
 	result, useCount := &activity.Result{Summaries: map[activity.StartID]*activity.Summary{},
-		RunStates: map[string]string{}, IsQueued: map[string]bool{}}, 0
+		RunStates: map[string]string{}, IsQueued: map[string]bool{}, IndexVersion: formatVersion}, 0
 	names = names[:min(len(names), maxTakenCount)]
 	x.mutex.Lock()
 	result.ReadDelay = time.Since(x.readTime)

@@ -29,7 +29,7 @@ type queuedRun struct {
 // runQueue has each run at most once among those that wait, and once among those that are being examined.
 type runQueue struct {
 	waiting, active map[string]*queuedRun
-	// oldestTime is not after the since of any run.
+	// oldestTime is not after the since of any run that is not abandoned.
 	oldestTime time.Time
 }
 
@@ -60,12 +60,17 @@ func getEarlier(a, b time.Time) time.Time {
 // It prefers changes to the results of a scan, and then runs that were cheap to read.
 func (q *runQueue) takeRuns(maxCount int, isDue func(*queuedRun) bool) (taken []*queuedRun) {
 	q.oldestTime = time.Now()
+	noteRun := func(run *queuedRun) {
+		if !run.isAbandoned() {
+			q.oldestTime = getEarlier(q.oldestTime, run.since)
+		}
+	}
 	for _, run := range q.active {
-		q.oldestTime = getEarlier(q.oldestTime, run.since)
+		noteRun(run)
 	}
 	var last *queuedRun // of the best maxCount so far
 	for name, run := range q.waiting {
-		q.oldestTime = getEarlier(q.oldestTime, run.since)
+		noteRun(run)
 		if last != nil && compareUrgency(run, last) > 0 || q.active[name] != nil || !isDue(run) {
 			continue
 		}
@@ -90,6 +95,11 @@ func compareUrgency(a, b *queuedRun) int {
 		return order
 	}
 	return cmp.Compare(a.name, b.name)
+}
+
+// isAbandoned reports whether the run has failed to be read for an hour, so that nothing waits for it any longer.
+func (r *queuedRun) isAbandoned() bool {
+	return !r.errorTime.IsZero() && time.Since(r.errorTime) >= time.Hour
 }
 
 // getPriority is a lower bound while the run has no state.

@@ -5,6 +5,7 @@ package startindex
 //	r RUN                     its runState
 //	d TIME RUN                it may have expired by then, which the stores' changes need not report
 //	t TIME STAGE START_ID     that causal set is to be saved
+//	e TIME STAGE START_ID     the same, for one that needs the events of a run
 
 import (
 	"bytes"
@@ -24,11 +25,11 @@ import (
 )
 
 const (
-	runPrefix, duePrefix, taskPrefix = "r", "d", "t"
+	runPrefix, duePrefix, taskPrefix, decodingTaskPrefix = "r", "d", "t", "e"
 
 	treeDirectory = "starts"
 	// formatVersion changes with the keys, the encodings, or the rules of package summarize.
-	formatVersion  = 9
+	formatVersion  = 10
 	commitInterval = 30 * time.Second
 	// An index with less than minSavedSize of changes stays in memory, since building it again takes no time.
 	minSavedSize, maxChangeSize = 1 << 20, 16 << 20
@@ -160,6 +161,8 @@ type runState struct {
 	// IsLarge is that of the Report of that reading.
 	IsLarge   bool
 	MarkCount int
+	// LastMarkedID is the latest start that the run had at its last mark, or empty.
+	LastMarkedID activity.StartID
 }
 
 func (s *runState) encode() string {
@@ -168,11 +171,14 @@ func (s *runState) encode() string {
 	encoder.PutBool(s.IsLarge)
 	encoder.PutUint(uint64(activity.NewTime(s.LookTime)))
 	encoder.PutUint(uint64(s.Duration))
+	encoder.PutString(string(s.LastMarkedID))
 	for _, group := range s.Groups {
 		encoder.PutBool(group.IsOpen)
-		encoder.PutUint(uint64(len(group.Tags)))
-		for _, tag := range group.Tags {
-			encoder.PutUint(tag)
+		for _, tags := range [][]uint64{group.Tags, group.ScriptTags} {
+			encoder.PutUint(uint64(len(tags)))
+			for _, tag := range tags {
+				encoder.PutUint(tag)
+			}
 		}
 		encoder.PutUint(uint64(len(group.StartIDs)))
 		for _, id := range group.StartIDs {
@@ -186,10 +192,13 @@ func decodeRunState(value string) (*runState, error) {
 	decoder := object.Decoder{Buffer: []byte(value)}
 	state := &runState{MarkCount: int(decoder.GetUint()), IsLarge: decoder.GetBool()}
 	state.LookTime, state.Duration = activity.Time(decoder.GetUint()).GetWallTime(), time.Duration(decoder.GetUint())
+	state.LastMarkedID = activity.StartID(decoder.GetString())
 	for len(decoder.Buffer) > 0 && decoder.Err == nil {
 		group := Group{IsOpen: decoder.GetBool()}
-		for count := decoder.GetUint(); count > 0 && decoder.Err == nil; count-- {
-			group.Tags = append(group.Tags, decoder.GetUint())
+		for _, tags := range []*[]uint64{&group.Tags, &group.ScriptTags} {
+			for count := decoder.GetUint(); count > 0 && decoder.Err == nil; count-- {
+				*tags = append(*tags, decoder.GetUint())
+			}
 		}
 		for count := decoder.GetUint(); count > 0 && decoder.Err == nil; count-- {
 			group.StartIDs = append(group.StartIDs, activity.StartID(decoder.GetString()))

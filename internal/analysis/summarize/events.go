@@ -24,6 +24,12 @@ import (
 // maxMessageSize and maxMessageTokenCount bound what is kept of the end of each output stream.
 const maxMessageSize, maxMessageTokenCount = 512, 32
 
+// outputKey separates the streams of the steps from those of the script, which may only read them.
+type outputKey struct {
+	stream   descriptor.Stream
+	isOfStep bool
+}
+
 // scriptReader collects the uses of one script.
 type scriptReader struct {
 	*useSet
@@ -32,7 +38,9 @@ type scriptReader struct {
 	start   activity.Start
 	// lastTime is that of the last event of the current process that has one.
 	lastTime int64
-	outputs  map[descriptor.Stream][]byte
+	outputs  map[outputKey][]byte
+	// isInStep says that the current process belongs to a step.
+	isInStep bool
 	// hasRequest has an element for each peer.
 	hasRequest map[string]bool
 	// peers caches formatPeer. It has "" for an address that is not shared.
@@ -45,7 +53,7 @@ func newScriptReader(script *event.Script, clock *access.Clock, start activity.S
 	options.NeedsMessage = options.NeedsMessage || start.Outcome != activity.OutcomePassed
 	return &scriptReader{
 		useSet: newUseSet(script, start.Lifetime.Start, options.IsNeeded), options: options, clock: clock, start: start,
-		outputs: map[descriptor.Stream][]byte{}, hasRequest: map[string]bool{}, peers: map[descriptor.Address]string{},
+		outputs: map[outputKey][]byte{}, hasRequest: map[string]bool{}, peers: map[descriptor.Address]string{},
 	}
 }
 
@@ -76,7 +84,8 @@ func (r *scriptReader) readProcess(ctx context.Context, summarizer *Summarizer, 
 	process, connections, table := &summarizer.processes[processIndex], map[descriptor.ID][]activity.Use{},
 		reader.GetTable()
 	handler := traffic.Handler{OnRequest: r.addRequest, SkipsCheck: isPythonImport}
-	decoder := traffic.NewDecoder(processIndex, r.script, summarizer.resolver, handler)
+	decoder := traffic.NewDecoder(processIndex, process.Script, summarizer.resolver, handler)
+	r.isInStep = process.Key.Script != r.script.ID
 	table.OnRelease = func(description *descriptor.Description) {
 		decoder.Release(description, reader.GetLastEntry())
 		if uses := connections[description.ID]; uses != nil {
@@ -92,7 +101,7 @@ func (r *scriptReader) readProcess(ctx context.Context, summarizer *Summarizer, 
 		}
 		r.lastTime = max(r.lastTime, current.Time)
 		if err = decoder.AddEvent(ctx, current, made, table); err == nil && made != nil {
-			err = r.addAccess(ctx, made, process.Parent == event.NoParent, connections)
+			err = r.addAccess(ctx, made, process.Parent == event.NoParent && !r.isInStep, connections)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -124,8 +133,9 @@ func (r *scriptReader) addAccess(ctx context.Context, made *access.Access, isRoo
 	case r.options.NeedsMessage && made.IsSend() && made.GetOutput() != descriptor.NoStream:
 		payload, err := made.ReadPayload(ctx)
 		if err == nil && r.convertTime(made.Entry.Time) <= r.options.Until {
-			output := append(r.outputs[made.GetOutput()], payload[max(len(payload)-maxMessageSize, 0):]...)
-			r.outputs[made.GetOutput()] = output[max(len(output)-maxMessageSize, 0):]
+			key := outputKey{made.GetOutput(), r.isInStep}
+			output := append(r.outputs[key], payload[max(len(payload)-maxMessageSize, 0):]...)
+			r.outputs[key] = output[max(len(output)-maxMessageSize, 0):]
 		}
 		return err
 	}
@@ -235,7 +245,11 @@ func (r *scriptReader) finishSummary() *activity.Summary {
 	}
 	r.addLoopbackAliases()
 	summary := &activity.Summary{Start: r.start, Uses: r.listUses()}
-	for _, text := range [][]byte{r.outputs[descriptor.Stderr], r.outputs[descriptor.Stdout], []byte(r.options.Message)} {
+	for _, text := range [][]byte{
+		r.outputs[outputKey{descriptor.Stderr, false}], r.outputs[outputKey{descriptor.Stdout, false}],
+		r.outputs[outputKey{descriptor.Stderr, true}], r.outputs[outputKey{descriptor.Stdout, true}],
+		[]byte(r.options.Message),
+	} {
 		tokens := appendTokens(nil, text, maxMessageSize)
 		for _, token := range tokens[max(len(tokens)-maxMessageTokenCount, 0):] {
 			if !slices.Contains(summary.MessageTokens, token) {

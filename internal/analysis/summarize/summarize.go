@@ -3,7 +3,6 @@ package summarize
 
 import (
 	"context"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -24,31 +23,22 @@ type Summarizer struct {
 	processes []event.Process
 	resolver  *traffic.Resolver
 	source    *access.Source
-	// families has the processes of each script, by the index of its first.
-	families map[int][]int
+	// tree makes each step part of the summary of its script.
+	tree *event.ProcessTree
 }
 
 // New returns a summarizer that decodes the peers of services with their protocols.
 func New(log event.Log, services []traffic.Service) *Summarizer {
 	source, processes := access.NewSource(log), log.ListProcesses()
-	return &Summarizer{log, processes, traffic.NewResolver(source, services), source, listFamilies(processes)}
+	return &Summarizer{log, processes, traffic.NewResolver(source, services), source, event.NewProcessTree(processes)}
 }
 
-func listFamilies(processes []event.Process) map[int][]int {
-	families, rootIndexes := map[int][]int{}, make([]int, len(processes))
-	for index := range processes {
-		rootIndexes[index] = index
-		if parent := processes[index].Parent; parent != event.NoParent {
-			rootIndexes[index] = rootIndexes[parent]
-		}
-		families[rootIndexes[index]] = append(families[rootIndexes[index]], index)
-	}
-	return families
-}
+// GetTree returns the tree of the log's processes.
+func (s *Summarizer) GetTree() *event.ProcessTree { return s.tree }
 
 // ListScripts returns the index of the first process of each script whose registration is saved.
 func (s *Summarizer) ListScripts() []int {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.families)), func(index int) bool {
+	return slices.DeleteFunc(s.tree.ListScripts(), func(index int) bool {
 		return s.processes[index].Script.StartTime.IsZero()
 	})
 }
@@ -64,17 +54,14 @@ func (s *Summarizer) DescribeStart(rootIndex int) activity.Start {
 		Agent: script.Agent, Program: hashProgram(script.Argv), Lifetime: activity.Interval{Start: startTime, End: startTime},
 		Outcome: getOutcome(s.processes[rootIndex : rootIndex+1]),
 	}
-	for key, value := range script.Labels {
-		if !strings.Contains(key, "=") { // otherwise it is a whole label, whose key a later label has too
-			key += "=" + value
-		}
-		start.Labels = append(start.Labels, key)
-	}
+	start.Labels = recording.ListLabels(script)
 	slices.Sort(start.Labels)
-	for _, index := range s.families[rootIndex] {
-		start.AccessCount += s.processes[index].AccessCount
-		start.HasGap = start.HasGap || !s.processes[index].Recorded ||
-			slices.ContainsFunc(s.processes[index].Gaps, mayHideCalls)
+	isStep := func(index int) bool { return s.processes[index].Parent == event.NoParent }
+	for _, index := range s.tree.ListFamily(rootIndex) {
+		process := &s.processes[index]
+		start.AccessCount += process.AccessCount
+		isRecorded := process.Recorded || slices.ContainsFunc(s.tree.ListChildren(index), isStep) // such as sudo
+		start.HasGap = start.HasGap || !isRecorded || slices.ContainsFunc(process.Gaps, mayHideCalls)
 	}
 	return start
 }
@@ -90,7 +77,7 @@ func getOutcome(root []event.Process) activity.Outcome {
 		return slices.ContainsFunc(root[0].Gaps, func(gap event.Gap) bool { return slices.Contains(kinds, gap.Kind) })
 	}
 	switch {
-	case root[0].WaitStatus == 0, root[0].Script.IsStep() && root[0].WaitStatus > 0: // the caller decides
+	case root[0].WaitStatus == 0, root[0].Script.IsStep() && root[0].WaitStatus > 0: // its absent caller decides
 		return activity.OutcomePassed
 	case !recording.HasFailedScript(root) && hasGap(event.GapStillRunning, event.GapUnverified):
 		return activity.OutcomeOpen
@@ -135,18 +122,35 @@ type Options struct {
 	IsNeeded func(*activity.Use) bool
 }
 
-// SummarizeScript decodes all processes of the script whose first process is rootIndex.
+// SummarizeScript decodes all processes of the script whose first process is rootIndex, those of its steps too.
+// If the uses are too many and options has no IsNeeded, it keeps those that the script's last output names.
 func (s *Summarizer) SummarizeScript(ctx context.Context, rootIndex int, options Options) (*activity.Summary, error) {
 	script := s.processes[rootIndex].Script
 	reader := newScriptReader(script, access.NewClock(s.log, script), s.DescribeStart(rootIndex), options)
-	for _, processIndex := range s.families[rootIndex] {
+	for _, processIndex := range s.tree.ListFamily(rootIndex) {
 		if err := reader.readProcess(ctx, s, processIndex); err != nil {
 			return nil, err
 		}
 	}
 	summary := reader.finishSummary()
+	if options.IsNeeded == nil && reader.hasDroppedUses && len(summary.MessageTokens) > 0 {
+		options.IsNeeded = NewTokenFilter(summary.MessageTokens)
+		return s.SummarizeScript(ctx, rootIndex, options)
+	}
 	summary.CorrectClock(s.computeClockOffset(script, options.References))
 	return summary, nil
+}
+
+// NewTokenFilter returns the Options.IsNeeded for the uses whose target ends with one of tokens. An audit may read more
+// keys than a summary holds, and then report one of the first.
+func NewTokenFilter(tokens []uint32) func(*activity.Use) bool {
+	return func(use *activity.Use) (isNamed bool) {
+		activity.VisitTokens(use.Target, func(token uint32) bool {
+			isNamed = slices.Contains(tokens, token)
+			return true
+		})
+		return isNamed
+	}
 }
 
 // SummarizeRequests is SummarizeScript for only the requests that readRequests passes on for each process of the
@@ -156,7 +160,7 @@ func (s *Summarizer) SummarizeRequests(
 ) (*activity.Summary, error) {
 	script := s.processes[rootIndex].Script
 	reader := newScriptReader(script, access.NewClock(s.log, script), s.DescribeStart(rootIndex), options)
-	for _, processIndex := range s.families[rootIndex] {
+	for _, processIndex := range s.tree.ListFamily(rootIndex) {
 		err := readRequests(processIndex, func(request *traffic.Request) {
 			reader.lastTime = max(request.Send.Last.Time, request.Reply.Last.Time)
 			reader.start.Lifetime.End = max(reader.start.Lifetime.End, reader.convertTime(reader.lastTime))
@@ -185,23 +189,23 @@ func AddCoarseTail(summary *activity.Summary) {
 	summary.Uses = uses.listUses()
 }
 
-// ListCoarseSummaries summarizes the scripts of a manifest, which were on one host. The first has the uses of all, and
-// so do up to maxFailureCount that have failed.
-func ListCoarseSummaries(manifest *recording.Manifest, maxFailureCount int) (summaries []*activity.Summary) {
+// ListCoarseSummaries summarizes the scripts of a manifest, which were on one host. The first has the uses of all.
+func ListCoarseSummaries(manifest *recording.Manifest) (summaries []*activity.Summary) {
 	processes := manifest.ListProcesses()
-	s := &Summarizer{processes: processes, families: listFamilies(processes)}
+	s := &Summarizer{processes: processes, tree: event.NewProcessTree(processes)}
 	var lifetime activity.Interval
 	for _, rootIndex := range s.ListScripts() {
 		start := s.DescribeStart(rootIndex)
-		start.IsCoarse, start.Lifetime.End = true, activity.NewTime(manifest.GetLifetime(processes, rootIndex).End)
+		start.IsCoarse = true
+		for _, index := range s.tree.ListFamily(rootIndex) {
+			if processes[index].Parent == event.NoParent { // a step may outlast its script
+				start.Lifetime.End = max(start.Lifetime.End, activity.NewTime(manifest.GetLifetime(processes, index).End))
+			}
+		}
 		summaries, lifetime = append(summaries, &activity.Summary{Start: start}), lifetime.Join(start.GetOpenLifetime())
 	}
-	for index, summary := range summaries {
-		if index == 0 {
-			summary.Uses = listCoarseUses(manifest, lifetime)
-		} else if summary.Outcome == activity.OutcomeFailed && maxFailureCount > 0 {
-			summary.Uses, maxFailureCount = listCoarseUses(manifest, summary.Lifetime), maxFailureCount-1
-		}
+	if len(summaries) > 0 {
+		summaries[0].Uses = listCoarseUses(manifest, lifetime)
 	}
 	return summaries
 }

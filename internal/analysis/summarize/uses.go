@@ -74,10 +74,12 @@ type useSet struct {
 	sliceLength time.Duration
 	isNeeded    func(*activity.Use) bool
 	byKey       map[useKey]*activity.Use
+	// hasDroppedUses says that some keys have become coarse.
+	hasDroppedUses bool
 }
 
 func newUseSet(script *event.Script, startTime activity.Time, isNeeded func(*activity.Use) bool) *useSet {
-	return &useSet{script, startTime, initialSliceLength, isNeeded, map[useKey]*activity.Use{}}
+	return &useSet{script, startTime, initialSliceLength, isNeeded, map[useKey]*activity.Use{}, false}
 }
 
 func getResourceKey(use *activity.Use) useKey {
@@ -182,6 +184,7 @@ func (s *useSet) countResources() int {
 }
 
 func (s *useSet) convertOldestUses(convert func(activity.Use) activity.Use) {
+	s.hasDroppedUses = true
 	var needed, others []activity.Use
 	for _, use := range s.takeUses() {
 		if s.isNeeded != nil && s.isNeeded(&use) {

@@ -3,6 +3,7 @@ package crossrun
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/summarize"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
@@ -17,12 +19,8 @@ import (
 	"reprise/internal/recording/causes"
 )
 
-const (
-	// maxDecodedRunCount bounds the large runs that are decoded for one question.
-	maxDecodedRunCount = 8
-	// maxExportedFailureCount bounds the scripts of one run whose causal sets an export looks for.
-	maxExportedFailureCount = 4
-)
+// maxDecodedRunCount bounds the large runs that are decoded for one question.
+const maxDecodedRunCount = 8
 
 // loadReferences makes all that the finder summarizes use the clock that the stores have used for a script of Own.
 // Without stores that is the clock of its host. It also waits until the stores have indexed what they have saved.
@@ -40,7 +38,7 @@ func (f *Finder) loadReferences(ctx context.Context, rootIndex int) error {
 	for _, row := range result.Matches[0].Rows {
 		clockOffset = row.Start.GetWallTime().Sub(start.Lifetime.Start.GetWallTime())
 	}
-	f.references = f.getOwnSummarizer().DeriveReferences(rootIndex, clockOffset)
+	f.References = f.getOwnSummarizer().DeriveReferences(rootIndex, clockOffset)
 	return nil
 }
 
@@ -57,8 +55,7 @@ func (f *Finder) summarizeSubject(
 	ctx context.Context, rootIndex int, subject inspect.CausalSubject,
 ) (*activity.Summary, error) {
 	summarizer, processes := f.getOwnSummarizer(), f.Own.ListProcesses()
-	options := summarize.Options{NeedsMessage: true, Message: subject.Message, References: f.references}
-	options.IsNeeded = newMessageFilter(subject.Message)
+	options := summarize.Options{NeedsMessage: true, Message: subject.Message, References: f.References}
 	if !subject.Until.IsZero() {
 		options.Until = activity.NewTime(subject.Until)
 	}
@@ -66,11 +63,15 @@ func (f *Finder) summarizeSubject(
 		options.Resources = f.Own.GetContent().Manifest.Resources
 		return summarizer.SummarizeScript(ctx, rootIndex, options)
 	}
+	var tokens []uint32 // the output is not read
+	activity.VisitTokens(subject.Message, func(token uint32) bool {
+		tokens = append(tokens, token)
+		return true
+	})
+	options.IsNeeded = summarize.NewTokenFilter(tokens)
 	var sections []causal.Section
-	for index := range processes {
-		if processes[index].Key.Script == processes[rootIndex].Key.Script {
-			sections = append(sections, f.OwnIndex.ListSections(index)...)
-		}
+	for _, index := range summarizer.GetTree().ListFamily(rootIndex) {
+		sections = append(sections, f.OwnIndex.ListSections(index)...)
 	}
 	slices.SortStableFunc(sections, func(a, b causal.Section) int { return cmp.Compare(b.Period, a.Period) })
 	isSelected, accessCount := map[causal.Section]bool{}, uint64(0)
@@ -87,59 +88,76 @@ func (f *Finder) summarizeSubject(
 	})
 }
 
-// newMessageFilter selects the uses whose target ends with a word of message. An audit may read more keys than a
-// summary holds, and then report one of the first.
-func newMessageFilter(message string) func(*activity.Use) bool {
-	isInMessage := map[uint32]bool{}
-	activity.VisitTokens(message, func(token uint32) bool {
-		isInMessage[token] = true
-		return true
-	})
-	return func(use *activity.Use) (isNamed bool) {
-		activity.VisitTokens(use.Target, func(token uint32) bool {
-			isNamed = isInMessage[token]
-			return true
-		})
-		return isNamed
-	}
-}
-
 const omissionLongScript activity.Omission = "only the last requests of the script were looked up"
 
-// selectStarts follows loadReferences. It returns the causal set of a script of Own, with the best start first.
-func (f *Finder) selectStarts(
-	ctx context.Context, source activity.Source, rootIndex int, subject inspect.CausalSubject,
-) ([]activity.Start, error) {
-	summary, err := f.summarizeSubject(ctx, rootIndex, subject)
+// selectCauses is the selection of why, export and retention. It selects again after decoding the large runs that the
+// first selection has.
+func (f *Finder) selectCauses(
+	ctx context.Context, source activity.Source, subject *activity.Summary, options causes.Options,
+) (*causes.Selection, error) {
+	selection, err := causes.Select(ctx, source, subject, options)
 	if err != nil {
 		return nil, err
 	}
-	options := causes.Options{DecodedRuns: slices.Clone(f.Own.Runs), SuspectPeer: subject.SuspectPeer}
-	if !subject.Until.IsZero() {
-		options.Until = activity.NewTime(subject.Until).Add(summary.ClockOffset)
-	}
-	for _, process := range f.Own.ListProcesses() {
-		if process.Parent == event.NoParent {
-			options.KnownScripts = append(options.KnownScripts, process.Key.Script)
-		}
-	}
-	selection, err := causes.Select(ctx, source, summary, options)
-	if err != nil {
-		return nil, err
-	}
+	decoded, ownRunCount := activity.NewMemoryIndex(), len(options.DecodedRuns)
 	for _, member := range selection.Members {
 		if member.NeedsDecoding && !slices.Contains(options.DecodedRuns, member.Run) &&
-			len(options.DecodedRuns) < len(f.Own.Runs)+maxDecodedRunCount {
-			options.DecodedRuns = append(options.DecodedRuns, member.Run)
-			if err := f.decodeLargeRun(ctx, &member.Start, newSubjectFilter(summary)); err != nil {
-				return nil, err
+			len(options.DecodedRuns) < ownRunCount+maxDecodedRunCount {
+			options.DecodedRuns = append(slices.Clip(options.DecodedRuns), member.Run)
+			for _, summary := range f.summarizeLargeRun(ctx, &member.Start, newSubjectFilter(subject)) {
+				decoded.ReplaceSummary(nil, summary)
 			}
 		}
 	}
-	if len(options.DecodedRuns) > len(f.Own.Runs) {
-		if selection, err = causes.Select(ctx, source, summary, options); err != nil {
+	if len(options.DecodedRuns) == ownRunCount || ctx.Err() != nil {
+		return selection, ctx.Err()
+	}
+	return causes.Select(ctx, activity.Sources{decoded, source}, subject, options)
+}
+
+// SelectStoredCauses returns the causal set of a start that the stores have indexed as stored. The finder has no Own.
+// Successive calls share the runs that they open.
+func (f *Finder) SelectStoredCauses(
+	ctx context.Context, stored *activity.Summary, options causes.Options,
+) (selection *causes.Selection, err error) {
+	f.omissions = nil
+	subject := stored
+	if !stored.IsExactSubject() {
+		if subject, err = f.summarizeStoredStart(ctx, &stored.Start); err != nil {
 			return nil, err
 		}
+	}
+	if selection, err = f.selectCauses(ctx, f.getStores(), subject, options); err == nil {
+		selection.Omissions.Add(f.omissions...)
+	}
+	return selection, err
+}
+
+// summarizeStoredStart makes the run of start the finder's Own.
+func (f *Finder) summarizeStoredStart(ctx context.Context, start *activity.Start) (*activity.Summary, error) {
+	requirements := recording.SealRequirements{EndsAtFailure: start.Outcome == activity.OutcomeFailed}
+	opened := f.openStart(recording.WithSharedSeal(ctx, requirements), start)
+	if opened == nil {
+		return nil, fmt.Errorf("open script %s of run %q: %s", start.Script, start.Run, f.omissions)
+	} else if opened != f.Own {
+		f.Own, f.ownSummarizer = opened, nil
+	}
+	rootIndex := f.getOwnSummarizer().GetTree().GetScriptIndex(findRoot(opened.ListProcesses(), start.Script))
+	return f.summarizeSubject(ctx, rootIndex, inspect.CausalSubject{})
+}
+
+// selectStarts returns the causal set of the script of Own with summary, with the best start first.
+func (f *Finder) selectStarts(
+	ctx context.Context, source activity.Source, summary *activity.Summary, subject inspect.CausalSubject,
+	isOwnScript map[string]bool,
+) ([]activity.Start, error) {
+	options := causes.Options{DecodedRuns: f.Own.Runs, SuspectPeer: subject.SuspectPeer, IsOwnScript: isOwnScript}
+	if !subject.Until.IsZero() {
+		options.Until = activity.NewTime(subject.Until).Add(summary.ClockOffset)
+	}
+	selection, err := f.selectCauses(ctx, source, summary, options)
+	if err != nil {
+		return nil, err
 	}
 	f.addOmissions(selection.Omissions...)
 	f.noteExpiry(ctx, summary.Lifetime.Start)
@@ -167,13 +185,31 @@ func (f *Finder) selectForScripts(
 	if err := f.loadReferences(ctx, rootIndexes[0]); err != nil {
 		return nil, err
 	}
+	summaries, err := parallel.MapSlice(ctx, rootIndexes,
+		func(ctx context.Context, rootIndex int) (*activity.Summary, error) {
+			return f.summarizeSubject(ctx, rootIndex, subject)
+		})
+	if err != nil {
+		return nil, err
+	}
+	isOwnScript := map[string]bool{}
+	for _, script := range f.Own.GetContent().Manifest.Scripts {
+		isOwnScript[activity.NewStartID(0, script.ID).GetScriptPart()] = true
+	}
 	source, err := f.newSource(ctx, f.Own.GetSummary().EndTime)
-	for index := 0; index < len(rootIndexes) && err == nil; index++ {
+	var selections [][]activity.Start
+	for index := 0; index < len(summaries) && err == nil; index++ {
 		var selected []activity.Start
-		selected, err = f.selectStarts(ctx, source, rootIndexes[index], subject)
-		for _, start := range selected {
-			if !slices.ContainsFunc(starts, func(other activity.Start) bool { return other.Script == start.Script }) {
-				starts = append(starts, start)
+		selected, err = f.selectStarts(ctx, source, summaries[index], subject, isOwnScript)
+		selections = append(selections, selected)
+	}
+	// The best starts of each script precede the others of any, since a limit of the size drops the last.
+	isListed := map[event.ScriptID]bool{}
+	for rank := 0; len(selections) > 0; rank++ {
+		selections = slices.DeleteFunc(selections, func(selected []activity.Start) bool { return len(selected) <= rank })
+		for _, selected := range selections {
+			if start := selected[rank]; !isListed[start.Script] {
+				starts, isListed[start.Script] = append(starts, start), true
 			}
 		}
 	}
@@ -182,16 +218,16 @@ func (f *Finder) selectForScripts(
 
 // OpenCausalSet implements inspect.Analyzer.OpenCausalSet. Closing the result closes the finder.
 func (f *Finder) OpenCausalSet(ctx context.Context, subject inspect.CausalSubject) (*inspect.CombinedRuns, error) {
-	processes, own := f.Own.ListProcesses(), recording.Part{Recording: f.Own}
-	script := processes[subject.ProcessIndex].Script
-	starts, err := f.selectForScripts(ctx, []int{findRoot(processes, script.ID)}, subject)
+	tree, own := f.getOwnSummarizer().GetTree(), recording.Part{Recording: f.Own}
+	script := tree.GetScript(subject.ProcessIndex)
+	starts, err := f.selectForScripts(ctx, []int{tree.GetScriptIndex(subject.ProcessIndex)}, subject)
 	if err != nil {
 		return nil, err
 	}
 	// The combination needs an index of its own, whose time grows with its size.
 	maxOwnEventCount := min(subject.MaxEventCount/2, recording.MaxWholePartEventCount)
 	if len(starts) > 0 && own.CountEvents() > maxOwnEventCount {
-		own.Scripts, own.KeepsIndexes = []event.ScriptID{script.ID}, true
+		own.Scripts, own.KeepsIndexes = f.Own.NewScriptPart(script.ID).Scripts, true
 		f.omitLargeRun(script.Run)
 	}
 	combined := &inspect.CombinedRuns{Close: f.Close}
@@ -217,21 +253,20 @@ func (f *Finder) OpenCausalSet(ctx context.Context, subject inspect.CausalSubjec
 	return combined, err
 }
 
-// OpenExportedParts returns the scripts of other runs in the causal sets of the failures of Own. They are sorted by
-// start time, and stay open until Close.
+// OpenExportedParts returns the scripts of other runs in the causal sets of the failures of Own, or of all its scripts
+// if it is marked. They are sorted by start time, and stay open until Close.
 func (f *Finder) OpenExportedParts(ctx context.Context, maxEventCount uint64) ([]recording.Part, error) {
 	if len(f.Own.Runs) > 1 { // a combination is already what its user has selected
 		return nil, nil
 	}
-	summarizer := f.getOwnSummarizer()
+	summarizer, isMarked := f.getOwnSummarizer(), f.Own.IsMarked()
 	rootIndexes := slices.DeleteFunc(summarizer.ListScripts(), func(rootIndex int) bool {
-		return summarizer.DescribeStart(rootIndex).Outcome != activity.OutcomeFailed
+		return !isMarked && summarizer.DescribeStart(rootIndex).Outcome != activity.OutcomeFailed
 	})
 	if len(rootIndexes) == 0 {
 		return nil, nil
 	}
-	starts, err := f.selectForScripts(ctx, rootIndexes[:min(len(rootIndexes), maxExportedFailureCount)],
-		inspect.CausalSubject{})
+	starts, err := f.selectForScripts(ctx, rootIndexes, inspect.CausalSubject{SuspectPeer: causes.AllPeers})
 	if err != nil {
 		return nil, err
 	}

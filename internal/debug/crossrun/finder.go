@@ -40,10 +40,11 @@ type Finder struct {
 	OwnIndex  *causal.Index
 	Config    infer.Config
 	Formatter display.Formatter
+	// References are the clocks of the stores for SelectStoredCauses. Any other method derives them from Own.
+	References summarize.References
 
 	// local has the starts that this host has summarized.
 	local         activity.Index
-	references    summarize.References
 	ownSummarizer *summarize.Summarizer
 	// searchTime precedes the first query.
 	searchTime time.Time
@@ -53,6 +54,9 @@ type Finder struct {
 	// recordings are the open ones, by each of their runs.
 	recordings map[string][]*recording.Recording
 	closers    []func() error
+	// indexes has the result of openIndex, and wholeSummaries that of summarizeLargeRun if it is the same for any filter.
+	indexes        map[*recording.Recording]*causal.Index
+	wholeSummaries map[*recording.Recording][]*activity.Summary
 }
 
 // Close closes all that the finder has opened.
@@ -118,8 +122,7 @@ func (f *Finder) openParts(ctx context.Context, starts []activity.Start) ([]reco
 	return parts, parallel.RunWithLimit(ctx, len(groups), openConcurrency,
 		func(ctx context.Context, groupIndex int) error {
 			for _, index := range groups[groupIndex] {
-				parts[index] = recording.Part{Recording: f.openStart(ctx, &starts[index]),
-					Scripts: []event.ScriptID{starts[index].Script}}
+				parts[index] = f.openStart(ctx, &starts[index]).NewScriptPart(starts[index].Script)
 			}
 			return nil
 		})
@@ -149,10 +152,12 @@ func (f *Finder) newSummarizer(opened *recording.Recording) *summarize.Summarize
 	return summarize.New(opened, services)
 }
 
-// indexRecording adds the scripts of opened to the local index.
-func (f *Finder) indexRecording(ctx context.Context, opened *recording.Recording, options summarize.Options) error {
+// summarizeRecording returns nil, and adds an omission, if opened cannot be read.
+func (f *Finder) summarizeRecording(
+	ctx context.Context, opened *recording.Recording, options summarize.Options,
+) []*activity.Summary {
 	summarizer := f.newSummarizer(opened)
-	options.References = f.references
+	options.References = f.References
 	if len(summarizer.ListScripts()) == 1 {
 		options.Resources = opened.GetContent().Manifest.Resources
 	}
@@ -162,10 +167,9 @@ func (f *Finder) indexRecording(ctx context.Context, opened *recording.Recording
 		})
 	if err != nil {
 		f.addOmissions(activity.OmissionUnreadable)
-		return ctx.Err()
+		return nil
 	}
-	f.addSummaries(summaries)
-	return nil
+	return summaries
 }
 
 func (f *Finder) addSummaries(summaries []*activity.Summary) {
@@ -211,7 +215,8 @@ func (f *Finder) newSource(ctx context.Context, moment time.Time) (activity.Sour
 			return nil
 		}
 		f.addRecording(opened)
-		return f.indexRecording(ctx, opened, summarize.Options{})
+		f.addSummaries(f.summarizeRecording(ctx, opened, summarize.Options{}))
+		return ctx.Err()
 	})
 	return currentSource{activity.Sources{f.local, f.getStores()}, f}, err
 }
@@ -227,6 +232,9 @@ type currentSource struct {
 func (s currentSource) RunQuery(ctx context.Context, query *activity.Query) (*activity.Result, error) {
 	waiting := *query
 	waiting.MinAge, waiting.MaxWait = time.Since(s.finder.searchTime), maxIndexWait
+	if waiting.NeedsGrowingRuns = true; s.finder.Own != nil {
+		waiting.KnownRuns = s.finder.Own.Runs
+	}
 	if slices.Contains(s.finder.GetOmissions(), activity.OmissionUnindexed) { // one timeout is enough
 		waiting.MaxWait = 0
 	}

@@ -184,7 +184,8 @@ func (f *Finder) decodeCoarseRows(
 	}
 	starts, err := f.fetchStarts(ctx, source, ids[max(len(ids)-maxDecodedRunCount, 0):])
 	for index := 0; index < len(starts) && err == nil; index++ {
-		err = f.decodeLargeRun(ctx, &starts[index], filter)
+		f.addSummaries(f.summarizeLargeRun(ctx, &starts[index], filter))
+		err = ctx.Err()
 	}
 	return true, err
 }

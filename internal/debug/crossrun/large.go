@@ -74,29 +74,73 @@ func (f *Finder) omitLargeRun(run string) {
 	f.addOmissions(activity.Omission("the run " + run + " is too large to be searched whole with others"))
 }
 
-// decodeLargeRun adds the run of a start with coarse uses to the local index.
-func (f *Finder) decodeLargeRun(ctx context.Context, start *activity.Start, filter useFilter) error {
+// summarizeLargeRun returns the exact summaries of the run of a start with coarse uses, as far as filter needs them.
+// It adds an omission for what it cannot read. Its calls must not overlap.
+func (f *Finder) summarizeLargeRun(ctx context.Context, start *activity.Start, filter useFilter) []*activity.Summary {
 	opened := f.openStart(ctx, start)
-	options := summarize.Options{IsNeeded: filter.isNeeded, References: f.references}
+	options := summarize.Options{IsNeeded: filter.isNeeded, References: f.References}
 	if opened == nil {
-		return ctx.Err()
+		return nil
 	} else if opened.GetSummary().AccessCount <= maxWholeAccessCount {
-		return f.indexRecording(ctx, opened, options)
+		return f.summarizeWholeRun(ctx, opened, options)
 	}
-	search := &sectionSearch{opened: opened, useFilter: filter}
-	isComplete, err := search.findSections(ctx, causal.Options{Config: f.Config, Runs: opened.Runs})
-	if search.index != nil {
-		defer search.index.Close()
+	search, isComplete := &sectionSearch{opened: opened, useFilter: filter}, false
+	var summaries []*activity.Summary
+	var err error
+	if search.index, err = f.openIndex(ctx, opened, maxUnindexedAccessCount); search.index != nil {
+		isComplete, err = search.findSections(ctx)
 	}
 	if err == nil {
-		err = f.indexSections(ctx, search, options)
+		summaries, err = f.summarizeSections(ctx, search, options)
 	}
 	if err != nil {
 		f.addOmissions(activity.OmissionUnreadable)
+		return nil
 	} else if !isComplete {
 		f.omitLargeRun(start.Run)
 	}
-	return ctx.Err()
+	return summaries
+}
+
+func (f *Finder) summarizeWholeRun(
+	ctx context.Context, opened *recording.Recording, options summarize.Options,
+) []*activity.Summary {
+	if summaries := f.wholeSummaries[opened]; summaries != nil {
+		return summaries
+	}
+	summaries := f.summarizeRecording(ctx, opened, options)
+	if !slices.ContainsFunc(summaries, (*activity.Summary).HasCoarseUses) {
+		if f.wholeSummaries == nil {
+			f.wholeSummaries = map[*recording.Recording][]*activity.Summary{}
+		}
+		f.wholeSummaries[opened] = summaries
+	}
+	return summaries
+}
+
+// openIndex returns the causal index of opened, or nil if no store has it and opened exceeds maxBuiltAccessCount.
+func (f *Finder) openIndex(
+	ctx context.Context, opened *recording.Recording, maxBuiltAccessCount uint64,
+) (index *causal.Index, err error) {
+	if index := f.indexes[opened]; index != nil {
+		return index, nil
+	}
+	options := causal.Options{Config: f.Config, Runs: opened.Runs, OpenPublished: opened.OpenPublishedFile}
+	if opened.GetSummary().AccessCount > maxBuiltAccessCount {
+		if _, err := opened.OpenPublishedFile(ctx, options.GetFileName()); err != nil {
+			return nil, nil
+		}
+	}
+	if options.CacheDirectory, err = opened.GetCacheDirectory(); err != nil {
+		return nil, err
+	} else if index, err = causal.Open(ctx, opened, options); err != nil {
+		return nil, err
+	}
+	if f.addCloser(index.Close); f.indexes == nil {
+		f.indexes = map[*recording.Recording]*causal.Index{}
+	}
+	f.indexes[opened] = index
+	return index, nil
 }
 
 // sectionSearch selects the sections of a run from the keys in its causal index.
@@ -105,19 +149,6 @@ type sectionSearch struct {
 	opened     *recording.Recording
 	index      *causal.Index
 	isSelected map[causal.Section]bool
-}
-
-func (s *sectionSearch) openIndex(ctx context.Context, options causal.Options) (err error) {
-	options.OpenPublished = s.opened.OpenPublishedFile
-	if s.opened.GetSummary().AccessCount > maxUnindexedAccessCount {
-		if _, err := s.opened.OpenPublishedFile(ctx, options.GetFileName()); err != nil {
-			return nil
-		}
-	}
-	if options.CacheDirectory, err = s.opened.GetCacheDirectory(); err == nil {
-		s.index, err = causal.Open(ctx, s.opened, options)
-	}
-	return err
 }
 
 // readAccessTime returns when a process entered an access.
@@ -174,10 +205,7 @@ func countAccesses(processes []event.Process, section causal.Section) uint64 {
 }
 
 // findSections reads the periods from the last to the first, and reports whether it has stayed within its limit.
-func (s *sectionSearch) findSections(ctx context.Context, options causal.Options) (isComplete bool, _ error) {
-	if err := s.openIndex(ctx, options); err != nil || s.index == nil {
-		return false, err
-	}
+func (s *sectionSearch) findSections(ctx context.Context) (isComplete bool, _ error) {
 	first, last, err := s.findPeriods(ctx)
 	if err != nil {
 		return false, err
@@ -212,25 +240,18 @@ func (s *sectionSearch) findSections(ctx context.Context, options causal.Options
 	return true, nil
 }
 
-func (f *Finder) indexSections(ctx context.Context, search *sectionSearch, options summarize.Options) error {
-	processes, isRoot := search.opened.ListProcesses(), map[int]bool{}
+func (f *Finder) summarizeSections(
+	ctx context.Context, search *sectionSearch, options summarize.Options,
+) ([]*activity.Summary, error) {
+	summarizer, isRoot := f.newSummarizer(search.opened), map[int]bool{}
 	for section := range search.isSelected {
-		rootIndex := section.Process
-		for processes[rootIndex].Parent != event.NoParent {
-			rootIndex = processes[rootIndex].Parent
-		}
-		isRoot[rootIndex] = true
+		isRoot[summarizer.GetTree().GetScriptIndex(section.Process)] = true
 	}
-	summarizer := f.newSummarizer(search.opened)
-	summaries, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(isRoot)),
+	return parallel.MapSlice(ctx, slices.Sorted(maps.Keys(isRoot)),
 		func(ctx context.Context, rootIndex int) (*activity.Summary, error) {
 			return summarizer.SummarizeRequests(rootIndex, options, func(processIndex int, handle func(*traffic.Request)) error {
 				return search.index.ReadSections(ctx, processIndex,
 					func(section causal.Section) bool { return search.isSelected[section] }, handle)
 			})
 		})
-	if err == nil {
-		f.addSummaries(summaries)
-	}
-	return err
 }

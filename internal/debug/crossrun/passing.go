@@ -63,8 +63,7 @@ func (f *Finder) listPassingStarts(
 
 // OpenPassingStarts implements inspect.Analyzer.OpenPassingStarts. Closing the result closes the finder.
 func (f *Finder) OpenPassingStarts(ctx context.Context, processIndex, maxCount int) (*inspect.PassingStarts, error) {
-	processes := f.Own.ListProcesses()
-	subject := f.getOwnSummarizer().DescribeStart(findRoot(processes, processes[processIndex].Key.Script))
+	subject := f.getOwnSummarizer().DescribeStart(f.getOwnSummarizer().GetTree().GetScriptIndex(processIndex))
 	starts, err := f.listPassingStarts(ctx, &subject, maxCount)
 	if err != nil {
 		return nil, err
@@ -80,17 +79,26 @@ func (f *Finder) OpenPassingStarts(ctx context.Context, processIndex, maxCount i
 	}
 	parts = slices.DeleteFunc(parts, func(part recording.Part) bool { return part.Recording == nil })
 	passing := &inspect.PassingStarts{Close: f.Close}
-	passing.Starts, err = f.analyzePassingParts(ctx, parts)
+	passing.Starts, err = f.analyzePassingParts(ctx, parts, f.Own.ListProcesses()[processIndex].Script.Name)
+	passing.Starts = slices.DeleteFunc(passing.Starts, func(start inspect.PassingStart) bool {
+		return start.ProcessIndex < 0
+	})
 	return passing, err
 }
 
-func (f *Finder) analyzePassingParts(ctx context.Context, parts []recording.Part) ([]inspect.PassingStart, error) {
+// analyzePassingParts takes the name of the script, or of the step that is compared.
+// A start that lacks that step has the ProcessIndex -1.
+func (f *Finder) analyzePassingParts(
+	ctx context.Context, parts []recording.Part, name string,
+) ([]inspect.PassingStart, error) {
 	return parallel.MapSlice(ctx, parts, func(_ context.Context, part recording.Part) (start inspect.PassingStart,
 		err error) {
 		start.Analyzer, err = f.analyzeParts(ctx, []recording.Part{part}, 1)
 		if err == nil {
-			start.ProcessIndex = findRoot(start.Analyzer.Processes, part.Scripts[0])
-			start.Run = start.Analyzer.Processes[start.ProcessIndex].Script.Run
+			start.ProcessIndex = slices.IndexFunc(start.Analyzer.Processes, func(process event.Process) bool {
+				return process.Script.Name == name
+			})
+			start.Run = start.Analyzer.Processes[0].Script.Run
 		}
 		return start, err
 	})

@@ -17,6 +17,12 @@ type Query struct {
 	Scan    *Scan
 	// Runs asks a store for Result.RunStates, and for the summaries of those runs.
 	Runs []string
+	// IndexVersion is that of the asking store's index. A store with another one answers nothing for Runs.
+	IndexVersion int
+	// NeedsGrowingRuns also counts the changes of large runs that are still running, except those of KnownRuns, for
+	// MaxWait and OmissionUnindexed. The index otherwise has only the peers that such a run had up to a minute ago.
+	NeedsGrowingRuns bool
+	KnownRuns        []string
 	// MaxWait is how long a store may wait for the summaries of what was saved at least MinAge before the query.
 	MaxWait, MinAge time.Duration
 	// Until is the time after which starts do not matter for Result.Omissions, or 0.
@@ -147,6 +153,8 @@ type Result struct {
 	Omissions   Omissions
 	// RunStates has, by name, the runs of Query.Runs that the store has indexed, in its own encoding.
 	RunStates map[string]string
+	// IndexVersion is the version of that encoding and of those summaries. Release 0.5.0 sends none.
+	IndexVersion int
 	// IsQueued has those of Query.Runs that the store has yet to read. It knows of no change within the last ReadDelay.
 	IsQueued  map[string]bool
 	ReadDelay time.Duration

@@ -8,6 +8,7 @@ package activity
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"reprise/internal/model/event"
@@ -196,6 +197,14 @@ type Summary struct {
 
 // MaxUseCount bounds Summary.Uses.
 const MaxUseCount = 4096
+
+// IsExactSubject reports whether the summary has all that selects the causes of its start: its keys and its message.
+func (s *Summary) IsExactSubject() bool { return !s.IsCoarse && s.Outcome != OutcomePassed }
+
+// HasCoarseUses reports whether some use has FlagCoarse.
+func (s *Summary) HasCoarseUses() bool {
+	return slices.ContainsFunc(s.Uses, func(use Use) bool { return use.HasFlag(FlagCoarse) })
+}
 
 // CorrectClock adds offset to all times.
 func (s *Summary) CorrectClock(offset time.Duration) {

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"reprise/internal/model/event"
 	"reprise/internal/recording/activity"
 )
 
@@ -45,7 +44,7 @@ type Member struct {
 
 // Selection is a causal set.
 type Selection struct {
-	// Members are sorted by descending score.
+	// Members are sorted by descending score, except that own scripts follow the others, and last users those.
 	Members []Member
 	// Omissions is empty only if Members has each start that used, at the same time as the subject, what was looked up for
 	// that.
@@ -63,8 +62,10 @@ type Options struct {
 	// DecodedRuns are those whose coarse uses are ignored, because the source has exact ones or the caller has the whole
 	// run.
 	DecodedRuns []string
-	// KnownScripts are those that the caller has. They are followed, but are no members.
-	KnownScripts []event.ScriptID
+	// IsOwnScript has the activity.StartID.GetScriptPart of each script of the subject's run or recording. They are
+	// followed, and displace no other start. They are members only with NeedsOwnScripts, up to MaxMemberCount more.
+	IsOwnScript     map[string]bool
+	NeedsOwnScripts bool
 	// SuspectPeer is the address of a peer whose last users are selected whatever keys they used, AllPeers, or empty.
 	SuspectPeer string
 }
@@ -124,6 +125,7 @@ func Select(
 
 func (s *selector) runQuery(ctx context.Context, query *activity.Query) (*activity.Result, error) {
 	query.MaxWait, query.MinAge, query.Until, s.MaxWait = s.MaxWait, s.MinAge, s.Until, 0
+	query.NeedsGrowingRuns, query.KnownRuns = true, s.DecodedRuns
 	result, err := s.source.RunQuery(ctx, query)
 	if err != nil {
 		return nil, err
@@ -217,12 +219,14 @@ func (s *selector) addCandidate(rated rating, score float64, isOfFailure bool) {
 }
 
 func (s *selector) finishSelection(ctx context.Context) (*Selection, error) {
-	isKnown := map[string]bool{}
-	for _, script := range s.KnownScripts {
-		isKnown[activity.NewStartID(0, script).GetScriptPart()] = true
+	isOwn := func(c *candidate) bool { return s.IsOwnScript[c.ID.GetScriptPart()] }
+	best := s.listBest(MaxMemberCount, func(c *candidate) bool { return c.Score >= minScore && !isOwn(c) })
+	if s.NeedsOwnScripts {
+		best = append(best, s.listBest(MaxMemberCount, func(c *candidate) bool { return c.Score >= minScore && isOwn(c) })...)
 	}
-	maps.DeleteFunc(s.candidates, func(id activity.StartID, _ *candidate) bool { return isKnown[id.GetScriptPart()] })
-	best := s.listBest(MaxMemberCount, func(c *candidate) bool { return c.Score >= minScore })
+	maps.DeleteFunc(s.candidates, func(_ activity.StartID, c *candidate) bool {
+		return isOwn(c) && !slices.Contains(best, c)
+	})
 	const maxNamedCount = 3
 	omitted := s.listBest(maxNamedCount, func(c *candidate) bool { return c.isConcurrent && !slices.Contains(best, c) })
 	if err := s.fetchSummaries(ctx, slices.Concat(best, omitted), 0); err != nil {
