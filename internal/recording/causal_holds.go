@@ -20,7 +20,7 @@ func (c *Catalog) AddHolds(ctx context.Context, runName string, holds []Hold) er
 		return c.client.Repair(ctx, run) // a listed hold may be on one store only
 	}
 	// An expiry that has not seen the holds has either removed the run, or is refused. Nothing would be left to do.
-	_, err = c.SaveHolds(ctx, runName, holds)
+	_, err = c.saveHolds(ctx, ctx, runName, holds)
 	return err
 }
 

@@ -10,11 +10,12 @@ import (
 
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 const (
 	// holdPrefix and the hash of its data name a JSON array of Hold, in the run that those keep.
-	holdPrefix = "hold1/"
+	holdPrefix = storerpc.HoldPrefix
 	// maxHoldsPerRecord keeps a record far below the size limit of an object.
 	maxHoldsPerRecord = 512
 )
@@ -65,13 +66,18 @@ func ListHoldRecords(run *quorum.Run) (records []HoldRecord) {
 	return records
 }
 
-// SaveHolds saves holds in the run runName. isConfirmed is false if an expiry that has not seen them may remove the run, or has done so.
+// SaveHolds saves holds in the run runName, also if the stores are full. isConfirmed is false if an expiry that has not seen them may remove the run, or has done so.
 func (c *Catalog) SaveHolds(ctx context.Context, runName string, holds []Hold) (isConfirmed bool, err error) {
 	if c.client.GetScope() != "" { // its selection lacks the hidden runs, and would displace them
 		return false, nil
 	}
 	writeContext, cancel := c.cancelIfUnwritable(ctx)
 	defer cancel()
+	return c.saveHolds(ctx, writeContext, runName, holds)
+}
+
+// saveHolds is SaveHolds with a writeContext for the records.
+func (c *Catalog) saveHolds(ctx, writeContext context.Context, runName string, holds []Hold) (bool, error) {
 	for chunk := range slices.Chunk(holds, maxHoldsPerRecord) {
 		encoded, err := json.Marshal(chunk)
 		if err == nil {

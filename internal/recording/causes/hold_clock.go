@@ -24,7 +24,7 @@ func (s Stores) FetchHoldTime(ctx context.Context) time.Time {
 	defer cancel()
 	startTime := time.Now()
 	result, err := s.RunQuery(ctx, &activity.Query{})
-	if err != nil || slices.Contains(result.Omissions, activity.OmissionNoAnswer) || result.IsLagging {
+	if err != nil || slices.Contains(result.Omissions, activity.OmissionNoAnswer) {
 		return time.Time{}
 	}
 	return startTime.Add(-result.HoldDelay)

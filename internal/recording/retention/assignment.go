@@ -23,6 +23,8 @@ type assignment struct {
 	ownGroup, available []string
 	// isFull says that two stores of every group ask for runs to expire early.
 	isFull bool
+	// isBlocked says that they also refuse saves.
+	isBlocked bool
 }
 
 // isOwnRun reports whether this store's group maintains the run.
@@ -76,7 +78,7 @@ func (m *Maintainer) assignRuns(ctx context.Context) assignment {
 		}
 	}
 	if len(result.storeNames) == 0 {
-		result.storeNames = names
+		result.storeNames, result.isBlocked = names, result.isFull
 	}
 	return result
 }

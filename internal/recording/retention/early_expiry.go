@@ -3,6 +3,7 @@ package retention
 // While every group is almost full, runs expire before the retention period has passed, the oldest first. Each pass
 // lowers the age at which they do by one step, down to the minimum retention, which is what listings show. Each store
 // does that by itself, so an early expiry needs two that have seen the lack of space, like any other two that agree.
+// The first step waits until each earlier failure has its holds, and so does a later one that they lag far behind.
 // That applies only to the streams whose names allow it, since release 0.4.0 has listed the full period for the others.
 
 import (
@@ -25,6 +26,8 @@ const (
 	earlyScanDivisor = 12
 	// maxPausedPassCount bounds the wait for refused proposals, since one run may fail to expire in every pass.
 	maxPausedPassCount = 3
+	// maxHoldDelay exceeds the usual delay of the holds, which is the minute between two readings of a running script.
+	maxHoldDelay = 3 * time.Minute
 )
 
 // earlyExpiry is zero while some group has room.
@@ -37,6 +40,10 @@ type earlyExpiry struct {
 	queuedSeconds uint64
 	// pausedPassCount is the number of passes since the last step. Only the running pass uses it.
 	pausedPassCount int
+	// fullTime is when a pass first saw the stores full, by the clock of holdClock. Only the running pass uses it.
+	fullTime time.Time
+	// isAtMinimum says that no further step is left. Only the running pass uses it.
+	isAtMinimum bool
 }
 
 // getExpiryAge returns how long ago a start of run must at least have been saved to expire now.
@@ -75,7 +82,12 @@ func (p *pass) queueEarlyRuns() {
 	isRefused := early.refusedCount.Swap(0) > early.expiredCount.Swap(0)
 	if !p.assignment.isFull || maxAdvance == 0 {
 		early.age.Store(0)
-		early.queuedSeconds = 0
+		early.queuedSeconds, early.fullTime, early.isAtMinimum = 0, time.Time{}, maxAdvance == 0
+		return
+	}
+	early.fullTime = cmp.Or(early.fullTime, time.Now())
+	p.holdClock.update.Wait()
+	if delay := p.holdClock.getDelay(); delay > min(time.Since(early.fullTime), maxHoldDelay) {
 		return
 	}
 	if isRefused && early.pausedPassCount < maxPausedPassCount || !p.current.isUsable() {
@@ -90,6 +102,7 @@ func (p *pass) queueEarlyRuns() {
 	first := max(early.queuedSeconds, related.GetSeconds(p.startTime))
 	limit := related.GetSeconds(p.startTime.Add(maxAdvance))
 	early.queuedSeconds = p.current.queueDueRange(first, limit, uint64((maxAdvance / earlyStepCount).Seconds()))
+	early.isAtMinimum = early.queuedSeconds >= limit
 	advance := time.Unix(int64(early.queuedSeconds), 0).Sub(p.startTime)
 	early.age.Store(int64(p.retention - min(max(advance, 0), maxAdvance)))
 }

@@ -13,19 +13,20 @@ type holdClock struct {
 	// fetchTime is Options.FetchHoldTime.
 	fetchTime func(ctx context.Context) time.Time
 	holdTime  atomic.Pointer[time.Time]
+	// update is the fetch of the running pass.
+	update sync.WaitGroup
 }
 
 // startUpdate returns a function that waits for the update.
 func (c *holdClock) startUpdate(ctx context.Context) (wait func()) {
-	var update sync.WaitGroup
 	if c.fetchTime != nil {
-		update.Go(func() {
+		c.update.Go(func() {
 			if holdTime := c.fetchTime(ctx); !holdTime.IsZero() {
 				c.holdTime.Store(&holdTime)
 			}
 		})
 	}
-	return update.Wait
+	return c.update.Wait
 }
 
 // getDelay returns the age of the oldest failure that may lack its holds.

@@ -178,11 +178,16 @@ func (m *Maintainer) isHoldActive(ctx context.Context, current *index, hold *rec
 		return false, err
 	}
 	_, isAlias := recording.FindAlias(owner)
-	exists := len(owner.ListObjects()) > 0 && isOwner(len(owner.Streams) > 0, isAlias)
-	return !owner.IsVerified || exists && hold.IsActive(new(recording.DescribeRun(owner))), nil
+	exists, status := len(owner.ListObjects()) > 0 && isOwner(len(owner.Streams) > 0, isAlias), recording.DescribeRun(owner)
+	// Full stores cannot seal the owner, so only the index may have its summary.
+	known := current.findMember(owner.Name)
+	isReleased := known != nil && known.Input == recording.HashRun(owner) && !status.IsMarked &&
+		current.isHoldReleased(hold, known)
+	return !owner.IsVerified || exists && hold.IsActive(&status) && !isReleased, nil
 }
 
 func (i *index) isHoldActive(hold *recording.Hold) bool {
 	owner := i.findMember(hold.GetOwnerName())
-	return owner != nil && isOwner(owner.HasStreams, owner.IsAlias) && hold.IsActive(&owner.Status)
+	return owner != nil && isOwner(owner.HasStreams, owner.IsAlias) && hold.IsActive(&owner.Status) &&
+		!i.isHoldReleased(hold, owner)
 }

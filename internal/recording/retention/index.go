@@ -34,6 +34,8 @@ type index struct {
 	// runCache and failureCache are of the keys with timePrefix and failurePrefix, or nil after a change of those.
 	runCache, failureCache atomic.Pointer[related.CachedIndex]
 	relations              relationBudget
+	// blockage is nil unless the stores refuse saves, and nothing else can expire.
+	blockage atomic.Pointer[blockage]
 
 	// Only the running pass uses these.
 	savedState []byte // nil until the index is on disk

@@ -95,7 +95,7 @@ func (i *index) visitRelatedFailures(
 	hasDatedNames := !known.Status.HasRepeatedScript && i.hasRepetitions(&known.Status.Summary)
 	i.visitOverlappingFailures(run.ListLifetimes(), func(name string) {
 		for _, f := range i.loadFailures(name, known.SubjectTime) {
-			if !isSelected(f) || !f.isCandidate(run) || f.isLostTail && hasDatedNames {
+			if !isSelected(f) || !f.isCandidate(run) || f.isLostTail && hasDatedNames || i.isReleased(f.failure) {
 				continue
 			}
 			if keys := matchRun(&f.Query); len(keys) > 0 {

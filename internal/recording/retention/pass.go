@@ -63,6 +63,7 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 	}
 	p.current.queueDueRuns(p.startTime)
 	p.queueEarlyRuns()
+	p.updateBlockage(ctx)
 	err := p.visitQueue(ctx)
 	var isScanned bool
 	if err == nil {

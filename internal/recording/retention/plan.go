@@ -118,11 +118,8 @@ func (m *Maintainer) computeDeadline(current *index, known *entry, run *quorum.R
 	age := m.getExpiryAge(run)
 	// The index covers a start, and whatever overlapped it, only some time after its end.
 	coveredTime := getEarlier(current.getSummaryTime(known), current.getCompleteTime())
-	deadline := getEarlier(m.getTime().Add(-age), coveredTime.Add(-age/2))
-	if age == m.retention { // full stores may be unable to save holds
-		deadline = getEarlier(deadline, m.getTime().Add(-age-min(m.holdClock.getDelay(), age)))
-	}
-	return deadline
+	// A start expires only if it was due before each failure that still lacks its holds.
+	return getEarlier(m.getTime().Add(-m.holdClock.getDelay()).Add(-age), coveredTime.Add(-age/2))
 }
 
 // planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.

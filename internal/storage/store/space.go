@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"reprise/internal/storage/object"
@@ -58,9 +59,9 @@ func (r *repository) getDerivedSpace(availableBytes float64) storerpc.DerivedSpa
 	}
 }
 
-// getSpaceKind returns the kind whose rule for free space applies to key. That of a mark is KindPin.
+// getSpaceKind returns the kind whose rule for free space applies to key. That of a mark or a hold is KindPin.
 func getSpaceKind(key object.Key) object.Kind {
-	if storerpc.IsPinOrMark(key) {
+	if storerpc.IsPinOrMark(key) || key.Kind == object.KindRecord && strings.HasPrefix(key.Name, storerpc.HoldPrefix) {
 		return object.KindPin
 	}
 	return key.Kind

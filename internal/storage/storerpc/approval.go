@@ -30,6 +30,9 @@ const (
 	KeptSuffix     = "/kept"
 )
 
+// HoldPrefix starts the name of a record by which a failed run keeps another one.
+const HoldPrefix = "hold1/"
+
 // KeepsStreams is IsPinOrMark that also holds for the records of a combination. Empty data stands for all streams.
 func KeepsStreams(key object.Key) bool {
 	return IsPinOrMark(key) || key.Kind == object.KindRecord && (strings.HasPrefix(key.Name, CoveragePrefix) || strings.HasSuffix(key.Name, KeptSuffix))
