@@ -66,7 +66,7 @@ func ListHoldRecords(run *quorum.Run) (records []HoldRecord) {
 	return records
 }
 
-// SaveHolds saves holds in the run runName, also if the stores are full. isConfirmed is false if an expiry that has not seen them may remove the run, or has done so.
+// SaveHolds saves holds in the run runName. isConfirmed is false if an expiry that has not seen them may remove the run, or has done so.
 func (c *Catalog) SaveHolds(ctx context.Context, runName string, holds []Hold) (isConfirmed bool, err error) {
 	if c.client.GetScope() != "" { // its selection lacks the hidden runs, and would displace them
 		return false, nil

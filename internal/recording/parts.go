@@ -30,7 +30,8 @@ type Part struct {
 // r may be nil.
 func (r *Recording) NewScriptPart(id event.ScriptID) Part {
 	part := Part{Recording: r, Scripts: []event.ScriptID{id}}
-	if r == nil || !slices.ContainsFunc(r.manifest.Scripts, func(script event.Script) bool { return script.Caller == id }) {
+	isOwnStep := func(script event.Script) bool { return script.Caller == id }
+	if r == nil || !slices.ContainsFunc(r.manifest.Scripts, isOwnStep) {
 		return part
 	}
 	owners := event.MapOwners(r.manifest.Scripts)

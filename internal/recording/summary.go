@@ -266,7 +266,8 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		isSeen[[2]string{script.Host, script.Name}] = true
 	}
 	summary.SimilarScriptSpan = computeSimilarScriptSpan(owners)
-	if summary.HasRepeatedScript = len(isSeen) < len(owners); summary.HasRepeatedScript || summary.SimilarScriptSpan > minRestartInterval {
+	summary.HasRepeatedScript = len(isSeen) < len(owners)
+	if summary.HasRepeatedScript || summary.SimilarScriptSpan > minRestartInterval {
 		summary.Failures = m.listLifetimes(processes, func(root *event.Process) bool {
 			return root.WaitStatus != 0 && root.IsScript()
 		})

@@ -232,7 +232,7 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 	return starts, nil
 }
 
-// groupByScript returns the connected components of scans, where a script connects those that mention it or one of its steps.
+// groupByScript returns the connected components of scans, where a script connects those that mention it or its steps.
 func groupByScript(scans []*streamScan) [][]*streamScan {
 	ids := make([][]event.ScriptID, len(scans))
 	for index, scan := range scans {

@@ -145,12 +145,13 @@ func TestLateEventsOfALostScriptSelectItsCausesAgain(t *testing.T) {
 	writers := f.saveWriters(1)
 	script := newScript(time.Hour, "GET other", "GET "+writers[0]).ExitProcess(1)
 	splitIndex := len(script.Events) - 6
-	f.SaveStream("failed", (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script).AddEvents(script, 0, splitIndex, 9))
+	first, late := &recordingtest.StreamBuilder{Name: "first"}, &recordingtest.StreamBuilder{Name: "late"}
+	f.SaveStream("failed", first.AddScript(script).AddEvents(script, 0, splitIndex, 9))
 	_, err := f.newCatalog().SealRun(t.Context(), "failed")
 	requireNoError(t, err)
 	f.WaitUntilReplicated()
 	f.requireHeldRuns()
-	f.SaveStream("failed", (&recordingtest.StreamBuilder{Name: "late"}).AddEvents(script, splitIndex, len(script.Events), 9))
+	f.SaveStream("failed", late.AddEvents(script, splitIndex, len(script.Events), 9))
 	f.WaitUntilReplicated()
 	f.requireHeldRuns(writers...)
 }

@@ -373,7 +373,8 @@ func (e *LocalExaminer) selectCauses(ctx context.Context, request *Request) (*Re
 	defer selector.Close()
 	response := &Response{Selections: make([]SelectionReport, len(request.Subjects))}
 	for index, subject := range request.Subjects {
-		selection, err := selector.SelectStoredCauses(ctx, subject, newHoldOptions(subject.Run, request.RunStarts[subject.Run]))
+		holdOptions := newHoldOptions(subject.Run, request.RunStarts[subject.Run])
+		selection, err := selector.SelectStoredCauses(ctx, subject, holdOptions)
 		if err != nil {
 			response.Selections[index].Error = err.Error()
 		} else {

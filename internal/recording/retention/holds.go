@@ -178,7 +178,8 @@ func (m *Maintainer) isHoldActive(ctx context.Context, current *index, hold *rec
 		return false, err
 	}
 	_, isAlias := recording.FindAlias(owner)
-	exists, status := len(owner.ListObjects()) > 0 && isOwner(len(owner.Streams) > 0, isAlias), recording.DescribeRun(owner)
+	exists := len(owner.ListObjects()) > 0 && isOwner(len(owner.Streams) > 0, isAlias)
+	status := recording.DescribeRun(owner)
 	// Full stores cannot seal the owner, so only the index may have its summary.
 	known := current.findMember(owner.Name)
 	isReleased := known != nil && known.Input == recording.HashRun(owner) && !status.IsMarked &&
