@@ -132,7 +132,7 @@ func (d *DroppedValues) hasValue(operation *Operation, value Digest) bool {
 }
 
 // MarkRepeated takes the operations of a key with KeyPast.HasDropped. The filter may still be empty, since
-// Compactor.keepUnmatchedPushes can keep every mutation that compactRegion has selected for removal.
+// Compactor.keepQueuedElements can keep every mutation that compactRegion has selected for removal.
 func (d *DroppedValues) MarkRepeated(operations []Operation) {
 	hasUnknownValue := d.hasValue(&operations[0], digestUnknown)
 	for index := range operations {

@@ -89,7 +89,32 @@ func (o *Orderer) reviewChanges() review {
 	if len(found.stale) > 0 && !found.hasLag() && !found.lacksReversion {
 		found = o.classifyChanges(false)
 	}
+	if len(found.stale) > 0 && o.slack > 0 {
+		found.stale = o.listCertainlyStale()
+	}
 	return found
+}
+
+// undetectedErrorFactor is by how much a clock can exceed its bound: a correction below the errors of two samples is not
+// detected.
+const undetectedErrorFactor = 3
+
+// listCertainlyStale returns the addresses with a stale read that no such correction explains. Any other read concerns only
+// its own key.
+func (o *Orderer) listCertainlyStale() []*Address {
+	operations, slack := o.group.operations, o.slack
+	clockErrors := make([]uint32, len(operations))
+	for index := range operations {
+		clockErrors[index] = operations[index].ClockError
+		operations[index].ClockError = uint32(min(undetectedErrorFactor*int64(clockErrors[index]), UnknownError))
+	}
+	o.slack *= undetectedErrorFactor
+	stale := o.classifyChanges(true).stale
+	for index := range operations {
+		operations[index].ClockError = clockErrors[index]
+	}
+	o.slack = slack
+	return stale
 }
 
 // classifyChanges takes an overwritten value for a stale one if assumesLag.

@@ -74,6 +74,15 @@ func (o *Operation) isRegister() bool {
 	return (o.hasPlainValues() || isCounter) && !o.isSubscription() && !o.hasFlag(flagOpaque)
 }
 
+// isQueued reports whether an operation adds or removes one element of a queue.
+func (o *Operation) isQueued() bool {
+	return (o.Kind == protocol.KindPush || o.Kind == protocol.KindPop) && !o.hasFlag(flagWide)
+}
+
+// leavesTrace reports whether later operations lack an explanation once this one is dropped. A speculative mutation, which
+// each SQL update has, explains nothing that the last one does not.
+func (o *Operation) leavesTrace() bool { return o.changesValue() && !o.isSpeculative() }
+
 // dependsOnSnapshot reports whether a read refers to another request of its transaction.
 func (o *Operation) dependsOnSnapshot() bool {
 	return !o.IsMutation() && (o.hasFlag(flagAfterSnapshot) || o.hasOperand(operandPlacementIndex) || o.hasOperand(operandSnapshotTime))
@@ -117,13 +126,10 @@ func (c *Compactor) CompactKey(operations []Operation, past *KeyPast) []Operatio
 		}
 	}
 	if !isRegister {
-		c.keepUnmatchedPushes(operations)
+		c.keepQueuedElements(operations)
 	}
-	if excess := c.dropExcess(operations, keptTime); excess.end != math.MinInt64 {
-		past.isInexact = true
-		if excess.end > forgotten.end {
-			forgotten = excess
-		}
+	if excess := c.dropExcess(operations, keptTime, past); excess.end > forgotten.end {
+		forgotten = excess
 	}
 	if forgotten.end != math.MinInt64 {
 		c.forgetMutations(operations, past, forgotten)
@@ -148,42 +154,77 @@ func (c *Compactor) compactRegion(operations []Operation, region []operationBoun
 		case operation.hasFlag(flagExpires) && !hasExpiry:
 			isKept, hasExpiry = true, true
 		case isKept || operation.dependsOnSnapshot():
-		case operation.changesValue():
+		case operation.leavesTrace():
 			isKept = bounds.end >= last.start
 		default:
 			isKept = (bounds.end >= last.start || operation.isSubscription()) && !c.isRepeated(operation) || bounds.isInitialRead
 		}
 		c.isKept[bounds.index] = isKept
-		if !isKept && operation.changesValue() {
+		if !isKept && operation.leavesTrace() {
 			forgotten = last
 		}
 	}
 	return forgotten
 }
 
-// keepUnmatchedPushes pairs the pops that are gone with the earliest pushes of their elements.
-func (c *Compactor) keepUnmatchedPushes(operations []Operation) {
-	popCounts := map[Digest]int{}
-	for index := range operations {
-		if operations[index].Kind == protocol.KindPop && !c.isKept[index] {
-			popCounts[operations[index].Observed]++
+// keepQueuedElements makes the kept operations a history of the same queue: it keeps the pushes that no pop has matched,
+// and both or neither of a pair. A pop takes the earliest push of its element, which the clocks may put after it.
+func (c *Compactor) keepQueuedElements(operations []Operation) {
+	queued := append(c.remaining[:0], c.bounds...)
+	slices.SortStableFunc(queued, func(first, second operationBounds) int { return cmp.Compare(second.start, first.start) })
+	pushes, pops := map[Digest][]operationBounds{}, map[Digest][]operationBounds{}
+	keepPair := func(first, second operationBounds) {
+		isKept := c.isKept[first.index] || c.isKept[second.index]
+		c.isKept[first.index], c.isKept[second.index] = isKept, isKept
+	}
+	deletionTime := int64(math.MinInt64)
+	for _, bounds := range slices.Backward(queued) {
+		switch operation := &operations[bounds.index]; {
+		case operation.Kind == protocol.KindPush:
+			early := pops[operation.Installed]
+			for len(early) > 0 && early[0].end < bounds.start {
+				early = early[1:]
+			}
+			if pops[operation.Installed] = early; len(early) > 0 {
+				keepPair(early[0], bounds)
+				pops[operation.Installed] = early[1:]
+			} else {
+				pushes[operation.Installed] = append(pushes[operation.Installed], bounds)
+			}
+		case operation.Kind == protocol.KindPop && operation.Observed.isContent():
+			earlier := pushes[operation.Observed]
+			for len(earlier) > 0 && earlier[0].end < deletionTime {
+				earlier = earlier[1:]
+			}
+			if pushes[operation.Observed] = earlier; len(earlier) > 0 {
+				keepPair(earlier[0], bounds)
+				pushes[operation.Observed] = earlier[1:]
+			} else {
+				pops[operation.Observed] = append(pops[operation.Observed], bounds)
+			}
+		case operation.Kind == protocol.KindDelete && operation.Field == 0 && operation.getState() == digestAbsent && bounds.end < NoEnd &&
+			operation.Address == queued[0].address:
+			deletionTime = bounds.start
 		}
 	}
-	for _, bounds := range slices.Backward(c.bounds) {
-		if push := &operations[bounds.index]; push.Kind == protocol.KindPush {
-			c.isKept[bounds.index] = c.isKept[bounds.index] || popCounts[push.Installed] <= 0
-			popCounts[push.Installed]--
+	for _, unmatched := range pushes {
+		for _, bounds := range unmatched {
+			c.isKept[bounds.index] = c.isKept[bounds.index] || bounds.end >= deletionTime
 		}
 	}
+	c.remaining = queued
 }
 
 // dropExcess applies the limits. It returns the bounds of the mutation that ends last among those that it drops.
-func (c *Compactor) dropExcess(operations []Operation, keptTime int64) (forgotten operationBounds) {
+func (c *Compactor) dropExcess(operations []Operation, keptTime int64, past *KeyPast) (forgotten operationBounds) {
 	forgotten.end = math.MinInt64
 	dropOperation := func(bounds operationBounds) {
 		c.isKept[bounds.index] = false
-		if operations[bounds.index].changesValue() && bounds.end < NoEnd && bounds.end > forgotten.end {
-			forgotten = bounds
+		if operation := &operations[bounds.index]; operation.leavesTrace() && bounds.end < NoEnd {
+			// The search passes the pop of an element that it lacks.
+			if past.isInexact = past.isInexact || !operation.isQueued(); bounds.end > forgotten.end {
+				forgotten = bounds
+			}
 		}
 	}
 	remaining := c.remaining[:0]
@@ -194,7 +235,7 @@ func (c *Compactor) dropExcess(operations []Operation, keptTime int64) (forgotte
 			switch {
 			case !c.isKept[bounds.index] || !bounds.isSettledAt(keptTime):
 				continue
-			case operation.Kind == protocol.KindPush || operation.isSubscription():
+			case operation.isQueued() || operation.isSubscription():
 				freeCount = new(1)
 			case operation.IsMutation() && bounds.end < NoEnd:
 				freeCount = &mutationCount
@@ -224,14 +265,16 @@ func (c *Compactor) dropExcess(operations []Operation, keptTime int64) (forgotte
 func (c *Compactor) forgetMutations(operations []Operation, past *KeyPast, forgotten operationBounds) {
 	for _, bounds := range slices.Backward(c.bounds) {
 		switch operation := &operations[bounds.index]; {
-		case !c.isKept[bounds.index] && operation.changesValue():
+		case !c.isKept[bounds.index] && operation.leavesTrace():
 			c.Dropped.addMutation(operation)
 			if operation.Installed.isContent() {
 				copy(past.recentValues[1:], past.recentValues[:])
 				past.recentValues[0] = getValueTag(operation.Field, operation.Installed)
 			}
 		case bounds.start <= forgotten.end && !bounds.isInitialRead && operation.Kind != protocol.KindPop:
-			operation.ForgetObservation()
+			if operation.ForgetObservation(); operation.Kind == protocol.KindPush { // the length counts elements that are gone
+				operation.setOperand(operandNone, 0)
+			}
 		}
 	}
 	if past.HasDropped {
@@ -262,7 +305,7 @@ func (p *KeyPreparer) PrepareKey(operations []Operation, past *KeyPast, droppedT
 	crossTime, isInexact := int64(math.MinInt64), past.isInexact
 	for index := range operations {
 		crossTime = max(crossTime, p.CrossTimes[operations[index].Address])
-		isInexact = isInexact || past.HasDropped && !operations[index].isRegister()
+		isInexact = isInexact || past.HasDropped && !operations[index].isRegister() && !operations[index].isQueued()
 	}
 	if past.HasDropped {
 		p.Dropped.MarkRepeated(operations)
@@ -270,7 +313,7 @@ func (p *KeyPreparer) PrepareKey(operations []Operation, past *KeyPast, droppedT
 		return
 	}
 	if crossTime != math.MinInt64 {
-		crossTime = p.lowerCrossTime(operations, crossTime)
+		crossTime = lowerCrossTime(operations, crossTime)
 	}
 	unseenTime := max(crossTime, markDistant(operations, crossTime, isInexact))
 	if isInexact {
@@ -289,7 +332,9 @@ func (p *KeyPreparer) PrepareKey(operations []Operation, past *KeyPast, droppedT
 		case operation.IsDistant() || operation.hasFlag(flagWaits) || operation.Kind == protocol.KindDeliver:
 		case start <= unseenTime && operation.End != NoEnd && operation.Kind != protocol.KindPop:
 			operation.ForgetObservation()
-			if !p.isSpanning(operation, unseenTime) || !isObservedAfter(operations, operation, unseenTime+p.MinSpan) {
+			if operation.isQueued() && !isInexact {
+				operation.setOperand(operandNone, 0)
+			} else if !p.isSpanning(operation, unseenTime) || !isObservedAfter(operations, operation, unseenTime+p.MinSpan) {
 				operation.Installed = digestUnknown
 			}
 		case start <= droppedTime && operation.mayShowDroppedValue():
@@ -311,7 +356,7 @@ func markDistant(operations []Operation, crossTime int64, isInexact bool) (endTi
 	for index := range operations {
 		operation := &operations[index]
 		if !operation.hasFinding(findingSettled) || !isInexact && operation.Start > crossTime ||
-			operation.End == NoEnd || operation.hasFlag(flagExpires) || operation.isSubscription() {
+			operation.isQueued() && !isInexact || operation.End == NoEnd || operation.hasFlag(flagExpires) || operation.isSubscription() {
 			continue
 		}
 		operation.setFinding(findingDistant, true)

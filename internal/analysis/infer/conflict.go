@@ -45,7 +45,7 @@ func (o *Orderer) markConflict(earliest candidate) {
 	for count := 0; count != len(others); {
 		count = len(others)
 		others = slices.DeleteFunc(others, func(other candidate) bool {
-			mayUnblock := o.mayUnblock(other.unit)
+			mayUnblock := o.mayUnblock(other.unit) || s.level == levelRelaxed && o.precedesBlocked(&other)
 			if mayUnblock {
 				s.blocked = append(s.blocked, other)
 				o.markBlockers(other.unit)
@@ -53,6 +53,16 @@ func (o *Orderer) markConflict(earliest candidate) {
 			return mayUnblock
 		})
 	}
+}
+
+// precedesBlocked reports whether a unit of search.blocked, which the clocks put late, has to follow the given one.
+func (o *Orderer) precedesBlocked(earlier *candidate) bool {
+	s, operations := &o.search, o.group.operations
+	s.work += len(s.blocked)
+	return slices.ContainsFunc(s.blocked, func(later candidate) bool {
+		return earlier.end < later.start &&
+			isBefore(&operations[s.getPending(earlier.unit)[0]], &operations[s.getPending(later.unit)[0]])
+	})
 }
 
 // mayUnblock reports whether a unit, or an admitted one behind it, has an operation that a marked region needs.

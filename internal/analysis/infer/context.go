@@ -65,6 +65,8 @@ type Address struct {
 	HasManyBatches bool
 	// HasStaleReads is a result: some read returned a value that had been overwritten, or the address may be a replica.
 	HasStaleReads bool
+	// HasNewStaleRead is a result: this period has such a read itself.
+	HasNewStaleRead bool
 	// Findings start as those of the earlier periods, and are a result. EarlierComponentID is their ComponentID, or 0.
 	Findings           Findings
 	EarlierComponentID uint64

@@ -17,6 +17,7 @@ func (c *Context) addFindings(address *Address, found Findings) {
 	defer c.findingsMutex.Unlock()
 	address.Findings |= found
 	address.HasStaleReads = address.HasStaleReads || found&FindingStale != 0
+	address.HasNewStaleRead = address.HasNewStaleRead || found&FindingStale != 0
 }
 
 // HasCoupledKeys reports whether any write to the component, or to another, may change any of its keys. It follows Survey.Apply.

@@ -151,6 +151,9 @@ func (o *Orderer) gradeReplacement(previous, next, lastLock int32) grade {
 		return grade{rule, Likely, BasisExclusion, 0}
 	case isBefore(&o.operations[entries[previous].earliestEnd], &o.operations[entries[next].latestStart]):
 		// A write and its observers are contiguous in any linearization.
+		if o.operations[entries[next].latestStart].hasFlag(flagMayBeStale) {
+			return grade{rule, Guess, BasisObservedOrder, 0}
+		}
 		return grade{rule, Likely, BasisObservedOrder, 0}
 	default:
 		return grade{rule, Guess, BasisEstimate, getDistance(from.estimateEffect(), to.estimateEffect())}

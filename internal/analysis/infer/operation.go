@@ -104,6 +104,11 @@ func (o *Operation) IsOpaque() bool { return o.hasFlag(flagOpaque) }
 // IsMutation reports whether the operation changes its key.
 func (o *Operation) IsMutation() bool { return o.Kind.IsMutation() }
 
+// IsWaiting reports whether the operation is a blocking pop or lock, which takes effect just before its reply.
+func (o *Operation) IsWaiting() bool {
+	return o.hasFlag(flagWaits) && (o.Kind == protocol.KindPop || o.Kind == protocol.KindLock)
+}
+
 func (o *Operation) isSubscription() bool {
 	return o.Kind == protocol.KindSubscribe || o.Kind == protocol.KindUnsubscribe
 }

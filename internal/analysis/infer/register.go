@@ -134,6 +134,9 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 	if len(current.writtenSets) > 0 {
 		o.applyOverlaps(current, operation, &next)
 	}
+	// A read that the times allow to be current is taken for stale only by a forced step, once no other order of the guesses
+	// explains it, or if the search cannot afford to try those.
+	mayLag := s.work >= maxWork
 	isMatch, isReplaced := o.matchState(current, &next, operation, analysis), operation.IsMutation()
 	switch {
 	case isMatch:
@@ -144,11 +147,11 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 	case mode != modeExact && analysis.source == sourceAmbiguous && next.orderSize == 0 && !current.isInitialObserved && !current.isQueue &&
 		(s.level >= levelInitial || s.hasLongUnits): // it shows the initial value
 		isMatch = true
-	case mode == modeExact || mode == modeExcused && !operation.hasFlag(flagMayBeStale):
+	case mode == modeExact || mode == modeExcused && (!mayLag || !operation.hasFlag(flagMayBeStale)):
 		return false
 	}
 	isLastObserver := next.awaitedCount <= 0 || next.awaitedCount == 1 && analysis.source == next.owner
-	if isReplaced && mode != modeForced && (mode == modeExact || !current.mayBeStale) {
+	if isReplaced && mode != modeForced && (mode == modeExact || !mayLag || !current.mayBeStale) {
 		if !isLastObserver || analysis.observerCount > 0 && o.isDeadEnd(current, &next, index-current.start) ||
 			len(s.values) > 0 && o.isValueNeeded(current, &next, index) {
 			return false
@@ -207,7 +210,7 @@ func (o *Orderer) updateState(current *region, next *register, index int32, isRe
 	case analysis.source == sourceIgnored:
 		return
 	case operation.Kind == protocol.KindPop:
-		next.state, next.owner, next.poppedCount = getStateAfterPop(next.state), own, min(next.poppedCount+1, next.pushedCount)
+		next.state, next.owner, next.poppedCount = getStateAfterPop(next.state), own, current.countPopped(next, operation)
 	case operation.Kind == protocol.KindPush:
 		next.hash += mixBits(uint64(operation.getOperand(operandElement)) + uint64(next.pushedCount))
 		current.pushed = append(current.pushed[:next.pushedCount], Digest(operation.getOperand(operandElement)))
@@ -228,6 +231,15 @@ func (o *Orderer) updateState(current *region, next *register, index int32, isRe
 		next.state, next.isObserved = operation.Observed, true
 	}
 	next.orderSize = int32(len(o.search.order))
+}
+
+// countPopped returns register.poppedCount after a pop. One that was forced does not shift the later ones: it passes the
+// elements whose pops are missing, and takes none if its push is.
+func (p *progress) countPopped(state *register, pop *Operation) int32 {
+	queued := p.pushed[state.poppedCount:min(state.pushedCount, state.poppedCount+maxNeighborCount)]
+	return state.poppedCount + 1 + int32(slices.IndexFunc(queued, func(element Digest) bool {
+		return matchDigests(element, Digest(pop.getOperand(operandElement)))
+	}))
 }
 
 // isDeadEnd reports whether an observer of a mutation starts after another pending mutation, or an

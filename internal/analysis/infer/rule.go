@@ -134,7 +134,12 @@ const (
 	BasisSentEarlier          // nothing: the send was entered first, and may have reached the same server
 	BasisRecovered            // nothing: a read of its value ends an unanswered write
 	BasisBarrier              // nothing: the access was entered first, and one of the two is a Contact with IsBarrier
+	BasisProvisional          // nothing: the edge stands in for those that only a later period can find
+	BasisBypass               // nothing: the edge stands for a path through a request of an earlier period
 )
+
+// IsHidden reports whether an edge is enforced without being listed.
+func (b Basis) IsHidden() bool { return b == BasisProvisional || b == BasisBypass }
 
 // restsOnValues reports whether another write of the same value would void the evidence.
 func (b Basis) restsOnValues() bool {
@@ -222,6 +227,10 @@ func (e Evidence) String() string {
 		text = "no reply confirms the write, but it explains a value that was read before the other was sent"
 	case BasisBarrier:
 		text = "earlier use of the same peer, and one of the two failed or may have other effects than those on its keys"
+	case BasisProvisional:
+		text = "an access was incomplete at the end of a period, and may turn out to have this order"
+	case BasisBypass:
+		text = "a request of an earlier period took effect between the two"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

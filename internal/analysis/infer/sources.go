@@ -89,7 +89,8 @@ type history struct {
 	// attemptedWrites has the answered writes with flagUncertain by their value, or sourceAmbiguous if several have it.
 	attemptedWrites map[Digest]int32
 
-	hasStaleRead bool
+	// hasCurrentRead means that some read cannot have been served by a cache or a replica.
+	hasStaleRead, hasCurrentRead bool
 	// isInitialCertain means that only the initial state explains some observation of it.
 	isInitialCertain bool
 	// suspect is a state that no write explains and that may be the initial one, served late.
@@ -157,6 +158,10 @@ func (o *Orderer) findSources() {
 		if current.isUnique && isBefore(operation, &o.operations[current.uniqueWrite]) {
 			h.entries[current.uniqueWrite].hasDuplicateValue = true
 		}
+	}
+	h.hasCurrentRead = false
+	for index := 0; index < len(o.operations) && !h.hasStaleRead && !h.hasCurrentRead; index++ {
+		h.hasCurrentRead = o.operations[index].isPlainRead() && !o.operations[index].hasFlag(flagMayBeStale)
 	}
 	h.hasUnknownSource = h.hasUnknownSource || h.hasUnknownWriter
 	h.isInitialExcluded = !h.hasUnknownSource && (values.isMonotonic || values.unexplainedCount == 1 && h.isInitialCertain)
@@ -319,11 +324,15 @@ func (o *Orderer) addObserver(index int32) {
 		h.initialObserverCount++
 	case source >= 0:
 		write := &h.entries[source]
-		if write.observerCount++; o.operations[index].hasFlag(flagMayBeStale) || h.entries[index].isPresumed() ||
-			o.isRepeatedResponse(&o.operations[index]) {
+		if write.observerCount++; h.entries[index].isPresumed() || o.isRepeatedResponse(&o.operations[index]) {
 			return
 		}
-		if o.operations[index].End < o.operations[write.earliestEnd].End {
+		// Of two overlapping writes, the one that is read later is more plausibly the last than a lag is.
+		mayBeStale := o.operations[index].hasFlag(flagMayBeStale)
+		if mayBeStale && h.hasCurrentRead {
+			return
+		}
+		if !mayBeStale && o.operations[index].End < o.operations[write.earliestEnd].End {
 			write.earliestEnd = index
 		}
 		if o.operations[index].Start > o.operations[write.latestStart].Start {

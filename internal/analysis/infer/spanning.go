@@ -23,15 +23,14 @@ func (p *KeyPreparer) isSpanning(operation *Operation, crossTime int64) bool {
 	return operation.getEarliestStart() <= crossTime && operation.End > crossTime+p.MinSpan && !operation.hasFinding(findingSettled)
 }
 
-// lowerCrossTime returns a time before the spanning operations of a key, or crossTime if its values may show an unseen mutation.
-func (p *KeyPreparer) lowerCrossTime(operations []Operation, crossTime int64) int64 {
-	lowered := crossTime
-	for index := range operations {
-		if operation := &operations[index]; p.isSpanning(operation, crossTime) {
-			lowered = min(lowered, operation.getEarliestStart()-1)
-		}
+// lowerCrossTime returns math.MinInt64 for a key that was in use at crossTime, so that it keeps its values, unless those
+// may show an unseen mutation. Otherwise it returns crossTime.
+func lowerCrossTime(operations []Operation, crossTime int64) int64 {
+	isInUse := false
+	for index := 0; index < len(operations) && !isInUse; index++ {
+		isInUse = !operations[index].hasFinding(findingSettled) && operations[index].getEarliestStart() <= crossTime
 	}
-	if lowered == crossTime || !isSelfExplanatory(operations, crossTime) {
+	if !isInUse || !isSelfExplanatory(operations, crossTime) {
 		return crossTime
 	}
 	isEarly := map[Digest]bool{}
@@ -45,7 +44,7 @@ func (p *KeyPreparer) lowerCrossTime(operations []Operation, crossTime int64) in
 			operation.setFinding(findingRepeated, true) // an unseen mutation may have installed the value too
 		}
 	}
-	return lowered
+	return math.MinInt64
 }
 
 // isObservedAfter reports whether an operation that started after startTime observed the content that mutation installed.
@@ -61,23 +60,25 @@ type sourceFinder struct {
 	mutations []*Operation
 	// remainingWork bounds the mutations that all calls visit.
 	remainingWork int
+	// slack bounds the error of comparing two times.
+	slack int64
 }
 
 // findSource also returns the latest Start of a mutation that certainly preceded observer, or math.MinInt64, unless hasSource is true.
 func (f *sourceFinder) findSource(observer *Operation) (hasSource bool, overwriteTime int64) {
 	overwriteTime = math.MinInt64
-	count := sort.Search(len(f.mutations), func(index int) bool { return f.mutations[index].Start > observer.End })
+	count := sort.Search(len(f.mutations), func(index int) bool { return f.mutations[index].Start > observer.End+f.slack })
 	for _, mutation := range slices.Backward(f.mutations[:count]) {
 		f.remainingWork--
 		switch {
-		case mutation == observer || mutation.End < overwriteTime:
+		case mutation == observer || mutation.End+f.slack < overwriteTime:
 		case mutation.Field != observer.Field:
 			if mutation.Field == 0 || observer.Field == 0 {
 				return true, overwriteTime
 			}
 		case matchDigests(mutation.getState(), observer.Observed):
 			return true, overwriteTime
-		case mutation.End < observer.Start:
+		case mutation.End+f.slack < observer.Start:
 			overwriteTime = max(overwriteTime, mutation.Start)
 		}
 	}
@@ -89,6 +90,7 @@ func isSelfExplanatory(operations []Operation, crossTime int64) bool {
 	const workPerOperation = 256
 	finder, initialValues := sourceFinder{remainingWork: workPerOperation * len(operations)}, map[uint64]Digest{}
 	for index := range operations {
+		finder.slack = max(finder.slack, operations[index].Start-operations[index].getEarliestStart())
 		if operations[index].changesValue() {
 			finder.mutations = append(finder.mutations, &operations[index])
 		}
@@ -96,7 +98,7 @@ func isSelfExplanatory(operations []Operation, crossTime int64) bool {
 	slices.SortFunc(finder.mutations, func(first, second *Operation) int { return compareStarts(first, second) })
 	for index := range operations {
 		observer := &operations[index]
-		if !observer.Observed.isDefinite() {
+		if !observer.Observed.isDefinite() || observer.isQueued() {
 			continue
 		}
 		if !observer.isRegister() || finder.remainingWork < 0 {

@@ -51,9 +51,10 @@ func (o *Orderer) takeRemainder(unitIndex int32, mode applyMode) bool {
 
 // isDue reports whether a request takes effect just before its reply, which is the earliest. If it does
 // not fit, only the units that it needs may precede it. Any other would be taken long before its own estimate.
+// At levelRelaxed that is better than a forced step, since a unit that it needs may follow others of its process.
 func (o *Orderer) isDue(current *candidate) bool {
 	s := &o.search
-	return current.end == s.deadline && current.end-current.estimate <= (current.end-current.start)/4 &&
+	return s.level < levelRelaxed && current.end == s.deadline && current.end-current.estimate <= (current.end-current.start)/4 &&
 		!s.isInterleaved && s.isSingleRequest(o.group.operations, current.unit) &&
 		!o.group.operations[s.getPending(current.unit)[0]].hasFlag(flagMayBeStale)
 }

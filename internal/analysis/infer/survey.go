@@ -310,7 +310,7 @@ func (s *Survey) Apply(isCoupled func(componentID uint64) bool) {
 	for _, address := range s.context.Addresses {
 		mayBeReplica := !address.HasWrites && hasWrites[address.ComponentID] && address.Protocol != "" && !address.isDevice()
 		if s.stale[address] && !isCoupled(address.ComponentID) {
-			address.Findings |= FindingStale
+			address.Findings, address.HasNewStaleRead = address.Findings|FindingStale, true
 		}
 		if s.hasUnknownWriter[address.ComponentID] && !isCoupled(address.ComponentID) {
 			address.Findings |= FindingUnknownWriter
