@@ -105,3 +105,14 @@ func TestClosedConnectionsToARecordedServerNeedNoMemory(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "index-keeps-served-connections", "each closed connection takes", err)
 }
+
+// Five clients make a request every 2 ms together, and the clocks of their hosts differ by 63 ms.
+func TestSearchOrdersAQueueAtALargeClockError(t *testing.T) {
+	load := listDividedWorkloads()["long queues"]
+	load.clockError = maxClockError
+	var err error
+	if violations := compareDivision(t, load, 2, false); len(violations) > 0 {
+		err = fmt.Errorf("the periods have %q", violations)
+	}
+	knownissue.ExpectFailure(t, "large-clock-error-defeats-search", "likely edges that are not enforced", err)
+}

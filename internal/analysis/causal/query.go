@@ -114,7 +114,8 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 		for offset := range block.edges {
 			source := &block.edges[offset]
 			if uint64(source.ToAccess) < firstAccess || uint64(source.ToAccess) > lastAccess || filter.IsRecordedOnly && source.Header.GetConfidence() != infer.Recorded ||
-				!isSelectedIndex(isSelectedLabel, source.Label) || !isSelectedIndex(sources, source.FromProcess) {
+				!isSelectedIndex(isSelectedLabel, source.Label) || !isSelectedIndex(sources, source.FromProcess) ||
+				source.Header.GetBasis().IsHidden() {
 				continue
 			}
 			if cycle := i.expandEdge(block, offset, &edge); cycle != nil {
@@ -275,6 +276,13 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 	}
 	if moved, isMoved := to.FindMovedGate(id.Ordinal); source.Header.IsRefuted() {
 		edge.GateAccess, edge.IsRejected = 0, true
+	} else if source.Header.MayLackGate() { // only a boundary can imply it
+		fromPeriod, _ := i.LocateEntry(edge.From)
+		if toPeriod, _ := i.LocateEntry(edge.To); fromPeriod < toPeriod {
+			edge.GatePhase = PhaseEntry
+		} else {
+			edge.GateAccess, edge.IsRejected = 0, true
+		}
 	} else if isMoved {
 		edge.GateAccess = uint64(moved)
 	} else if source.Header&indexfile.EdgeToEffectFlag != 0 || source.Header.HoldsEntry() || edge.Rule == infer.RuleConfigured {

@@ -95,12 +95,12 @@ func (o *Orderer) reviewChanges() review {
 	return found
 }
 
-// undetectedErrorFactor is by how much a clock can exceed its bound: a correction below the errors of two samples is not
-// detected.
+// undetectedErrorFactor is by how much a clock can exceed its bound: a correction below the errors of two samples is
+// not detected.
 const undetectedErrorFactor = 3
 
-// listCertainlyStale returns the addresses with a stale read that no such correction explains. Any other read concerns only
-// its own key.
+// listCertainlyStale returns the addresses with a stale read that no such correction explains. Any other read concerns
+// only its own key.
 func (o *Orderer) listCertainlyStale() []*Address {
 	operations, slack := o.group.operations, o.slack
 	clockErrors := make([]uint32, len(operations))

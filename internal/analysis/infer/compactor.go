@@ -79,8 +79,8 @@ func (o *Operation) isQueued() bool {
 	return (o.Kind == protocol.KindPush || o.Kind == protocol.KindPop) && !o.hasFlag(flagWide)
 }
 
-// leavesTrace reports whether later operations lack an explanation once this one is dropped. A speculative mutation, which
-// each SQL update has, explains nothing that the last one does not.
+// leavesTrace reports whether later operations lack an explanation once this one is dropped. A speculative mutation,
+// which each SQL update has, explains nothing that the last one does not.
 func (o *Operation) leavesTrace() bool { return o.changesValue() && !o.isSpeculative() }
 
 // dependsOnSnapshot reports whether a read refers to another request of its transaction.
@@ -167,11 +167,15 @@ func (c *Compactor) compactRegion(operations []Operation, region []operationBoun
 	return forgotten
 }
 
-// keepQueuedElements makes the kept operations a history of the same queue: it keeps the pushes that no pop has matched,
-// and both or neither of a pair. A pop takes the earliest push of its element, which the clocks may put after it.
+// keepQueuedElements makes the kept operations a history of the same queue: it keeps the pushes that no pop has
+// matched, and both or neither of a pair. A pop takes the earliest push of its element, which the clocks may put after
+// it.
 func (c *Compactor) keepQueuedElements(operations []Operation) {
 	queued := append(c.remaining[:0], c.bounds...)
-	slices.SortStableFunc(queued, func(first, second operationBounds) int { return cmp.Compare(second.start, first.start) })
+	slices.SortStableFunc(queued, func(first, second operationBounds) int {
+		return cmp.Compare(second.start,
+			first.start)
+	})
 	pushes, pops := map[Digest][]operationBounds{}, map[Digest][]operationBounds{}
 	keepPair := func(first, second operationBounds) {
 		isKept := c.isKept[first.index] || c.isKept[second.index]
@@ -202,7 +206,8 @@ func (c *Compactor) keepQueuedElements(operations []Operation) {
 			} else {
 				pops[operation.Observed] = append(pops[operation.Observed], bounds)
 			}
-		case operation.Kind == protocol.KindDelete && operation.Field == 0 && operation.getState() == digestAbsent && bounds.end < NoEnd &&
+		case operation.Kind == protocol.KindDelete && operation.Field == 0 && operation.getState() == digestAbsent &&
+			bounds.end < NoEnd &&
 			operation.Address == queued[0].address:
 			deletionTime = bounds.start
 		}
@@ -356,7 +361,8 @@ func markDistant(operations []Operation, crossTime int64, isInexact bool) (endTi
 	for index := range operations {
 		operation := &operations[index]
 		if !operation.hasFinding(findingSettled) || !isInexact && operation.Start > crossTime ||
-			operation.isQueued() && !isInexact || operation.End == NoEnd || operation.hasFlag(flagExpires) || operation.isSubscription() {
+			operation.isQueued() && !isInexact || operation.End == NoEnd || operation.hasFlag(flagExpires) ||
+			operation.isSubscription() {
 			continue
 		}
 		operation.setFinding(findingDistant, true)

@@ -134,8 +134,8 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 	if len(current.writtenSets) > 0 {
 		o.applyOverlaps(current, operation, &next)
 	}
-	// A read that the times allow to be current is taken for stale only by a forced step, once no other order of the guesses
-	// explains it, or if the search cannot afford to try those.
+	// A read that the times allow to be current is taken for stale only by a forced step, once no other order of the
+	// guesses explains it, or if the search cannot afford to try those.
 	mayLag := s.work >= maxWork
 	isMatch, isReplaced := o.matchState(current, &next, operation, analysis), operation.IsMutation()
 	switch {
@@ -233,8 +233,8 @@ func (o *Orderer) updateState(current *region, next *register, index int32, isRe
 	next.orderSize = int32(len(o.search.order))
 }
 
-// countPopped returns register.poppedCount after a pop. One that was forced does not shift the later ones: it passes the
-// elements whose pops are missing, and takes none if its push is.
+// countPopped returns register.poppedCount after a pop. One that was forced does not shift the later ones: it passes
+// the elements whose pops are missing, and takes none if its push is.
 func (p *progress) countPopped(state *register, pop *Operation) int32 {
 	queued := p.pushed[state.poppedCount:min(state.pushedCount, state.poppedCount+maxNeighborCount)]
 	return state.poppedCount + 1 + int32(slices.IndexFunc(queued, func(element Digest) bool {

@@ -23,8 +23,8 @@ func (p *KeyPreparer) isSpanning(operation *Operation, crossTime int64) bool {
 	return operation.getEarliestStart() <= crossTime && operation.End > crossTime+p.MinSpan && !operation.hasFinding(findingSettled)
 }
 
-// lowerCrossTime returns math.MinInt64 for a key that was in use at crossTime, so that it keeps its values, unless those
-// may show an unseen mutation. Otherwise it returns crossTime.
+// lowerCrossTime returns math.MinInt64 for a key that was in use at crossTime, so that it keeps its values, unless
+// those may show an unseen mutation. Otherwise it returns crossTime.
 func lowerCrossTime(operations []Operation, crossTime int64) int64 {
 	isInUse := false
 	for index := 0; index < len(operations) && !isInUse; index++ {

@@ -54,7 +54,8 @@ func (o *Orderer) takeRemainder(unitIndex int32, mode applyMode) bool {
 // At levelRelaxed that is better than a forced step, since a unit that it needs may follow others of its process.
 func (o *Orderer) isDue(current *candidate) bool {
 	s := &o.search
-	return s.level < levelRelaxed && current.end == s.deadline && current.end-current.estimate <= (current.end-current.start)/4 &&
+	return s.level < levelRelaxed && current.end == s.deadline &&
+		current.end-current.estimate <= (current.end-current.start)/4 &&
 		!s.isInterleaved && s.isSingleRequest(o.group.operations, current.unit) &&
 		!o.group.operations[s.getPending(current.unit)[0]].hasFlag(flagMayBeStale)
 }

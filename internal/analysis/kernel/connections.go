@@ -282,7 +282,13 @@ func (p *Pass) matchListeners(worker int, sides map[descriptor.ID]side, connecti
 		if !isAccepted {
 			script := p.Processes[client.process].Script
 			target := traffic.NewEndpoint(script, client.description.Remote, false)
-			listening, confidence = p.findLatest(slices.Concat(byAddress[target], byAddress[newWildcard(target, p.hosts.findHost(script, target))]), client.connecting), infer.Likely
+			listens := slices.Concat(byAddress[target], byAddress[newWildcard(target, p.hosts.findHost(script, target))])
+			listening, confidence = p.findLatest(listens, client.connecting), infer.Likely
+			for index := 0; p.HasLaterPass && client.opening.access != 0 && index < len(listens); index++ {
+				label := p.AddChannelLabel(nameSocketChannel(client.description.Remote))
+				p.addProvisionalEdge(worker, listens[index], client.connecting, infer.Edge{Label: label,
+					Rule: infer.RuleListenConnect})
+			}
 		}
 		if listening.access != 0 {
 			edge := infer.Edge{Label: p.AddChannelLabel(nameSocketChannel(client.description.Remote)), Rule: infer.RuleListenConnect, Confidence: confidence}

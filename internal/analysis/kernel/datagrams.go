@@ -440,9 +440,23 @@ func (p *Pass) matchFinalPolls(worker int) {
 	for key, candidates := range sends {
 		p.sortByCommonTime(candidates)
 		for _, poll := range polls[key] {
+			if p.HasLaterPass {
+				p.addProvisionalSends(worker, candidates, poll)
+			}
 			if count := sort.Search(len(candidates), func(index int) bool { return !p.isEarlier(candidates[index].accessTime, poll) }); count > 0 {
 				p.addAccessEdge(worker, candidates[count-1].accessTime, poll, infer.Edge{Label: candidates[count-1].label, Rule: infer.RuleSendReady, Confidence: infer.Guess})
 			}
+		}
+	}
+}
+
+// addProvisionalSends links a poll to the last of sends that may precede it in each process. sends are sorted by time.
+func (p *Pass) addProvisionalSends(worker int, sends []datagram, poll accessTime) {
+	isLinked := map[uint32]bool{}
+	for _, send := range slices.Backward(sends) {
+		if !isLinked[send.process] && p.mayBeEarlier(send.accessTime, poll) {
+			isLinked[send.process] = true
+			p.addProvisionalEdge(worker, send.accessTime, poll, infer.Edge{Label: send.label, Rule: infer.RuleSendReady})
 		}
 	}
 }

@@ -73,3 +73,21 @@ func (p *Pass) addEdgeIfEarlier(worker int, origin, target accessTime, edge infe
 	}
 	p.addAccessEdge(worker, origin, target, edge)
 }
+
+// addProvisionalEdge enforces an edge that only a later pass can show to be recorded, unless origin certainly came
+// later.
+func (p *Pass) addProvisionalEdge(worker int, origin, target accessTime, edge infer.Edge) {
+	if p.mayBeEarlier(origin, target) {
+		edge.Confidence, edge.Basis = infer.Recorded, infer.BasisProvisional
+		p.addAccessEdge(worker, origin, target, edge)
+	}
+}
+
+// mayBeEarlier is isEarlier within the clock error, or by the estimates if that is unknown.
+func (p *Pass) mayBeEarlier(first, second accessTime) bool {
+	if p.isSameHost(first, second) {
+		return first.time <= second.time
+	}
+	delay, errorBound := p.measureDelay(first, second)
+	return delay >= 0 || errorBound != math.MaxInt64 && delay >= -errorBound
+}

@@ -18,6 +18,8 @@ type PassOptions struct {
 	Clocks map[string]*infer.HostClock
 	// EndTime is the common time up to which every process has been scanned, or infer.NoEnd.
 	EndTime int64
+	// HasLaterPass means that an access which is incomplete now may get its edges later.
+	HasLaterPass bool
 
 	AddEdge     func(worker int, edge infer.Edge)
 	RunParallel func(ctx context.Context, taskCount int, run func(worker, task int) error) error

@@ -61,7 +61,7 @@ func (p *Pass) IsServed(script *event.Script, target traffic.Endpoint) bool {
 }
 
 // matchPendingAccepts takes each poll of a running server that no accept has followed yet. Only that accept will
-// show which connect it has announced, so until then it follows the first one that is in the backlog.
+// show which connect it has announced, so until then it follows each that may be in the backlog.
 func (p *Pass) matchPendingAccepts(worker int, sides map[descriptor.ID]side, connections []connection) {
 	pollers := map[traffic.Endpoint][]*endpoint{}
 	for _, user := range p.endpoints {
@@ -73,7 +73,7 @@ func (p *Pass) matchPendingAccepts(worker int, sides map[descriptor.ID]side, con
 	if len(pollers) == 0 {
 		return
 	}
-	isPaired, firstConnects := map[*endpoint]bool{}, map[*endpoint]*endpoint{}
+	isPaired, backlogs := map[*endpoint]bool{}, map[*endpoint][]*endpoint{}
 	for _, paired := range connections {
 		isPaired[paired.client.getOpener()] = true
 	}
@@ -84,15 +84,25 @@ func (p *Pass) matchPendingAccepts(worker int, sides map[descriptor.ID]side, con
 		script := p.Processes[client.process].Script
 		target := traffic.NewEndpoint(script, client.description.Remote, false)
 		for _, poller := range slices.Concat(pollers[target], pollers[newWildcard(target, p.hosts.findHost(script, target))]) {
-			if first := firstConnects[poller]; first == nil || !p.isEarlier(first.opening, client.opening) {
-				firstConnects[poller] = client
-			}
+			backlogs[poller] = append(backlogs[poller], client)
 		}
 	}
-	for poller, client := range firstConnects {
-		edge := infer.Edge{Label: p.AddChannelLabel(nameSocketChannel(client.description.Remote)), Rule: infer.RuleSendReady,
+	for poller, clients := range backlogs {
+		first := clients[0]
+		for _, client := range clients {
+			if !p.isEarlier(first.opening, client.opening) {
+				first = client
+			}
+		}
+		edge := infer.Edge{Label: p.AddChannelLabel(nameSocketChannel(first.description.Remote)), Rule: infer.RuleSendReady,
 			Confidence: infer.Likely}
-		p.addEdgeIfEarlier(worker, client.opening, poller.ready, edge, true)
+		if !p.HasLaterPass {
+			p.addEdgeIfEarlier(worker, first.opening, poller.ready, edge, true)
+			continue
+		}
+		for _, client := range clients { // a connect can reach the server after a later one
+			p.addProvisionalEdge(worker, client.opening, poller.ready, edge)
+		}
 	}
 }
 

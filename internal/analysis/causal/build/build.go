@@ -125,7 +125,10 @@ type worker struct {
 	// nearbyEdges await the final boundary.
 	nearbyEdges edgeBatches
 	// spanningPairs are the ends of the emitted edges of spanning requests.
-	spanningPairs []accessPair
+	spanningPairs    []accessPair
+	provisionalGates []provisionalGate
+	// bypassedEdges lead from the period to the effect of an earlier request, or from one to the period.
+	bypassedEdges []infer.Edge
 	_             cpu.CacheLinePad
 }
 
@@ -275,7 +278,7 @@ func getNodeKey(accessNumber, effect uint32) nodeKey {
 
 // addEdge adds an edge to the graph, unless the configuration vetoes it. It may modify the edge.
 func (b *builder) addEdge(w *worker, edge *infer.Edge) {
-	if len(b.options.Config.Vetoes) > 0 && b.isVetoed(edge) {
+	if len(b.options.Config.Vetoes) > 0 && edge.Basis != infer.BasisBypass && b.isVetoed(edge) {
 		return
 	}
 	flags, isOwned := b.period.placeEdge(w, edge)

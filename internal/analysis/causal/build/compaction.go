@@ -313,6 +313,7 @@ func (c *historyCompactor) saveConclusions() {
 		result, current := c.results[index], h.conclusions[scanned.id]
 		current.findings, current.componentID, current.isCompacted = result.Findings, result.ComponentID, !c.isWhole[index]
 		current.isIndependent = result.IsIndependent
+		current.expireStaleFinding(c.number, result.HasNewStaleRead)
 		if hasCrossWrite[result.ComponentID] && current.isCompacted {
 			current.crossHost, current.crossTime = host, host.settledTime
 		}
@@ -321,6 +322,17 @@ func (c *historyCompactor) saveConclusions() {
 	h.conclusions, h.isClonedID = conclusions, c.isClonedID
 	c.updateSalts()
 	c.owner.scan.dropUnusedLabels(h)
+}
+
+// expireStaleFinding keeps one odd read from marking an address for the rest of the run. A second occasion does.
+func (c *conclusion) expireStaleFinding(period int, hasStaleRead bool) {
+	const occasionPeriodCount = 3 // in which the history can show the same read
+	if hasStaleRead && (c.staleCount == 0 || period >= c.stalePeriod+occasionPeriodCount) {
+		c.staleCount, c.stalePeriod = c.staleCount+1, period
+	}
+	if c.staleCount == 1 && period >= c.stalePeriod+occasionPeriodCount {
+		c.findings &^= infer.FindingStale
+	}
 }
 
 func (c *historyCompactor) updateSalts() {

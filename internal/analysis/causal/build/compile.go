@@ -20,8 +20,8 @@ type compiler struct {
 	declared                 spill.Buffer[uint32]
 	encoded                  spill.Buffer[byte]
 	exits                    []exitStep
-	// edgeCounts has the recorded and inferred edges from each process, and is zero between processes.
-	edgeCounts [][2]uint32
+	// edgeCounts has the recorded, inferred and hidden edges from each process, and is zero between processes.
+	edgeCounts [][3]uint32
 	// requiredCounts is the buffer of cutMeter.
 	requiredCounts []uint32
 }
@@ -43,7 +43,7 @@ func (b *builder) compilePrograms(ctx context.Context) error {
 	compilerSize := bytesPerEdge*(b.edges.GetCount(tasks[0])+1) + maxProcessSize
 	compilers := make([]compiler, max(min(len(b.workers), compileBudgetFactor*int(b.options.MemoryBudget)/compilerSize), 1))
 	for index := range compilers {
-		compilers[index] = compiler{builder: b, edgeCounts: make([][2]uint32, len(b.processes))}
+		compilers[index] = compiler{builder: b, edgeCounts: make([][3]uint32, len(b.processes))}
 	}
 	b.placeCuts()
 	err := runTasks(ctx, b.workers[:len(compilers)], 1+len(tasks), func(w *worker, task int) (err error) {
@@ -159,8 +159,10 @@ func (c *compiler) compareEdges(first, second *indexfile.StoredEdge) int {
 	if first.ToAccess != second.ToAccess {
 		return first.GetTargetAccess() - second.GetTargetAccess()
 	}
-	getKey := func(edge *indexfile.StoredEdge) int { return int(edge.GetToEffect())<<32 | int(edge.FromProcess) }
-	if order := getKey(first) - getKey(second); order != 0 {
+	getKey := func(edge *indexfile.StoredEdge) uint64 {
+		return uint64(edge.GetToEffect())<<32 | uint64(edge.FromProcess)
+	}
+	if order := cmp.Compare(getKey(first), getKey(second)); order != 0 {
 		return order // the arguments of cmp.Or are all evaluated
 	}
 	return cmp.Or(

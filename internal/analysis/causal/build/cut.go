@@ -21,8 +21,22 @@ type nearbyEvents struct {
 	lastAccess uint32
 }
 
-// getMaxShift returns how far the boundary may move on all hosts together. That of a single host may move twice as far in addition.
+// getMaxShift returns how far the boundary may move on all hosts together.
 func (p *period) getMaxShift() int64 { return p.owner.schedule.margin / 16 }
+
+// setReach follows areClocksKnown. The edges that are true lead no further than the clocks of two hosts differ, so a
+// host may move that far, and twice as far in each retry, since a clock can exceed its bound. The boundary starts
+// earlier by as much as that exceeds twice getMaxShift, which leaves the whole margin to the evidence.
+func (p *period) setReach() {
+	s := &p.owner.schedule
+	minReach, maxRetreat := 2*p.getMaxShift(), (s.periodDuration+s.stepDuration)/2
+	reach := max(2*min(s.clockError, s.margin/8)+p.getMaxShift(), minReach) << p.owner.retryCount
+	retreat := min(reach-minReach, maxRetreat)
+	p.reach, p.endTime = minReach+retreat, p.endTime-retreat
+	for bootID := range p.boundaries {
+		p.boundaries[bootID] -= retreat
+	}
+}
 
 // findNearbyEvents takes an extent that ends at the earliest boundary.
 func (p *period) findNearbyEvents(process *followedProcess, own *extent) (nearby nearbyEvents) {
@@ -30,7 +44,7 @@ func (p *period) findNearbyEvents(process *followedProcess, own *extent) (nearby
 	lastTime := int64(math.MinInt64)
 	for _, current := range process.marks[len(own.marks):] {
 		lastTime = max(lastTime, current.time)
-		if lastTime > p.getBoundary(process.host)+3*p.getMaxShift() {
+		if lastTime > p.getBoundary(process.host)+p.getMaxShift()+p.reach {
 			break
 		}
 		if current.time = lastTime; current.isExit {
@@ -94,25 +108,23 @@ func (p *period) cutPeriod() {
 	byBatch := make([][]crossing, len(batches))
 	parallel.RunForEach(len(batches), func(index int) {
 		for position := range batches[index] {
-			c := p.newCrossing(&batches[index][position])
-			if c.sourceTime != math.MinInt64 && c.targetTime != math.MaxInt64 && c.edge.Rule != infer.RuleStaleRead {
+			if c := p.newCrossing(&batches[index][position]); c.sourceTime != math.MinInt64 || c.targetTime != math.MinInt64 {
 				byBatch[index] = append(byBatch[index], c)
 			}
 		}
 	})
-	crossings := slices.Concat(byBatch...)
+	nearby := slices.Concat(byBatch...)
+	crossings := slices.DeleteFunc(slices.Clone(nearby), func(c crossing) bool {
+		return c.sourceTime == math.MinInt64 || c.targetTime == math.MaxInt64 || c.edge.Rule == infer.RuleStaleRead ||
+			c.edge.Basis == infer.BasisProvisional && c.edge.From.Effect != 0
+	})
 	shift := p.findShift(crossings)
 	p.endTime += shift
 	for bootID := range p.boundaries {
 		p.boundaries[bootID] += shift
 	}
 	p.closeBoundary(crossings)
-	parallel.RunForEach(len(p.extents), func(index int) {
-		process, own := p.getFollowed(index), &p.extents[index]
-		added := process.marks[len(own.marks):]
-		added = added[:countMarks(added, p.getBoundary(process.host))]
-		own.marks, own.end = process.marks[:len(own.marks)+len(added)], own.end.advance(added)
-	})
+	p.finishExtents(nearby)
 	p.isCut = true
 	p.addBatches(batches)
 }
@@ -181,7 +193,7 @@ func (p *period) extendHosts(crossings []crossing) (isClosed bool) {
 		for _, c := range crossings {
 			switch host := getHost(c.edge.From); {
 			case c.sourceTime < boundaries[host] || c.gateTime >= boundaries[getHost(c.edge.To)]:
-			case c.sourceTime < limits[host]+2*p.getMaxShift():
+			case c.sourceTime < limits[host]+p.reach:
 				boundaries[host], hasMoved = c.sourceTime+1, true
 			case c.edge.Confidence > infer.Guess && p.locateGate(c.edge) != beforePeriod:
 				isClosed = false

@@ -24,7 +24,7 @@ func (c *compiler) writeEdges(process uint32, edges []indexfile.StoredEdge) erro
 	for index := range stored.EdgeCounts {
 		from := stored.EdgeCounts[index].From
 		stored.EdgeCounts[index].Recorded, stored.EdgeCounts[index].Inferred = c.edgeCounts[from][0], c.edgeCounts[from][1]
-		c.edgeCounts[from] = [2]uint32{}
+		c.edgeCounts[from] = [3]uint32{}
 	}
 	slices.SortFunc(stored.EdgeCounts, func(first, second indexfile.EdgeCount) int { return cmp.Compare(first.From, second.From) })
 	offset := c.file.ReserveBlock(size).Offset
@@ -46,13 +46,17 @@ func (c *compiler) countEdges(stored *indexfile.ProcessMetadata, edges []indexfi
 			continue
 		}
 		counts := &c.edgeCounts[edge.FromProcess]
-		if *counts == [2]uint32{} {
+		if *counts == [3]uint32{} {
 			stored.EdgeCounts = append(stored.EdgeCounts, indexfile.EdgeCount{From: edge.FromProcess})
 		}
-		if edge.Header.GetConfidence() == infer.Recorded {
+		switch {
+		case edge.Header.GetBasis().IsHidden():
+			counts[2]++
+		case edge.Header.GetConfidence() == infer.Recorded:
 			counts[0]++
-		} else {
+		default:
 			counts[1]++
 		}
+		stored.HasRefutedEdges = stored.HasRefutedEdges || edge.Header.MayLackGate()
 	}
 }

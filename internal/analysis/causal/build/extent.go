@@ -1,6 +1,7 @@
 package build
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -35,6 +36,8 @@ func (b boundary) advance(marks []mark) boundary {
 // extent is the part of a process that lies in one period.
 type extent struct {
 	start, end boundary
+	// skippedCount accesses before start are in a gap. An edge to one holds the Entry of the next.
+	skippedCount uint32
 	// marks are its entries and exits.
 	marks []mark
 	// effects are numbered from effectBase+1.
@@ -138,12 +141,19 @@ func (p *period) isLateEdge(edge *infer.Edge, gate periodSide) bool {
 // Until the boundary is final, it sets aside the edges that depend on that.
 //
 // The boundary implies an edge from an earlier period. An edge to a request that was sent in an earlier
-// period holds the Exit of its reply. If that lies before the period too, nothing can wait for the edge.
+// period holds the Exit of its send (holds.go) or of its reply. If that lies before the period too, the edge has the
+// gate of a provisional one, and the number of that reply takes the place of its effect.
 func (p *period) placeEdge(w *worker, edge *infer.Edge) (flags indexfile.EdgeHeader, isOwned bool) {
 	if p.isPremature(edge) {
-		return 0, false
+		if edge.Rule == infer.RuleStaleRead {
+			return 0, false
+		}
+		edge.Basis, edge.Detail = infer.BasisProvisional, 0
 	}
 	from, to := &p.extents[edge.From.Process], &p.extents[edge.To.Process]
+	if edge.To.Access <= to.start.enteredCount && edge.To.Access > to.start.enteredCount-to.skippedCount {
+		edge.To, edge.IsToCheck = infer.Node{Process: edge.To.Process, Access: to.start.enteredCount + 1}, true
+	}
 	source, target := from.locateEntry(edge.From.Access), to.locateEntry(edge.To.Access)
 	if edge.To.Effect == 0 {
 		target = p.locateGate(edge)
@@ -154,23 +164,43 @@ func (p *period) placeEdge(w *worker, edge *infer.Edge) (flags indexfile.EdgeHea
 		}
 		return 0, false
 	}
-	switch {
-	case source == afterPeriod || target == afterPeriod:
+	if source == afterPeriod || target == afterPeriod {
 		return 0, false
+	}
+	if edge.Basis == infer.BasisProvisional {
+		p.noteProvisionalGate(w, edge, source, target)
+	}
+	if source != target && edge.Rule != infer.RuleStaleRead &&
+		(source == beforePeriod && edge.From.Effect != 0 || target == beforePeriod && edge.To.Effect != 0) {
+		w.bypassedEdges = append(w.bypassedEdges, *edge)
+	}
+	hasEarlierReply := false
+	switch {
+	case edge.Basis.IsHidden() && (source == beforePeriod || target == beforePeriod && p.locateGate(edge) != inPeriod):
+		return 0, false
+	case edge.Basis.IsHidden() && target == beforePeriod && edge.From.Effect != 0:
+		return 0, false // a wait at the reply is for the edges that the reply shows
 	case target == beforePeriod:
+		hasEarlierReply = p.locateGate(edge) == beforePeriod
 		if flags, isOwned = p.placeEdgeToEarlierPeriod(edge, source); !isOwned {
 			return 0, false
 		}
+		hasEarlierReply = hasEarlierReply && flags&indexfile.EdgeAtReplyFlag != 0
 	case source == beforePeriod || edge.Rule == infer.RuleStaleRead:
 		flags = indexfile.EdgeUnorderedFlag
 	}
 	if edge.To.Effect != 0 {
 		flags |= indexfile.EdgeToEffectFlag
 	}
-	p.noteSpanningEdge(w, edge)
+	if !edge.Basis.IsHidden() {
+		p.noteSpanningEdge(w, edge)
+	}
 	p.owner.history.proofs.tagEdge(edge, p.isLast)
 	from.rebaseNode(&edge.From)
-	to.rebaseNode(&edge.To)
+	earlierReply := edge.To.Effect
+	if to.rebaseNode(&edge.To); hasEarlierReply {
+		edge.To.Effect = earlierReply
+	}
 	return flags, true
 }
 
@@ -185,11 +215,19 @@ func (p *period) placeEdgeToEarlierPeriod(edge *infer.Edge, source periodSide) (
 		return indexfile.EdgeAtReplyFlag, true
 	}
 	flags = indexfile.EdgeAtReplyFlag | indexfile.EdgeUnorderedFlag
-	if gate == beforePeriod {
+	if gate != beforePeriod {
+		return flags, true
+	}
+	reply, isGated := p.findEarlierGate(edge)
+	switch {
+	case source == inPeriod:
+		edge.To.Effect, flags = 0, flags|indexfile.EdgeBackwardFlag
+	case edge.Confidence == infer.Recorded, isGated && reply == 0: // a provisional edge has held the usual event
+		flags = indexfile.EdgeUnorderedFlag
+	case isGated:
+		edge.To.Effect = cmp.Or(reply-p.extents[edge.To.Process].start.enteredCount, replyAtStart)
+	default:
 		edge.To.Effect = 0 // so that it has no reply
-		if source == inPeriod {
-			flags |= indexfile.EdgeBackwardFlag
-		}
 	}
 	return flags, true
 }

@@ -55,6 +55,8 @@ type conclusion struct {
 	// crossTime is infer.KeyPreparer.CrossTimes on the clock of crossHost, unless that is nil.
 	crossHost *followedHost
 	crossTime int64
+	// staleCount counts the occasions on which the address has served stale reads, the last of which began in stalePeriod.
+	staleCount, stalePeriod int
 	// isCompacted means that the component has been too large to keep whole.
 	isCompacted bool
 	// isIndependent is infer.Address.IsIndependent.
@@ -203,7 +205,7 @@ type historyLoader struct {
 	// frontier is the common time after which a request may have observed a write that has not been scanned.
 	frontier  int64
 	converted []infer.Operation
-	spanning  []infer.Node
+	spanning  []infer.Operation
 }
 
 // convertOperations returns copies on the common clock, with the processes of the period. They are valid until the next call.
@@ -255,7 +257,7 @@ func (l *historyLoader) loadKey(target *keyPartition, key *keyHistory, scanned, 
 		}
 		if !l.isLast && (endsLate || isOpen && operation.End == infer.NoEnd) && operation.Start < l.frontier-l.getMaxShift() {
 			operation.DeferEffect()
-			l.spanning = append(l.spanning, operation.Node)
+			l.spanning = append(l.spanning, *operation)
 		}
 		if operation.IsDistant() && !l.hasDistant[operation.Address].Load() {
 			l.hasDistant[operation.Address].Store(true)

@@ -77,9 +77,10 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	}
 	for index := range b.metadata.Components {
 		component := &b.metadata.Components[index]
-		for _, address := range state.context.Addresses {
+		for position, address := range state.context.Addresses {
 			if address.ChannelID == component.ChannelID {
-				component.HasStaleReads = component.HasStaleReads || address.HasStaleReads
+				earlier := b.period.owner.history.conclusions[b.addresses.addresses[position].id]
+				component.HasStaleReads = component.HasStaleReads || address.HasStaleReads || earlier.staleCount > 0
 				component.HasHiddenSchema = component.HasHiddenSchema || address.HasHiddenSchema()
 			}
 		}
@@ -87,6 +88,7 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	if !b.period.isCut {
 		b.period.cutPeriod()
 	}
+	b.period.addBypassEdges()
 	err := b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.workers[writer].orderer = nil
 		b.edges.Flush(writer)
@@ -233,7 +235,8 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	// A few components take the longest, so all that needs no tokens runs beside them.
 	err = i.runLargestFirst(ctx, i.listPassTasks(i.newDistantPass(coupled, divisions)), i.listPassTasks(keyPass),
 		i.listPassTasks(componentPass), i.listTransferTasks(), i.listContactTasks())
-	if err := cmp.Or(err, i.runPass(ctx, tokenPass), i.runPass(ctx, opaquePass)); err != nil {
+	if err := cmp.Or(err, i.runPass(ctx, tokenPass), i.runPass(ctx, opaquePass), i.gateSpanningSends(ctx,
+		isCoupled)); err != nil {
 		return err
 	}
 	i.period.noteResults(i, isCoupled)

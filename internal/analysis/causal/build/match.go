@@ -25,7 +25,7 @@ func (p *period) matchRecordedEdges(ctx context.Context) (err error) {
 	byWorker := make([]edgeBatches, len(p.workers))
 	p.kernelPass, err = p.kernelState.Match(ctx, kernel.PassOptions{
 		Stage: p.newKernelStage(), ScanIndexes: p.numbers, PartitionCount: p.contacts.GetPartitionCount(),
-		Clocks: p.clocks, EndTime: min(p.endTime, p.findFrontier()), VisitEvents: p.visitEvents,
+		Clocks: p.clocks, EndTime: min(p.endTime, p.findFrontier()), VisitEvents: p.visitEvents, HasLaterPass: !p.isLast,
 		AddEdge: func(workerIndex int, edge infer.Edge) { byWorker[workerIndex].addEdge(&edge) },
 		PrecedesGraph: func(process, accessNumber uint32) bool {
 			return p.extents[process].locateEntry(accessNumber) == beforePeriod
@@ -36,6 +36,9 @@ func (p *period) matchRecordedEdges(ctx context.Context) (err error) {
 	})
 	if err = cmp.Or(loading.Wait(), err); err != nil {
 		return err
+	}
+	if !p.isLast {
+		p.holdSends()
 	}
 	p.addBatches(slices.Concat(byWorker...))
 	for index := range p.scans {

@@ -29,12 +29,16 @@ type period struct {
 	openShards [historyShardCount]historyShard
 	extents    []extent
 	isSpanning map[followedAccess]bool
+	// spanningOperations are those of isSpanning, as inference has them.
+	spanningOperations []infer.Operation
 	// boundaries has the end of the period on each host, and endTime on the common clock. They are final if isCut.
 	boundaries map[string]int64
 	endTime    int64
 	isCut      bool
 	// stepEndTime is the first value of endTime.
 	stepEndTime int64
+	// reach is how far the boundary of a single host may move forward.
+	reach int64
 	// hasBackwardEdge means that an edge would have to be rejected if the period ended there. It may be gone one step later.
 	hasBackwardEdge bool
 	// hasDistant and results are indexed by address.
@@ -216,7 +220,8 @@ func (p *period) loadProcess(index int) {
 	process, own, scan := p.getFollowed(index), &p.extents[index], &p.scans[index]
 	own.marks, own.start = process.marks[:countMarks(process.marks, p.getBoundary(process.host)-p.getMaxShift())], process.previous
 	if len(process.marks) > 0 && !process.marks[0].isExit { // the accesses between are in a gap
-		own.start.enteredCount = process.marks[0].access - 1
+		own.skippedCount = process.marks[0].access - 1 - own.start.enteredCount
+		own.start.enteredCount += own.skippedCount
 	}
 	own.end, own.effects, own.effectBase = own.start.advance(own.marks), process.effects, process.effectBase
 	own.nearby = p.findNearbyEvents(process, own)
@@ -272,7 +277,7 @@ func (p *PeriodBuilder) findLastTime(process *followedProcess) int64 {
 // findFrontier returns the common time after which the period may lack a write that some request has observed.
 func (p *period) findFrontier() int64 {
 	if !p.isLast {
-		return p.endTime + p.owner.schedule.margin/4
+		return p.stepEndTime + p.owner.schedule.margin/4
 	}
 	lastTimes := map[string]int64{}
 	for _, process := range p.owner.processes {
@@ -295,6 +300,9 @@ func (p *period) rebaseProcess(index int) {
 	*scan = processScan{lastAccess: own.end.enteredCount - base}
 	for _, record := range own.effects {
 		rebased := effectRecord{sendAccess: record.sendAccess - base, previous: record.previous - min(record.previous, own.effectBase)}
+		if own.start.hasExited(record.sendAccess) {
+			rebased.sendAccess = exitedSend
+		}
 		if record.replyAccess != 0 && !own.start.hasExited(record.replyAccess) {
 			rebased.replyAccess = cmp.Or(record.replyAccess-base, replyAtStart)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -313,7 +314,7 @@ func (p *PeriodBuilder) runStep(ctx context.Context, isFinal bool) (isDone bool,
 }
 
 // tryPeriod ends a period of eventCount events at the end of the current step, unless something is in the way.
-// It returns the boundary on each host, or nil.
+// It returns the end of the step on each host, at one instant of the common clock, or nil.
 func (p *PeriodBuilder) tryPeriod(ctx context.Context, eventCount int) (map[string]int64, error) {
 	current := p.newPeriod(false)
 	defer func() {
@@ -324,6 +325,8 @@ func (p *PeriodBuilder) tryPeriod(ctx context.Context, eventCount int) (map[stri
 	if !current.areClocksKnown() && eventCount < maxUnalignedEventCount {
 		return nil, nil
 	}
+	stepEnds := maps.Clone(current.boundaries)
+	current.setReach()
 	if err := current.inferPeriod(ctx); err != nil {
 		return nil, err
 	}
@@ -339,7 +342,7 @@ func (p *PeriodBuilder) tryPeriod(ctx context.Context, eventCount int) (map[stri
 	isLarge := current.isLargeGraph()
 	p.startWrite(ctx, current)
 	if current.compactState(); !isLarge {
-		return current.boundaries, p.awaitWrite(ctx)
+		return stepEnds, p.awaitWrite(ctx)
 	}
-	return current.boundaries, nil
+	return stepEnds, nil
 }

@@ -2,6 +2,7 @@ package build
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -57,6 +58,10 @@ const (
 	stepImpliesReply
 	// stepTimeOrdered marks the wait for an edge whose direction the recorded times give.
 	stepTimeOrdered
+	// stepHidden marks the wait for an edge that is not listed. One with stepProvisional never holds the send of an
+	// effect.
+	stepHidden
+	stepProvisional
 )
 
 func (s *step) hasFlag(flag stepFlags) bool { return s.flags&flag != 0 }
@@ -97,10 +102,15 @@ type programWriter struct {
 	declaration *step
 	// movedGates are those of the edges with edgeAtReplyFlag.
 	movedGates []indexfile.StoredGate
+	// firstSource is the first access at which an edge starts, once canHoldSend has needed it.
+	firstSource uint32
 }
 
 // replyAtStart is the storedGate.Access of the access that was entered last before a period, whose number there is 0.
 const replyAtStart = 1 << 31
+
+// exitedSend is the rebased effectRecord.sendAccess of a send whose Exit precedes the period.
+const exitedSend = math.MaxUint32
 
 func (w *programWriter) getExitPosition(accessNumber uint32) position {
 	if len(w.lateExits) > 0 {
@@ -234,9 +244,12 @@ func (w *programWriter) addEdge(edge *indexfile.StoredEdge, ordinal uint32) {
 
 // addReplyEdge takes an edge to a request that was sent in an earlier period.
 func (w *programWriter) addReplyEdge(edge *indexfile.StoredEdge, ordinal uint32) {
-	gate := uint32(0)
-	if effect := edge.GetToEffect(); effect != 0 {
-		gate = w.effects[effect-1].replyAccess
+	gate := edge.GetToEffect() // or the number of an earlier reply
+	if gate != 0 && gate < replyAtStart {
+		record := &w.effects[gate-1]
+		if gate = record.replyAccess; record.sendAccess == 0 && w.canHoldSend(edge, gate) {
+			gate = replyAtStart
+		}
 	}
 	if w.movedGates = append(w.movedGates, indexfile.StoredGate{Ordinal: ordinal, Access: gate}); edge.Header&indexfile.EdgeUnorderedFlag != 0 {
 		return
@@ -247,6 +260,32 @@ func (w *programWriter) addReplyEdge(edge *indexfile.StoredEdge, ordinal uint32)
 	w.addExitStep(stepWaitExit, gate).setWait(edge, ordinal, 0)
 }
 
+// isAfterPeriod reports whether the Exit of an access is.
+func (w *programWriter) isAfterPeriod(accessNumber uint32) bool {
+	exit := w.getExitPosition(accessNumber)
+	return exit != noPosition && exit.getEnteredCount() >= uint32(len(w.entryCounts))
+}
+
+// canHoldSend takes an edge to a request whose send has been entered last before the period, and has not exited. If no
+// edge starts between that Exit and the reply, a wait at the one closes the same cycles as a wait at the other.
+func (w *programWriter) canHoldSend(edge *indexfile.StoredEdge, reply uint32) bool {
+	if edge.Header&indexfile.EdgeUnorderedFlag != 0 {
+		return int32(edge.FromAccess) <= 0 || w.isAfterPeriod(0)
+	}
+	if w.firstSource == 0 {
+		w.firstSource = maxAccessNumber
+		if index := slices.IndexFunc(w.entryCounts, func(count uint32) bool { return count > 0 }); index > 0 {
+			w.firstSource = uint32(index)
+		}
+		for index, record := range w.effects {
+			if w.effectCounts[index+1] > 0 {
+				w.firstSource = min(w.firstSource, record.sendAccess)
+			}
+		}
+	}
+	return w.getExitPosition(0) != noPosition && w.getExitPosition(reply).getEnteredCount() < w.firstSource
+}
+
 func (s *step) setWait(edge *indexfile.StoredEdge, ordinal uint32, flags stepFlags) {
 	s.process, s.sourceAccess, s.node = edge.FromProcess, edge.FromAccess, getNodeKey(edge.FromAccess, edge.GetFromEffect())
 	s.count, s.confidence, s.flags = ordinal, edge.Header.GetConfidence(), flags
@@ -254,6 +293,11 @@ func (s *step) setWait(edge *indexfile.StoredEdge, ordinal uint32, flags stepFla
 	isBeforeCheck := edge.Header&indexfile.EdgeToCheckFlag != 0 && (s.confidence > infer.Guess || edge.Header&indexfile.EdgeToEffectFlag != 0)
 	if edge.Header&indexfile.EdgeTimeOrderedFlag != 0 || isBeforeCheck {
 		s.flags |= stepTimeOrdered
+	}
+	if basis := edge.Header.GetBasis(); basis == infer.BasisProvisional {
+		s.flags |= stepHidden | stepProvisional
+	} else if basis.IsHidden() {
+		s.flags |= stepHidden
 	}
 }
 
@@ -267,5 +311,7 @@ func (w *programWriter) addEffect(effect uint32) {
 			added.node, declaration.operand = declaration.node, reply
 		}
 	}
-	w.declaration = declaration
+	if w.declaration = declaration; len(w.lateExits) > 0 && w.isAfterPeriod(record.sendAccess) {
+		declaration.operand = record.sendAccess // which the boundary holds
+	}
 }

@@ -22,8 +22,9 @@ type accessPair [2]followedAccess
 type spanningRequests struct {
 	// isSpanning is indexed by infer.Node.Access.
 	isSpanning map[followedAccess]bool
-	// isOrdered has the ends of the edges of those requests that have been emitted.
+	// isOrdered has the ends of the edges of those requests that have been listed.
 	isOrdered map[accessPair]bool
+	gates     map[followedAccess]sendGates
 }
 
 func (p *period) getFollowedAccess(node *infer.Node) followedAccess {
@@ -52,9 +53,10 @@ func addExpectedReads(open *protocol.Request) {
 func (p *period) markSpanning(loaders []historyLoader) {
 	p.isSpanning = map[followedAccess]bool{}
 	for index := range loaders {
-		for _, node := range loaders[index].spanning {
-			p.isSpanning[p.getFollowedAccess(&node)], p.extents[node.Process].hasSpanning = true, true
+		for _, operation := range loaders[index].spanning {
+			p.isSpanning[p.getFollowedAccess(&operation.Node)], p.extents[operation.Process].hasSpanning = true, true
 		}
+		p.spanningOperations = append(p.spanningOperations, loaders[index].spanning...)
 	}
 }
 
@@ -62,10 +64,10 @@ func (p *period) isSpanningNode(node *infer.Node) bool {
 	return p.extents[node.Process].hasSpanning && p.isSpanning[p.getFollowedAccess(node)]
 }
 
-// isPremature reports whether an edge guesses what a spanning read has observed, which its reply will show.
+// isPremature reports whether an edge is a guess about a spanning request, which its reply may refute.
 func (p *period) isPremature(edge *infer.Edge) bool {
-	return edge.Confidence == infer.Guess && !edge.IsTimeOrdered &&
-		(edge.Rule == infer.RuleReadWrite && p.isSpanningNode(&edge.From) || edge.Rule == infer.RuleWriteRead && p.isSpanningNode(&edge.To))
+	return edge.Confidence == infer.Guess && (!edge.IsTimeOrdered || edge.Rule.OrdersTransfers()) &&
+		(p.isSpanningNode(&edge.From) || p.isSpanningNode(&edge.To))
 }
 
 // wasSpanning reports whether an end of an edge was spanning in the previous period.
@@ -74,17 +76,15 @@ func (p *period) wasSpanning(edge *infer.Edge) bool {
 	return earlier[p.getFollowedAccess(&edge.From)] || earlier[p.getFollowedAccess(&edge.To)]
 }
 
-// noteSpanningEdge takes each edge that the period owns.
+// noteSpanningEdge takes each edge that the period lists.
 func (p *period) noteSpanningEdge(w *worker, edge *infer.Edge) {
 	if (p.isSpanningNode(&edge.From) || p.isSpanningNode(&edge.To)) && isDataEdge(edge) {
 		w.spanningPairs = append(w.spanningPairs, p.getAccessPair(edge))
 	}
 }
 
-// isDataEdge reports whether an edge orders two operations on one footprint.
-func isDataEdge(edge *infer.Edge) bool {
-	return edge.Rule == infer.RuleWriteRead || edge.Rule == infer.RuleReadWrite || edge.Rule == infer.RuleWriteWrite
-}
+// isDataEdge reports whether an edge orders two effects.
+func isDataEdge(edge *infer.Edge) bool { return edge.From.Effect != 0 && edge.To.Effect != 0 }
 
 // keepSpanning follows the writing of a period other than the last.
 func (p *period) keepSpanning() {
@@ -96,7 +96,7 @@ func (p *period) keepSpanning() {
 			isOrdered[pair] = true
 		}
 	}
-	p.owner.history.spanning = spanningRequests{p.isSpanning, isOrdered}
+	p.owner.history.spanning = spanningRequests{p.isSpanning, isOrdered, p.listSendGates()}
 }
 
 // findSpanStart returns the common time from which the spanning operations of a key need its history, or math.MaxInt64.
@@ -113,7 +113,12 @@ func (c *historyCompactor) findSpanStart(scanned, openOperations []infer.Operati
 	for _, operations := range [][]infer.Operation{scanned, openOperations} {
 		for index := range operations {
 			operation := &operations[index]
-			if !c.extents[c.indexes[operation.Process]].hasSpanning || !c.isSpanning[followedAccess{operation.Process, operation.Access}] {
+			// The next period still adds edges into a request whose reply follows the boundary.
+			settledTime := c.owner.processes[operation.Process].host.settledTime
+			isInFlight := operation.Start < settledTime && operation.End != infer.NoEnd &&
+				operation.End >= settledTime+c.owner.schedule.settleDuration/2
+			if !isInFlight && (!c.extents[c.indexes[operation.Process]].hasSpanning ||
+				!c.isSpanning[followedAccess{operation.Process, operation.Access}]) {
 				continue
 			}
 			if start, _ := clocks.getClock(operation.Process).ConvertTime(operation.Start); start >= minStart {

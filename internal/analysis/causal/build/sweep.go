@@ -35,8 +35,13 @@ func (s *step) getStrength() strength {
 	switch {
 	case s.hasFlag(stepConfigured):
 		return strengthEdge + 2*strength(s.confidence) - 1
-	case s.hasFlag(stepTimeOrdered) && s.confidence < infer.Proven:
+	case s.hasFlag(stepTimeOrdered) && s.confidence < infer.Proven, s.hasFlag(stepProvisional) &&
+		s.confidence == infer.Recorded:
 		return strengthEdge + 2*strength(infer.Likely) + 1
+	case s.hasFlag(stepProvisional) && s.operand != 0 && s.kind == stepWaitEntry && s.node == getEntryKey(s.sourceAccess):
+		return strengthEdge + 2*strength(infer.Guess) + 1 // a later period may name it as the gate of a proof
+	case s.hasFlag(stepProvisional):
+		return strengthEdge + 2*strength(infer.Guess) - 1
 	default:
 		return strengthEdge + 2*strength(s.confidence)
 	}
@@ -54,6 +59,7 @@ type dependency struct {
 	isEnforced bool
 	// isPinned means that the wait of the Exit has strengthPinnedGate.
 	isPinned bool
+	isHidden bool
 }
 
 // waitFrame is an element of the stack.
@@ -265,12 +271,20 @@ func (c *processCursor) isComplete(key nodeKey) bool {
 
 func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
 	source, isInferred := nodeID{current.process, current.node}, current.confidence != infer.Recorded
-	if owner := s.getCursor(source.process); owner.enteredCount >= current.sourceAccess && owner.isComplete(source.key) && !current.hasFlag(stepConfigured) {
+	isDeferred := current.hasFlag(stepProvisional) && current.kind == stepWaitEntry && current.operand != 0
+	if owner := s.getCursor(source.process); owner.enteredCount >= current.sourceAccess && owner.isComplete(source.key) &&
+		!current.hasFlag(stepConfigured) && !isDeferred {
 		s.order.writeWait(cursor.index, current, source, isInferred, true)
 		return true
 	}
 	awaited := dependency{
 		edge: indexfile.EdgeID{Process: cursor.index, Ordinal: current.count}, source: source, sourceAccess: current.sourceAccess, strength: current.getStrength(),
+		isHidden: current.hasFlag(stepHidden),
+	}
+	if isDeferred {
+		awaited.isGated = true
+		cursor.deferDependency(current.operand, awaited)
+		return true
 	}
 	if current.kind == stepWaitEntry && (current.operand != 0 || current.hasFlag(stepConfigured)) {
 		return s.gateEntry(cursor, current, &awaited)
@@ -299,18 +313,21 @@ func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *depende
 		return false
 	case isInherited:
 	case !current.hasFlag(stepConfigured):
-		if cursor.deferred == nil {
-			cursor.deferred, cursor.retries = map[nodeKey][]dependency{}, map[uint32][]*openEffect{}
-		}
-		key := getEffectKey(current.operand)
 		awaited.isGated, awaited.isEnforced = result == waitSatisfied, result == waitSatisfied
-		cursor.deferred[key] = append(cursor.deferred[key], *awaited)
+		cursor.deferDependency(current.operand, *awaited)
 	case result == waitBroken && current.hasFlag(stepHasExit): // a later step holds the Exit
 		s.moveGate(awaited.edge, current.access)
 	case result == waitBroken:
 		s.moveGate(awaited.edge, 0)
 	}
 	return true
+}
+
+func (o *openEffects) deferDependency(effect uint32, awaited dependency) {
+	if o.deferred == nil {
+		o.deferred, o.retries = map[nodeKey][]dependency{}, map[uint32][]*openEffect{}
+	}
+	o.deferred[getEffectKey(effect)] = append(o.deferred[getEffectKey(effect)], awaited)
 }
 
 func (s *sweep) moveGate(edge indexfile.EdgeID, accessNumber uint32) {
@@ -336,7 +353,9 @@ func (s *sweep) awaitDependency(awaited *dependency) waitResult {
 }
 
 func (s *sweep) rejectEdge(awaited *dependency, cycle []indexfile.EdgeID) {
-	if awaited.isRejected = true; !awaited.isEnforced {
+	if awaited.isRejected = true; awaited.isHidden {
+		return
+	} else if !awaited.isEnforced {
 		s.moveGate(awaited.edge, 0)
 	}
 	isRecorded := awaited.strength > strengthEdge+2*strength(infer.Proven)

@@ -76,6 +76,12 @@ func (h EdgeHeader) IsRefuted() bool {
 	return h.GetRule() == infer.RuleStaleRead || h&EdgeBackwardFlag != 0
 }
 
+// MayLackGate reports whether the edge was found after the periods of both its ends, and no provisional one is known to
+// have held its target.
+func (h EdgeHeader) MayLackGate() bool {
+	return h&(EdgeAtReplyFlag|EdgeUnorderedFlag|EdgeToEffectFlag) == EdgeAtReplyFlag|EdgeUnorderedFlag
+}
+
 // getSlot is Fibonacci hashing.
 func (h EdgeHeader) getSlot() uint32 { return uint32(h) * 0x9e3779b1 / (1 << 32 / headerSlotCount) }
 
