@@ -138,6 +138,9 @@ func (s *session) buildScenario(ctx context.Context, ownProcessCount int) (*scen
 		Scripts: s.candidate.scripts, Routes: routes, OwnProcessCount: ownProcessCount,
 		HasSetup: s.Setup != "", IsConcurrent: s.IsConcurrent,
 	})
+	if err == nil {
+		s.scenario.HasAssertion = s.Assert != ""
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -56,3 +56,39 @@ func TestPrivatePostgresServersGetTheSchemaFromSetup(t *testing.T) {
 			"--assert", `psql "$REPRISE_POSTGRES" -Atc 'select used from pool' | grep -qx 2`)
 	}
 }
+
+func TestPrivateServersReachNoRealServiceOrFile(t *testing.T) {
+	t.Parallel()
+	t.Run("redis", func(t *testing.T) {
+		f := newFixture(t, redisService)
+		f.runShell(t, f.recordedPort, `redis-cli -p $PORT set config monday
+			reprise record --required --run job -- sh -c \
+				"redis-cli -p $PORT get config; redis-cli -p $PORT migrate 127.0.0.1 `+f.scratchPort+` config 0 5000 copy replace"
+			redis-cli -p `+f.scratchPort+` set config tuesday`)
+		f.requireVerdict(t, inconclusive, "explore", "job")
+		requireContains(t, f.runShell(t, f.scratchPort, "redis-cli -p $PORT get config"), "tuesday")
+	})
+	t.Run("postgres", func(t *testing.T) {
+		f := newFixture(t, postgresService)
+		f.runShell(t, f.recordedPort, `mkdir -m 777 exports
+			reprise record --required --run job -- `+postgresClient+` "COPY (SELECT 'recorded') TO '$PWD/exports/rows'"
+			echo newer >exports/rows`)
+		f.requireVerdict(t, inconclusive, "explore", "job", "--setup", "true")
+		requireContains(t, f.runShell(t, "", "cat exports/rows"), "newer")
+	})
+}
+
+func TestAssertionFollowsAnAbsoluteLinkToTheFilesOfTheAttempt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, service{})
+	f.runShell(t, "", `mkdir -p releases/1 releases/2; echo 0 >releases/1/count
+		for link in current alias; do ln -s "$PWD/releases/1" $link; done; ln -s "$PWD/releases/2" next
+		for name in a b; do
+			reprise record --required --run job --name $name -- sh -c \
+				'count=$(cat current/count); echo $((count + 1)) >current/$$; mv current/$$ current/count'
+		done`)
+	for _, link := range []string{"current", "alias"} {
+		f.requireVerdict(t, "failure_found", "explore", "job", "--concurrent", "*", "--assert",
+			`cd "$REPRISE_ROOT$PWD"; grep -qx 2 `+link+`/count && [ "$(readlink next)" = "$OLDPWD/releases/2" ]`)
+	}
+}

@@ -9,11 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strings"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"reprise/internal/check/isolation"
 )
@@ -34,14 +30,7 @@ type Supervisor struct {
 func Start(ctx context.Context) (*Supervisor, error) {
 	command := exec.CommandContext(ctx, "/proc/self/exe", SupervisorCommand)
 	command.Stderr = os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNS, Setsid: true, Pdeathsig: unix.SIGKILL,
-		UidMappings: listMappings("uid_map", os.Geteuid()), GidMappings: listMappings("gid_map", os.Getegid()),
-		GidMappingsEnableSetgroups: os.Geteuid() == 0,
-		AmbientCaps: []uintptr{
-			unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_NET_BIND_SERVICE, unix.CAP_SYS_PTRACE, unix.CAP_SETPCAP, unix.CAP_DAC_OVERRIDE,
-		},
-	}
+	command.SysProcAttr = isolation.NewNamespaceAttributes()
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
@@ -51,21 +40,6 @@ func Start(ctx context.Context) (*Supervisor, error) {
 		return nil, fmt.Errorf("create the sandbox, which needs user namespaces: %w", err)
 	}
 	return &Supervisor{time.Now(), command, gob.NewEncoder(input), output}, nil
-}
-
-// listMappings maps each ID to itself: all that exist for root, and otherwise the caller's.
-func listMappings(fileName string, ownID int) (mappings []syscall.SysProcIDMap) {
-	content, err := os.ReadFile("/proc/self/" + fileName)
-	if err != nil || os.Geteuid() != 0 {
-		return []syscall.SysProcIDMap{{ContainerID: ownID, HostID: ownID, Size: 1}}
-	}
-	for line := range strings.Lines(string(content)) {
-		var first, outer, size int
-		if _, err := fmt.Sscan(line, &first, &outer, &size); err == nil {
-			mappings = append(mappings, syscall.SysProcIDMap{ContainerID: first, HostID: first, Size: size})
-		}
-	}
-	return mappings
 }
 
 // Prepare lets the supervisor launch the scripts before Execute. It returns at once.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -123,6 +124,11 @@ func addIPv6Address(address netip.Addr) error {
 // ConfineThread makes root the root directory of the caller's own mount namespace, and leaves the programs that the
 // calling thread executes no capability to undo that or to control their supervisor.
 func ConfineThread(root, workingDirectory string) error {
+	return confineThread(root, workingDirectory, 0)
+}
+
+// confineThread also changes the user and the group of the process to id, unless that is 0.
+func confineThread(root, workingDirectory string, id int) error {
 	if err := errors.Join(mount(root, root, "", unix.MS_BIND|unix.MS_REC, ""), os.Chdir(root)); err != nil {
 		return err
 	}
@@ -137,6 +143,12 @@ func ConfineThread(root, workingDirectory string) error {
 			return fmt.Errorf("drop capability %d: %w", capability, err)
 		}
 	}
+	if id != 0 {
+		if err := errors.Join(syscall.Setgroups(nil), syscall.Setgid(id), syscall.Setuid(id)); err != nil {
+			return fmt.Errorf("become the user %d: %w", id, err)
+		}
+	}
 	// This also clears the ambient set. A program of root regains what the bounding set has.
-	return unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0])
+	err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0])
+	return errors.Join(err, installFilter())
 }

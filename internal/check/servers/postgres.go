@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -57,14 +56,14 @@ func formatURL(server *Server, user, database string) string {
 func (e *postgresEngine) start(ctx context.Context, server *Server, logins [][]byte) error {
 	const nobodyID = 65534
 	if os.Geteuid() == 0 { // PostgreSQL refuses to run as root
-		server.credential = &syscall.Credential{Uid: nobodyID, Gid: nobodyID}
+		server.userID = nobodyID
 		err := errors.Join(os.Chown(server.socketDirectory, nobodyID, nobodyID),
 			os.Chown(server.dataDirectory, nobodyID, nobodyID))
 		if err != nil {
 			return err
 		}
 	}
-	server.SocketPath, server.stopSignal = filepath.Join(server.socketDirectory, ".s.PGSQL."+postgresPort), syscall.SIGQUIT
+	server.SocketPath = filepath.Join(server.socketDirectory, ".s.PGSQL."+postgresPort)
 	initialization := server.newCommand(ctx, filepath.Join(e.directory, "initdb"),
 		"-D", ".", "-U", administratorName, "-A", "trust", "-E", "UTF8", "--no-sync", "--wal-segsize=1")
 	if output, err := initialization.CombinedOutput(); err != nil {

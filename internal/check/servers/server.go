@@ -1,7 +1,8 @@
 // Package servers starts private Redis and PostgreSQL servers for the attempts of `reprise check`.
 //
 // A server listens only on a Unix socket in a directory that no other user may enter, since it holds recorded data and
-// trusts its clients. The kernel kills it if its parent is killed.
+// trusts its clients. The kernel kills it if its parent is killed. A request can make it write files, connect or run
+// programs, so it has a host of its own, like a script.
 package servers
 
 import (
@@ -12,15 +13,18 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"reprise/internal/analysis/protocol/postgres"
 	"reprise/internal/analysis/protocol/redis"
+	"reprise/internal/check/isolation"
 )
 
 // The sockets are in a directory whose path is short, and which no host of an attempt mirrors.
 const socketParentDirectory, directoryPrefix = "/dev/shm", "reprise-check-"
+
+// stageName is the isolation.Confinement.StageDirectory within that of the socket.
+const stageName = "stage"
 
 const startTimeout = 2 * time.Minute
 
@@ -61,20 +65,22 @@ type Server struct {
 
 	engine                         engine
 	socketDirectory, dataDirectory string
-	credential                     *syscall.Credential
+	userID                         int // as isolation.Confinement.ID
 	command                        *exec.Cmd
-	stopSignal                     syscall.Signal
 	exited                         chan struct{}
 }
 
 // Start takes a protocol for which IsInstalled is true, and the recorded login requests. The caller stops the server.
 func Start(ctx context.Context, protocolName string, logins [][]byte) (*Server, error) {
 	found := programs[protocolName]
-	server := &Server{Variable: found.variable, engine: found.newEngine(found.findPath()), stopSignal: syscall.SIGKILL}
+	server := &Server{Variable: found.variable, engine: found.newEngine(found.findPath())}
 	var socketErr, dataErr error
 	server.socketDirectory, socketErr = os.MkdirTemp(socketParentDirectory, directoryPrefix)
 	server.dataDirectory, dataErr = os.MkdirTemp("", directoryPrefix)
 	err := errors.Join(socketErr, dataErr)
+	if err == nil {
+		err = os.Mkdir(filepath.Join(server.socketDirectory, stageName), 0o700)
+	}
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
@@ -102,7 +108,7 @@ func (s *Server) Reset() error {
 func (s *Server) Stop() error {
 	s.engine.close()
 	if s.exited != nil {
-		_ = s.command.Process.Signal(s.stopSignal) // it may have ended
+		_ = s.command.Process.Kill() // it may have ended; its children and its shared memory go with its namespaces
 		<-s.exited
 	}
 	return errors.Join(os.RemoveAll(s.socketDirectory), os.RemoveAll(s.dataDirectory))
@@ -110,9 +116,13 @@ func (s *Server) Stop() error {
 
 // newCommand passes on no environment, whose settings may be those of a real service.
 func (s *Server) newCommand(ctx context.Context, path string, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, path, arguments...)
-	command.Dir, command.Env = s.dataDirectory, []string{"LC_ALL=C"}
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: s.stopSignal, Credential: s.credential}
+	dataDirectory := isolation.ResolvePath(s.dataDirectory)
+	confinement := isolation.Confinement{
+		StageDirectory: filepath.Join(s.socketDirectory, stageName), WorkingDirectory: dataDirectory,
+		SharedDirectories: []string{s.socketDirectory, dataDirectory}, ID: s.userID,
+	}
+	command := confinement.NewCommand(ctx, path, arguments...)
+	command.Env = []string{"LC_ALL=C"}
 	return command
 }
 

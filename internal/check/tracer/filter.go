@@ -31,7 +31,7 @@ func isTraced(call event.Call) bool {
 }
 
 // Offsets in struct seccomp_data.
-const numberOffset, architectureOffset, addressOffset, argumentOffset, highOffset = 0, 4, 8, 16, 4
+const numberOffset, addressOffset, argumentOffset, highOffset = 0, 8, 16, 4
 
 var (
 	allowCall = unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW}
@@ -92,13 +92,7 @@ func buildCallFilter(call event.Call, shimSize uint32) (instructions []unix.Sock
 // buildFilter takes a shimSize of 0 for an unrecorded script. That loses the same calls as a recorded one.
 // Both lose asynchronous I/O, which the tracer cannot see.
 func buildFilter(shimSize uint32) []unix.SockFilter {
-	filter := []unix.SockFilter{
-		loadWord(architectureOffset), jumpIf(unix.BPF_JEQ, unix.AUDIT_ARCH_X86_64, 1, 0),
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_KILL_PROCESS}, loadWord(numberOffset),
-		// A network namespace does not confine this family.
-		jumpIf(unix.BPF_JEQ, unix.SYS_SOCKET, 0, 4), loadWord(argumentOffset), jumpIf(unix.BPF_JEQ, unix.AF_VSOCK, 0, 1),
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EAFNOSUPPORT)}, allowCall,
-	}
+	filter := []unix.SockFilter{loadWord(numberOffset)} // package isolation refuses the other calling conventions
 	for call := range event.CallSignal {
 		_, hasVariants := variantFilters[call]
 		isAsynchronous := call == unix.SYS_IO_URING_SETUP || call == unix.SYS_IO_SETUP
@@ -131,7 +125,7 @@ func measureShim() (uint32, error) {
 	return uint32(end), nil
 }
 
-// InstallFilter makes the calling thread and its descendants stop for their Tracer.
+// InstallFilter makes the calling thread and its descendants stop for their Tracer. It follows isolation.ConfineThread.
 func InstallFilter(isRecorded bool) (err error) {
 	var shimSize uint32
 	if isRecorded {
@@ -141,9 +135,6 @@ func InstallFilter(isRecorded bool) (err error) {
 	}
 	filter := buildFilter(shimSize)
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return fmt.Errorf("set no_new_privs: %w", err)
-	}
 	_, _, errno := unix.RawSyscall(
 		unix.SYS_SECCOMP,
 		unix.SECCOMP_SET_MODE_FILTER,
