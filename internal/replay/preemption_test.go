@@ -166,3 +166,73 @@ func TestDifferenceAfterApproximatedPreemptionIsGap(t *testing.T) {
 		}
 	})
 }
+
+// The loop spends nearly all of its time inside one instruction, whose progress the other thread prints.
+func TestPreemptionIsFoundInsideARepeatedInstruction(t *testing.T) {
+	t.Parallel()
+	for name, instruction := range map[string]string{"stosq": "rep stosq", "movsb": "lea 8(%rdi), %rsi; rep movsb"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log, outcome := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -pthread -o "$0" -`, `
+#include <pthread.h>
+#include <stdio.h>
+#include <unistd.h>
+enum { WORD_COUNT = 1 << 20 };
+volatile long count, words[WORD_COUNT + 1];
+void *fill(void *unused) {
+  asm("1: incq count(%rip); mov count(%rip), %rax; lea words(%rip), %rdi; mov $0x100000, %ecx;"
+      "mov %rax, 0x100000(%rdi);"
+      "`+instruction+`; jmp 1b; .nops 5");
+}
+int main(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, fill, NULL);
+  for (int index = 0; index < 5; index++) {
+    for (long previous = count; count == previous;) usleep(1000);
+    long sum = 0;
+    for (int word = 0; word < WORD_COUNT; word += 64) sum += words[word];
+    printf("%ld %ld\n", count, sum);
+  }
+}`))
+			requireReproduced(t, log, outcome)
+		})
+	}
+}
+
+// The registers of the counting thread lead to a stream that another thread is compressing.
+func TestPreemptionIsFoundBesideAParallelFunction(t *testing.T) {
+	t.Parallel()
+	log, outcome := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -pthread -o "$0" - -l:libz.so.1`, `
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+enum { SIZE = 4 << 20, STREAM_SIZE = 112, FINISH = 4 };
+int deflateInit_(void *, int, const char *, int), deflate(void *, int);
+struct { char *input; long input_size, total; char *output; long output_size, rest[9]; } stream;
+char input[SIZE], output[2 * SIZE];
+volatile long count, is_done;
+void *compress(void *unused) {
+  deflate(&stream, FINISH);
+  is_done = 1;
+}
+void *increment(void *unused) {
+  asm("mov stream+56(%rip), %rbx; add $128, %rbx;" // the positions in the state of deflate
+      "xor %ecx, %ecx; 1: inc %rcx; mov %rcx, count(%rip); pause; jmp 1b; .nops 5");
+}
+int main(void) {
+  pthread_t threads[2];
+  for (int index = 0; index < SIZE; index++) input[index] = rand() & 15;
+  deflateInit_(&stream, 6, "1", STREAM_SIZE);
+  stream.input = input, stream.input_size = SIZE, stream.output = output, stream.output_size = 2 * SIZE;
+  pthread_create(&threads[0], NULL, increment, NULL);
+  pthread_create(&threads[1], NULL, compress, NULL);
+  for (int index = 0; index < 5 && !is_done; index++) {
+    usleep(5000);
+    printf("%ld\n", count);
+  }
+  fflush(stdout);
+  _exit(0);
+}`))
+	requireReproduced(t, log, outcome)
+}

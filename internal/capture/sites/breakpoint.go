@@ -22,6 +22,9 @@ const (
 	WordComparisonSize = 2 + 8 + 2 + JumpSize
 )
 
+// counterRegister is the number of rcx.
+const counterRegister = 1
+
 // faultingOpcodes are privileged instructions of one byte that the shim does not use for sites.
 var faultingOpcodes = []byte{0x6d, 0xed, 0x6f, 0xe5, 0xef, 0xfb}
 
@@ -36,6 +39,8 @@ type Breakpoint struct {
 	Registers map[uint8]uint32
 	// Words must have their values too.
 	Words []event.ChangedWord
+	// InitialValues has, by their address, the Words that another thread may have changed. Each matches that value too.
+	InitialValues map[uint64]uint32
 	// StackWords are compared last. They tell apart the calls of a function whose registers and Words recur.
 	StackWords []StackWord
 	// ScratchOffset locates 8 bytes from the gs register.
@@ -96,7 +101,7 @@ func (b *Breakpoint) GetStubAddress() uint64 {
 
 // BuildStub returns the code to write at GetStubAddress, or an error if an instruction cannot be moved there.
 func (b *Breakpoint) BuildStub() ([]byte, error) {
-	const counterRegister, faultOpcode = 1, 0xed
+	const faultOpcode = 0xed
 	base := b.GetStubAddress()
 	stub := slices.Repeat([]byte{faultOpcode}, MatchOffset+1)
 	setJump := func(offset int) { // to the end of the stub
@@ -107,11 +112,16 @@ func (b *Breakpoint) BuildStub() ([]byte, error) {
 
 	// The comparison leaves the flags alone.
 	setJump(0)
+	stub = b.appendPartialRepetition(stub)
 	stub = order.AppendUint32(append(stub, 0x65, 0x48, 0x89, 0x0c, 0x25), b.ScratchOffset) // mov %rcx, %gs:ScratchOffset
 	var mismatchJumps []int
-	compareRegister := func(register uint8, expected uint32) {
+	compareRegister := func(register uint8, expected uint32, alternatives ...uint32) {
 		stub = order.AppendUint32(append(stub, 0x40|register>>3, 0x8d, 0x8c, 0x20|register&7), -expected) // lea -expected(register), %ecx
-		stub = append(stub, 0xe3, JumpSize)                                                               // jrcxz over the jump
+		for _, alternative := range alternatives {                                                        // at most one
+			// jrcxz over the jump; lea expected-alternative(%rcx), %ecx
+			stub = order.AppendUint32(append(stub, 0xe3, 8+JumpSize, 0x8d, 0x89), expected-alternative)
+		}
+		stub = append(stub, 0xe3, JumpSize) // jrcxz over the jump
 		mismatchJumps, stub = append(mismatchJumps, len(stub)), append(stub, make([]byte, JumpSize)...)
 	}
 	// Registers and words alternate, so that a pass ends early whichever of them holds the loop's counter.
@@ -124,7 +134,11 @@ func (b *Breakpoint) BuildStub() ([]byte, error) {
 		}
 		if index < len(b.Words) {
 			stub = append(order.AppendUint64(append(stub, 0x48, 0xb9), b.Words[index].Address), 0x8b, 0x09) // movabs $Address, %rcx; mov (%rcx), %ecx
-			compareRegister(counterRegister, uint32(b.Words[index].Value))
+			if initial, isShared := b.InitialValues[b.Words[index].Address]; isShared {
+				compareRegister(counterRegister, uint32(b.Words[index].Value), initial)
+			} else {
+				compareRegister(counterRegister, uint32(b.Words[index].Value))
+			}
 		}
 	}
 	if len(b.StackWords) > 0 {
@@ -158,6 +172,26 @@ func (b *Breakpoint) BuildStub() ([]byte, error) {
 	}
 	stub = append(stub, make([]byte, stackTableOffset-len(stub))...)
 	return binary.Append(stub, order, append(slices.Clone(b.StackWords), StackWord{}))
+}
+
+// appendPartialRepetition adds code if the instruction at the Address is a repeated movs or stos, which a signal
+// interrupts halfway. It executes the iterations after which rcx has its expected value, unless rcx is lower already.
+func (b *Breakpoint) appendPartialRepetition(stub []byte) []byte {
+	size, prefixSize := measureInstruction(b.Code)
+	restCount := b.Registers[counterRegister]
+	if size != prefixSize+1 || !slices.Contains([]byte{0xa4, 0xa5, 0xaa, 0xab}, b.Code[prefixSize]) ||
+		!slices.Contains(b.Code[:prefixSize], repeatPrefix) || restCount > math.MaxInt32 {
+		return stub
+	}
+	load := order.AppendUint32([]byte{0x65, 0x48, 0x8b, 0x0c, 0x25}, b.ScratchOffset) // mov %gs:ScratchOffset, %rcx
+	return slices.Concat(stub,
+		order.AppendUint32([]byte{0x48, 0x8d, 0x89}, -restCount),                    // lea -restCount(%rcx), %rcx
+		order.AppendUint32([]byte{0x65, 0x48, 0x89, 0x0c, 0x25}, b.ScratchOffset),   // mov %rcx, %gs:ScratchOffset
+		order.AppendUint32([]byte{0x65, 0x0f, 0xb6, 0x0c, 0x25}, b.ScratchOffset+7), // movzbl its sign, %ecx
+		[]byte{0xe3, byte(len(load) + 2)},                                           // jrcxz 1f
+		load, []byte{0xeb, byte(len(load) + size)},                                  // jmp 2f
+		load, b.Code[:size], // 1:
+		order.AppendUint32([]byte{0x48, 0x8d, 0x89}, restCount)) // 2: lea restCount(%rcx), %rcx
 }
 
 // The data of a stub with StackWords. Stores near its code would flush the pipeline.
@@ -210,8 +244,6 @@ func appendMoved(stub []byte, base uint64, instruction []byte, prefixSize int, n
 		stub = order.AppendUint32(append(stub, 0xff, 0x34, 0x24, 0xc7, 0x44, 0x24, 0x08), uint32(next))      // push (%rsp); movl, 8(%rsp)
 		return append(order.AppendUint32(append(stub, 0xc7, 0x44, 0x24, 0x0c), uint32(next>>32)), 0xc3), err // movl, 12(%rsp); ret
 	case successor == nextIfReturning, code[0]&0xfc == 0xe0: // other calls, and loop
-		return nil, errImmovable
-	case code[0]&0xf0 == 0xa0 && prefixSize > 0 && instruction[0]&0xfe == 0xf2: // a repeated instruction is interrupted halfway
 		return nil, errImmovable
 	case isBranch && successor == noSuccessor:
 		return appendTarget(append(stub, jumpOpcode), base, target), nil

@@ -19,7 +19,7 @@ func TestBreakpointMovesOnlyWhatItCan(t *testing.T) {
 		"\x48\x8b\x05\x00\x00\x00\x90": false, // the same, out of the stub's reach
 		"\xff\xd0\x90\x90\x90":         true,  // call *%rax
 		"\xe2\xf0\x90\x90\x90":         false, // loop
-		"\xf3\xa4\x90\x90\x90":         false, // rep movsb
+		"\xf3\xa4\x90\x90\x90":         true,  // rep movsb
 		"\x0f\x05\x90\x90\x90":         false, // syscall
 		"\x90\x90":                     false,
 	} {
