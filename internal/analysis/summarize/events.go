@@ -34,7 +34,7 @@ type outputKey struct {
 type scriptReader struct {
 	*useSet
 	options Options
-	clock   *access.Clock
+	clock   *scriptClock
 	start   activity.Start
 	// lastTime is that of the last event of the current process that has one.
 	lastTime int64
@@ -48,8 +48,8 @@ type scriptReader struct {
 	reads readHistory
 }
 
-func newScriptReader(script *event.Script, clock *access.Clock, start activity.Start, options Options) *scriptReader {
-	options.Until = cmp.Or(options.Until, activity.MaxTime)
+func newScriptReader(script *event.Script, clock *scriptClock, start activity.Start, options Options) *scriptReader {
+	options.Until = clock.convertWallTime(cmp.Or(options.Until, activity.MaxTime))
 	options.NeedsMessage = options.NeedsMessage || start.Outcome != activity.OutcomePassed
 	return &scriptReader{
 		useSet: newUseSet(script, start.Lifetime.Start, options.IsNeeded), options: options, clock: clock, start: start,
@@ -58,7 +58,7 @@ func newScriptReader(script *event.Script, clock *access.Clock, start activity.S
 }
 
 func (r *scriptReader) convertTime(monotonic int64) activity.Time {
-	return activity.NewTime(r.clock.GetWallTime(monotonic))
+	return r.clock.convertTime(monotonic)
 }
 
 func (r *scriptReader) convertInterval(start, end int64) activity.Interval {

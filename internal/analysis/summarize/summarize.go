@@ -126,7 +126,7 @@ type Options struct {
 // If the uses are too many and options has no IsNeeded, it keeps those that the script's last output names.
 func (s *Summarizer) SummarizeScript(ctx context.Context, rootIndex int, options Options) (*activity.Summary, error) {
 	script := s.processes[rootIndex].Script
-	reader := newScriptReader(script, access.NewClock(s.log, script), s.DescribeStart(rootIndex), options)
+	reader := newScriptReader(script, s.newScriptClock(script, options.References), s.DescribeStart(rootIndex), options)
 	for _, processIndex := range s.tree.ListFamily(rootIndex) {
 		if err := reader.readProcess(ctx, s, processIndex); err != nil {
 			return nil, err
@@ -137,7 +137,7 @@ func (s *Summarizer) SummarizeScript(ctx context.Context, rootIndex int, options
 		options.IsNeeded = NewTokenFilter(summary.MessageTokens)
 		return s.SummarizeScript(ctx, rootIndex, options)
 	}
-	summary.CorrectClock(s.computeClockOffset(script, options.References))
+	summary.CorrectClock(reader.clock.startOffset)
 	return summary, nil
 }
 
@@ -159,7 +159,7 @@ func (s *Summarizer) SummarizeRequests(
 	rootIndex int, options Options, readRequests func(processIndex int, handle func(*traffic.Request)) error,
 ) (*activity.Summary, error) {
 	script := s.processes[rootIndex].Script
-	reader := newScriptReader(script, access.NewClock(s.log, script), s.DescribeStart(rootIndex), options)
+	reader := newScriptReader(script, s.newScriptClock(script, options.References), s.DescribeStart(rootIndex), options)
 	for _, processIndex := range s.tree.ListFamily(rootIndex) {
 		err := readRequests(processIndex, func(request *traffic.Request) {
 			reader.lastTime = max(request.Send.Last.Time, request.Reply.Last.Time)
@@ -171,7 +171,7 @@ func (s *Summarizer) SummarizeRequests(
 		}
 	}
 	summary := reader.finishSummary()
-	summary.CorrectClock(s.computeClockOffset(script, options.References))
+	summary.CorrectClock(reader.clock.startOffset)
 	return summary, nil
 }
 

@@ -153,7 +153,8 @@ func (f *Finder) selectStarts(
 ) ([]activity.Start, error) {
 	options := causes.Options{DecodedRuns: f.Own.Runs, SuspectPeer: subject.SuspectPeer, IsOwnScript: isOwnScript}
 	if !subject.Until.IsZero() {
-		options.Until = activity.NewTime(subject.Until).Add(summary.ClockOffset)
+		rootIndex := findRoot(f.Own.ListProcesses(), summary.Script)
+		options.Until = f.getOwnSummarizer().CorrectTime(rootIndex, activity.NewTime(subject.Until), f.References)
 	}
 	selection, err := f.selectCauses(ctx, source, summary, options)
 	if err != nil {
