@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -201,4 +202,24 @@ func TestQueryDoesNotMissANewPeerOfALargeRunningRun(t *testing.T) {
 	}
 	query.KnownRuns = []string{"growing"}
 	f.WaitUntil("the caller's own run is no omission", func() bool { return len(f.runQuery(query).Omissions) == 0 })
+}
+
+func TestWriterThatASilentHostDeliversLateIsHeld(t *testing.T) {
+	f := newFixture(t, 1)
+	f.retention = time.Second
+	f.isHostSilent.Store(true)
+	f.startIndexers(3).saveScript("failed", newScript(time.Since(eventtest.StartTime), "GET key").ExitProcess(1))
+	for index := range f.indexers {
+		x := f.indexers[index].Load()
+		f.WaitUntil("the last regular selection is done", func() (isLate bool) {
+			x.scanDueKeys(taskPrefix, time.Now().Add(time.Hour), func(_ string, _ time.Time, rest string) bool {
+				isLate = strings.HasPrefix(rest, string(stageLate))
+				return isLate
+			})
+			return isLate
+		})
+	}
+	f.saveScript("writer", newScript(0, "SET key 1").ExitProcess(0))
+	f.isHostSilent.Store(false)
+	f.WaitUntil("the writer is held", func() bool { return slices.Contains(f.listHeldRuns(), "writer") })
 }

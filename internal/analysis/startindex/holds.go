@@ -15,10 +15,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"reprise/internal/base/parallel"
 	"reprise/internal/recording"
 	"reprise/internal/recording/activity"
 	"reprise/internal/recording/causes"
+	"reprise/internal/storage/lease"
 )
 
 const (
@@ -36,6 +39,8 @@ const (
 	stageFailed  stage = "failed"  // as soon as the failure, the mark or more of its events are saved
 	stageSettled stage = "settled" // half a hold period later, for the events of hosts that were cut off
 	stageRunning stage = "running" // after each half hold period of a script, since it may still fail
+	// stageLate and a hash of the hosts that may still deliver the causes replace stageSettled, until there are none.
+	stageLate stage = "late"
 )
 
 // errIncomplete says that a selection may lack a start that a later one will find.
@@ -49,6 +54,8 @@ type task struct {
 	summary *activity.Summary
 	// needsDecoding asks for a decoding task once this one is done.
 	needsDecoding bool
+	// nextStage, unless it is empty, follows half a hold period later.
+	nextStage stage
 	// holds are by the name of the run that they keep.
 	holds map[string][]recording.Hold
 	err   error
@@ -202,8 +209,12 @@ func (x *Indexer) runTasks(ctx context.Context) error {
 	for run, ids := range x.listRunStarts(tasks) {
 		options[run] = newHoldOptions(run, ids)
 	}
+	pendingHosts := x.Catalog.ListPendingHosts(ctx) // first, so that the selections see what any other host has delivered
 	_ = parallel.RunWithLimit(ctx, len(tasks), taskConcurrency, func(ctx context.Context, index int) error {
-		tasks[index].err = x.selectMembers(ctx, tasks[index], options[tasks[index].summary.Run])
+		t := tasks[index]
+		if t.nextStage = x.getNextStage(t, pendingHosts); t.nextStage != t.stage {
+			t.err = x.selectMembers(ctx, t, options[t.summary.Run])
+		}
 		return nil
 	})
 	if x.saveHolds(ctx, tasks); ctx.Err() != nil {
@@ -211,6 +222,20 @@ func (x *Indexer) runTasks(ctx context.Context) error {
 	}
 	defer x.wakeLoops(x.wakeups[3:])
 	return cmp.Or(x.finishTasks(tasks), errMoreWork)
+}
+
+// getNextStage returns task.nextStage. If that is the stage of t, the last selection still has all that has arrived.
+func (x *Indexer) getNextStage(t *task, pendingHosts []recording.PendingHost) stage {
+	endTime, hash := t.summary.Lifetime.End.GetWallTime(), uint64(0)
+	for _, host := range pendingHosts {
+		if host.Since.Before(endTime) {
+			hash += xxhash.Sum64String(fmt.Sprint(host.Host, host.Since.Unix()))
+		}
+	}
+	if t.stage == stageFailed || t.stage == stageRunning || hash == 0 || time.Since(endTime) > lease.Lifetime {
+		return ""
+	}
+	return stageLate + stage(fmt.Sprint(hash))
 }
 
 // listRunStarts returns all starts of the runs of tasks, by name.
@@ -242,6 +267,9 @@ func (x *Indexer) finishTasks(tasks []*task) (firstErr error) {
 	defer x.announceProgress()
 	for _, t := range tasks {
 		if t.err == nil {
+			if t.nextStage != "" {
+				x.addTask(time.Now().Add(x.getHoldPeriod()/2), t.summary.ID, t.nextStage)
+			}
 			if t.needsDecoding {
 				x.tree.Load().Set(decodingTaskPrefix+t.key[len(taskPrefix):], "1")
 			}

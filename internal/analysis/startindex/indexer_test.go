@@ -3,6 +3,7 @@ package startindex
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -19,9 +20,11 @@ import (
 	"reprise/internal/recording/activity"
 	"reprise/internal/recording/causes"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/lease"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
+	"reprise/internal/storage/storerpc"
 	"reprise/testbed/require"
 )
 
@@ -42,13 +45,22 @@ type fixture struct {
 	crashingRun string
 	// crashesSelections makes each request with Subjects end it.
 	crashesSelections bool
-	stopAll           func()
+	// isHostSilent makes the stores report a host that may still deliver scripts of any time.
+	isHostSilent atomic.Bool
+	stopAll      func()
 }
 
 func newFixture(t *testing.T, groupCount int) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, retention: 72 * time.Hour, indexers: make([]atomic.Pointer[Indexer], groupCount*quorum.GroupSize)}
 	f.Cluster = recordingtest.NewCluster(t, storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
+		options.ServeLeases = func(string, storerpc.Method, []byte) ([]byte, error) {
+			set := lease.Set{KnownSince: eventtest.StartTime}
+			if f.isHostSilent.Load() {
+				set.Leases = map[string]lease.Lease{"edge 1": {RenewalTime: eventtest.StartTime, Silence: time.Hour}}
+			}
+			return json.Marshal(set)
+		}
 		options.SearchStarts = func(ctx context.Context, query []byte) ([]byte, error) {
 			if indexer := f.indexers[index].Load(); indexer != nil {
 				return indexer.AnswerQuery(ctx, query)

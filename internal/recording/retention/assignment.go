@@ -25,6 +25,8 @@ type assignment struct {
 	isFull bool
 	// isBlocked says that they also refuse saves.
 	isBlocked bool
+	// isSpaceScarce says that two stores have no room for more derived data.
+	isSpaceScarce bool
 }
 
 // isOwnRun reports whether this store's group maintains the run.
@@ -64,6 +66,8 @@ func (m *Maintainer) assignRuns(ctx context.Context) assignment {
 	lowSpaceCount := countStatuses(statuses, func(status *quorum.Status) bool { return !status.IsBelowHalfCapacity })
 	m.isSpaceLow.Store(lowSpaceCount >= m.minLowSpaceCount)
 	result := assignment{client: m.client, isFull: true}
+	isExhausted := func(status *quorum.Status) bool { return status.DerivedSpace.IsExhausted }
+	result.isSpaceScarce = countStatuses(statuses, isExhausted) >= 2
 	for first := 0; first < len(names); first += quorum.GroupSize {
 		group, answers := names[first:][:quorum.GroupSize], statuses[first:][:quorum.GroupSize]
 		mayHaveRoom := func(status quorum.Status) bool { return status.Incarnation == 0 || status.IsWritable }

@@ -105,6 +105,12 @@ func TestExpiryWaitsForHoldsBeyondAnotherRetentionPeriod(t *testing.T) {
 	}
 	f.runMaintenance()
 	f.requireRuns("writer")
+	requireEqual(t, "queue mark of the waiting run", f.maintainers[0].index.Load().getMark("writer"), "")
+	for _, maintainer := range f.maintainers {
+		maintainer.holdClock.fetchTime = func(context.Context) time.Time { return time.Now().Add(-time.Hour) }
+	}
+	f.runMaintenance()
+	f.requireRuns()
 }
 
 func TestStepsOfALongScriptAreNoRepetitions(t *testing.T) {

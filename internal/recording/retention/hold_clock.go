@@ -6,6 +6,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	// maxHostPeriodCount is the number of retention periods for which a host that may never return delays expiry.
+	maxHostPeriodCount = 9
+	// maxQueuedDelay is the delay of expiry up to which the runs that are due stay in the queue.
+	maxQueuedDelay = 20 * time.Second
 )
 
 // holdClock knows how far the saving of the holds of causal sets is behind. It is safe for concurrent use.
@@ -13,8 +22,12 @@ type holdClock struct {
 	// fetchTime is Options.FetchHoldTime.
 	fetchTime func(ctx context.Context) time.Time
 	holdTime  atomic.Pointer[time.Time]
+	// hostDelay is the time.Duration for which expiry waits for the scripts that some host has yet to deliver.
+	hostDelay atomic.Int64
 	// update is the fetch of the running pass.
 	update sync.WaitGroup
+	// queueTime is the start of the last pass. Only the running pass uses it.
+	queueTime time.Time
 }
 
 // startUpdate returns a function that waits for the update.
@@ -27,6 +40,46 @@ func (c *holdClock) startUpdate(ctx context.Context) (wait func()) {
 		})
 	}
 	return c.update.Wait
+}
+
+// updateHostDelay follows assignRuns. Any script that a host holds may have failed, so its causes and neighbors must
+// stay until it arrives. That uses only spare space, since the host may be destroyed, or wait for room.
+func (p *pass) updateHostDelay(ctx context.Context) {
+	var delay time.Duration
+	if p.retention != 0 && !p.assignment.isSpaceScarce {
+		maxDelay := maxHostPeriodCount * min(p.retention, math.MaxInt64/maxHostPeriodCount)
+		for _, host := range p.catalog.ListPendingHosts(ctx) {
+			if age := time.Since(host.Since); age <= maxDelay {
+				delay = max(delay, age)
+			}
+		}
+	}
+	p.holdClock.hostDelay.Store(int64(delay))
+}
+
+// getExpiryDelay returns how long ago a start must have been due to expire now. That precedes each failure that still
+// lacks its holds, or is still on its host.
+func (c *holdClock) getExpiryDelay() time.Duration {
+	return max(c.getDelay(), time.Duration(c.hostDelay.Load()))
+}
+
+// queueDueRuns queues each run at its due time, and one that awaitsHolds again once those have passed that time.
+func (p *pass) queueDueRuns() {
+	if delay := p.holdClock.getExpiryDelay(); delay > maxQueuedDelay {
+		p.current.queueDueRuns(time.Time{}, p.startTime.Add(-delay))
+		p.current.queueDueRuns(p.holdClock.queueTime, p.startTime)
+	} else {
+		p.current.queueDueRuns(time.Time{}, p.startTime)
+	}
+	p.holdClock.queueTime = p.startTime
+}
+
+// awaitsHolds reports whether a run that is due, and was saved at oldestTime, leaves the queue until expiry goes on.
+// Each pass would otherwise list all that have become due meanwhile.
+func (p *pass) awaitsHolds(run *quorum.Run, oldestTime time.Time) bool {
+	delay := p.holdClock.getExpiryDelay()
+	return delay > maxQueuedDelay && p.getExpiryAge(run) == p.retention &&
+		!oldestTime.Before(p.startTime.Add(-delay).Add(-p.retention))
 }
 
 // getDelay returns the age of the oldest failure that may lack its holds.

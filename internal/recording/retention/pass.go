@@ -61,7 +61,8 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 	} else if err != nil {
 		return nil, err
 	}
-	p.current.queueDueRuns(p.startTime)
+	p.updateHostDelay(ctx)
+	p.queueDueRuns()
 	p.queueEarlyRuns()
 	p.updateBlockage(ctx)
 	err := p.visitQueue(ctx)
@@ -279,6 +280,8 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 		scheduled.DueTime = oldestTime.Add(p.retention + p.getLookDelay(run, next))
 	case p.startTime.Before(next.MinExpiryTime):
 		scheduled.DueTime = next.MinExpiryTime
+	case p.awaitsHolds(run, oldestTime):
+		scheduled.DueTime = oldestTime.Add(p.retention)
 	case !p.current.isUsable():
 		return false
 	case next.Status.HasRepeatedScript:

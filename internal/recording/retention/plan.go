@@ -118,8 +118,7 @@ func (m *Maintainer) computeDeadline(current *index, known *entry, run *quorum.R
 	age := m.getExpiryAge(run)
 	// The index covers a start, and whatever overlapped it, only some time after its end.
 	coveredTime := getEarlier(current.getSummaryTime(known), current.getCompleteTime())
-	// A start expires only if it was due before each failure that still lacks its holds.
-	return getEarlier(m.getTime().Add(-m.holdClock.getDelay()).Add(-age), coveredTime.Add(-age/2))
+	return getEarlier(m.getTime().Add(-m.holdClock.getExpiryDelay()).Add(-age), coveredTime.Add(-age/2))
 }
 
 // planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.

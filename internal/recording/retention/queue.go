@@ -183,9 +183,11 @@ func (i *index) listQueue(after string, limit int) (names []string, marks map[st
 	return names, marks
 }
 
-func (i *index) queueDueRuns(now time.Time) {
+// queueDueRuns queues the first runs whose due time is between since and now.
+func (i *index) queueDueRuns(since, now time.Time) {
 	var names []string
-	i.noteError(i.tree.Scan(duePrefix, duePrefix+related.EncodeSeconds(related.GetSeconds(now)+1), func(_, name string) bool {
+	start := duePrefix + related.EncodeSeconds(related.GetSeconds(since))
+	i.noteError(i.tree.Scan(start, duePrefix+related.EncodeSeconds(related.GetSeconds(now)+1), func(_, name string) bool {
 		names = append(names, strings.Clone(name))
 		return len(names) < maxDueCount
 	}))

@@ -1,0 +1,66 @@
+package retention
+
+import (
+	"encoding/json"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"reprise/internal/recording"
+	"reprise/internal/storage/lease"
+	"reprise/internal/storage/store"
+	"reprise/internal/storage/storerpc"
+)
+
+// startWithSilentHost returns stores for which a host has been silent for the time.Duration in silence, unless it is 0.
+func startWithSilentHost(t *testing.T) (_ *fixture, silence *atomic.Int64) {
+	silence = new(atomic.Int64)
+	return startGroups(t, 1, func(options *store.Options) {
+		options.ServeLeases = func(string, storerpc.Method, []byte) ([]byte, error) {
+			duration := time.Duration(silence.Load())
+			return json.Marshal(lease.Set{KnownSince: time.Now(), Leases: map[string]lease.Lease{
+				"edge 1": {Renewal: lease.Renewal{Host: "edge"}, RenewalTime: time.Now().Add(-duration), Silence: duration},
+			}})
+		}
+	}), silence
+}
+
+func TestRunsStayUntilASilentHostHasDeliveredItsFailure(t *testing.T) {
+	f, silence := startWithSilentHost(t)
+	f.saveScript("expired", "job", 0, -2*testRetention)
+	f.advanceClocks(testRetention + time.Hour)
+	saveTail := f.saveLostScript("lost", "10.0.0.9:6379")
+	f.saveDatedJob("dated", "10.0.0.9:6379")
+	f.saveScript("later", "job", 0, 5*testRetention/2, "10.0.0.8:6379")
+	silence.Store(int64(7*testRetention/2 + time.Minute))
+	f.expireRuns()
+	f.requireRuns("dated", "later", "lost")
+	requireEqual(t, "script count of the dated job", len(f.listScripts(f.newCatalog(), "dated")), 5)
+	saveTail()
+	silence.Store(0)
+	f.expireRuns()
+	f.requireRuns("dated", "lost")
+}
+
+func TestSilentHostDelaysExpiryOnlyWithSpareSpaceAndForALimitedTime(t *testing.T) {
+	for name, isSpaceScarce := range map[string]bool{"scarce space": true, "long silence": false} {
+		t.Run(name, func(t *testing.T) {
+			f, silence := startWithSilentHost(t)
+			f.saveLargeRuns("run", 1)
+			silence.Store(int64(testRetention))
+			f.expireRuns()
+			f.requireRuns("run0")
+			if isSpaceScarce {
+				f.quota = f.getStoredBytes() * 9 / 8
+			} else {
+				silence.Store(int64(maxHostPeriodCount*testRetention + time.Minute))
+			}
+			f.advanceClocks(0)
+			f.runMaintenance()
+			if slices.Contains(f.listRunNames(f.newCatalog(), recording.Filter{}), "run0") {
+				t.Error("the run has not expired")
+			}
+		})
+	}
+}
