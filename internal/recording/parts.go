@@ -66,6 +66,8 @@ type processOrigin struct {
 type combinedParts struct {
 	origins     []processOrigin
 	blobSources map[Hash]*Recording
+	// partialSources are the recordings of which a part may have omitted scripts.
+	partialSources []event.Log
 }
 
 func (c *combinedParts) ReadStream(context.Context, int, archive.SegmentVisitor) error {
@@ -87,6 +89,11 @@ func (c *Catalog) CombineParts(parts []Part, plainCount int) (*Recording, error)
 		combined.origins = append(combined.origins, manifest.addPart(part, index >= plainCount)...)
 		for _, hash := range part.Recording.manifest.Blobs {
 			combined.blobSources[hash] = part.Recording
+		}
+		if part.omitsScripts() {
+			combined.partialSources = append(combined.partialSources, part.Recording)
+		} else {
+			combined.partialSources = append(combined.partialSources, part.Recording.ListPartialSources()...)
 		}
 		addClockSamples(samples, part.Recording, manifest.Scripts[firstScript:])
 	}
@@ -129,6 +136,20 @@ func (r *Recording) findOrigin(processIndex int) (*Recording, int) {
 	}
 	origin := r.parts.origins[processIndex]
 	return origin.recording.findOrigin(origin.processIndex)
+}
+
+func (p Part) omitsScripts() bool {
+	return p.Scripts != nil && slices.ContainsFunc(p.Recording.manifest.Scripts, func(script event.Script) bool {
+		return !slices.Contains(p.Scripts, script.ID)
+	})
+}
+
+// ListPartialSources returns the recordings of which r has only some scripts. Their others may identify its secrets.
+func (r *Recording) ListPartialSources() []event.Log {
+	if r.parts == nil {
+		return nil
+	}
+	return r.parts.partialSources
 }
 
 // HasParts reports whether r is a result of CombineParts, which no other command can open by its ID.

@@ -135,8 +135,8 @@ func (e *Engine) maskAccess(record *Record, exact AccessJSON) AccessJSON {
 	if len(exact.Payload) > 0 {
 		masked.Payload = e.maskPayload(record, exact.Payload)
 	}
-	masked.Path = e.Formatter.MaskText(exact.Path)
-	masked.IsMasked = masked.Path != exact.Path || !bytes.Equal(masked.Payload, exact.Payload)
+	masked.Path, masked.Peer = e.Formatter.MaskText(exact.Path), e.Formatter.MaskText(exact.Peer)
+	masked.IsMasked = masked.Path != exact.Path || masked.Peer != exact.Peer || !bytes.Equal(masked.Payload, exact.Payload)
 	return masked
 }
 

@@ -23,6 +23,8 @@ type Engine struct {
 	Formatter display.Formatter
 	// Secrets are in the order of the processes. They are not listed if Formatter reveals them.
 	Secrets []Secret
+	// sourceSecrets are those of the recordings of which Log has only some scripts.
+	sourceSecrets []Secret
 
 	Log       event.Log
 	Processes []event.Process

@@ -31,11 +31,12 @@ func (e *Engine) FormatRecord(record *Record) string {
 		if e.Formatter.Reveal || !record.isSecret() {
 			payload = e.Formatter.FormatPart(record.preceding, record.GetPlaintext())
 		}
-		return fmt.Sprintf("%s(%s, %s)", record.Event.Call, display.Escape(record.GetTarget()), payload)
+		return fmt.Sprintf("%s(%s, %s)", record.Event.Call, e.Formatter.FormatText(record.GetTarget()), payload)
 	case record.Access != nil:
 		return e.formatAccessRecord(record)
 	case record.GetErrno() != 0:
-		return fmt.Sprintf("getsockopt(%d<%s>, SO_ERROR) reports %s", record.Event.Arguments[0], display.Escape(record.GetTarget()), display.FormatErrno(record.GetErrno()))
+		return fmt.Sprintf("getsockopt(%d<%s>, SO_ERROR) reports %s", record.Event.Arguments[0],
+			e.Formatter.FormatText(record.GetTarget()), display.FormatErrno(record.GetErrno()))
 	case record.Event.Kind == event.KindEnd:
 		return "+++ " + FormatEnd(record.Event.Result) + " +++"
 	default:

@@ -43,6 +43,9 @@ type publishedFileOwner interface {
 	OpenPublishedFile(ctx context.Context, name string) (*io.SectionReader, error)
 }
 
+// partialSourceOwner is a log that may have only some scripts of other logs, all of whose secrets it must mask.
+type partialSourceOwner interface{ ListPartialSources() []event.Log }
+
 // GetSecretsFileName returns the name under which the stores publish what WriteSecrets writes.
 func GetSecretsFileName() string {
 	return fmt.Sprintf("secrets-%d-%08x", secretRulesVersion, masking.HashSecretPatterns())
@@ -74,12 +77,24 @@ func (e *Engine) learnSecrets(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("find the secrets to mask, which --reveal skips: %w", err)
 	}
-	values := make([]string, len(e.Secrets))
-	for index, secret := range e.Secrets {
-		values[index] = secret.Value
+	if combined, isCombined := e.Log.(partialSourceOwner); isCombined {
+		bySource, err := parallel.MapSlice(ctx, combined.ListPartialSources(), listAllSecrets)
+		if e.sourceSecrets = slices.Concat(bySource...); err != nil {
+			return err
+		}
+	}
+	var values []string
+	for _, secret := range slices.Concat(e.Secrets, e.sourceSecrets) {
+		values = append(values, secret.Value)
 	}
 	e.Formatter.AddSecrets(values)
 	return nil
+}
+
+func listAllSecrets(ctx context.Context, log event.Log) ([]Secret, error) {
+	engine := newEngine(log)
+	err := engine.learnSecrets(ctx)
+	return slices.Concat(engine.Secrets, engine.sourceSecrets), err
 }
 
 func (e *Engine) fetchPublishedSecrets(ctx context.Context) (secrets []Secret, isPublished bool) {
@@ -104,10 +119,10 @@ func (e *Engine) findAllSecrets(ctx context.Context) ([]Secret, error) {
 }
 
 // LocateSecrets returns where the processes handled those of candidates that they do not identify as secrets themselves.
-// The results have no Value.
+// Those of the runs that the log has only in part are always candidates. The results have no Value.
 func (e *Engine) LocateSecrets(ctx context.Context, candidates []Secret) ([]Secret, error) {
 	values := map[string]bool{}
-	for _, secret := range candidates {
+	for _, secret := range slices.Concat(candidates, e.sourceSecrets) {
 		values[secret.Value] = true
 	}
 	for _, secret := range e.Secrets {

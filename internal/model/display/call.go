@@ -205,7 +205,7 @@ func (f *Formatter) formatBuffer(call Call, buffer argumentBuffer) string {
 	case event.RolePath:
 		return Quote(f.MaskBytes(content), 0)
 	case event.RolePeerAddress:
-		return FormatAddress(content)
+		return f.MaskText(FormatAddress(content))
 	case event.RoleArgument:
 		for index, argument := range buffer.contents {
 			texts[index] = string(argument)

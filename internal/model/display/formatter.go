@@ -68,21 +68,22 @@ func (f *Formatter) MaskArgv(argv []string) []string {
 // FormatText masks and escapes text.
 func (f *Formatter) FormatText(text string) string { return Escape(f.MaskText(text)) }
 
-// FormatSummary is FormatText for a text that a decoder may have cut short with "...", possibly inside a secret.
+// FormatSummary is FormatText for a text that a decoder may have cut short with "...", possibly inside a secret, or
+// that joins such texts.
 func (f *Formatter) FormatSummary(text string) string {
 	if kept, isCut := strings.CutSuffix(text, masking.Ellipsis); isCut && !f.Reveal {
 		if start, isCertain := f.masker.FindTruncatedSecret(kept); isCertain {
-			return f.FormatText(kept[:start]) + masking.Mask + masking.Ellipsis
+			return Escape(f.MaskSummaries(kept[:start])) + masking.Mask + masking.Ellipsis
 		} else if start < len(kept) { // it may match by chance
-			return strings.TrimSuffix(f.FormatText(kept), Escape(kept[start:])) + masking.Ellipsis
+			return strings.TrimSuffix(Escape(f.MaskSummaries(kept)), Escape(kept[start:])) + masking.Ellipsis
 		}
 	}
-	return f.FormatText(text)
+	return Escape(f.MaskSummaries(text))
 }
 
-// FormatLines is FormatText, except that it keeps line feeds and turns tabs into spaces.
+// FormatLines is FormatSummary, except that it keeps line feeds and turns tabs into spaces.
 func (f *Formatter) FormatLines(text string) string {
-	lines := strings.Split(strings.ReplaceAll(f.MaskText(text), "\t", "    "), "\n")
+	lines := strings.Split(strings.ReplaceAll(f.MaskSummaries(text), "\t", "    "), "\n")
 	for index, line := range lines {
 		lines[index] = Escape(strings.TrimSuffix(line, "\r"))
 	}
