@@ -14,6 +14,7 @@ import (
 func newChildCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	child := exec.CommandContext(ctx, "/proc/self/exe", arguments...)
 	child.Args[0], child.SysProcAttr = os.Args[0], &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL}
+	passStartConfig(child)
 	return child
 }
 

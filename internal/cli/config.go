@@ -13,7 +13,7 @@ import (
 
 // loadConfig reads the configuration of the current home, and applies its patterns of secrets.
 func loadConfig() (*config.Config, error) {
-	configuration, err := config.Load()
+	configuration, err := loadStartConfig()
 	if err != nil {
 		return nil, err
 	}

@@ -110,6 +110,9 @@ func lockLeasesLater(ctx context.Context, leases *lease.Table, path string) {
 
 func runStore(command *cobra.Command, name string) error {
 	configuration, err := loadConfig()
+	if err == nil {
+		err = keepStartConfig(configuration)
+	}
 	if err != nil {
 		return err
 	}
