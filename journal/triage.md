@@ -45,7 +45,7 @@ The sections above describe the code of 37dadcc8. These changed with the port:
 |---|---|---|
 | A name without a digit splits a group | Drop the text wherever a traceback has a location, which merges "conflict" with "timeout" from one `raise`. Join similar messages when listing, which gives no stable ID to report | Still open. 53e45fec dropped each word that was also in one of the script's last 16 requests. That split the audit of the cron fleet in two, probably since its constant word "trunk" is in a query that only some starts have sent last, so it was removed |
 | The cron fleet's six bugs gave seven groups (1,622 runs, 23 failures). A job runner's `ssh` had failed with the remote job's message, which would give each bug a second group | Ignore such an `ssh`, which hides a job whose recording was refused | It joins the group of the remote script, and counts only while that has no other failure |
-| Scanning a followed run in the store would repeat the follower's work | | The monitor waits for the follower's seal of the failure |
+| Scanning a followed run in the store would repeat the follower's work | | It waited for the follower's seal of the failure, which [missed failures](bugs/followed-runs-had-no-scripts-for-triage.md). It now scans the outline |
 | The monitor scanned every short run once | | It skips a run that the index of the starts has as passed |
 | A store could not mark a run: a mark holds a pin, and no store may remove one | | A store saves the mark alone, and pins only a run that is being expired |
 | The cause in a report | Experiments would run recorded code on a store | `why` without them, for at most 4 s |

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,12 @@ import (
 
 // maxShownMessageLength keeps a row of a table on one line of a wide terminal.
 const maxShownMessageLength = 120
+
+// failureReadTimeout bounds the time for the failures that no store has read yet, which are then listed as unread.
+const failureReadTimeout = 15 * time.Second
+
+// unreadText replaces the message of such a failure.
+const unreadText = "(the message has not been read)"
 
 func init() { registerCommand(newFailuresCommand) }
 
@@ -40,7 +47,7 @@ group's failures.
 		if err != nil {
 			return err
 		}
-		groups, err := listFailureGroups(ctx, catalog, filter)
+		groups, err := listFailureGroups(ctx, catalog, filter, strings.Join(arguments, ""))
 		switch {
 		case err != nil:
 			return err
@@ -69,7 +76,7 @@ failure reopens its group, which is then reported again.`,
 			if options.Client == nil {
 				return options.ClientError
 			}
-			groups, err := listFailureGroups(ctx, catalog, recording.Filter{})
+			groups, err := listFailureGroups(ctx, catalog, recording.Filter{}, "")
 			if err != nil {
 				return err
 			}
@@ -90,11 +97,15 @@ func listFailureGroups(
 	ctx context.Context,
 	catalog *recording.Catalog,
 	filter recording.Filter,
+	shownGroup string,
 ) ([]triage.Group, error) {
 	defer catalog.NoteUnknownScripts(ctx, filter)
 	progress.Show(func() string { return "reading the failures" })
 	defer progress.Clear()
-	return (&triage.Lister{Catalog: catalog, Notify: printNotice}).ListGroups(ctx, filter)
+	lister := triage.Lister{
+		Catalog: catalog, Notify: printNotice, ReadTimeout: failureReadTimeout, ShownGroup: strings.ToLower(shownGroup),
+	}
+	return lister.ListGroups(ctx, filter)
 }
 
 func findFailureGroup(groups []triage.Group, prefix string) (*triage.Group, error) {
@@ -141,6 +152,9 @@ func writeGroupFailures(output io.Writer, groups []triage.Group, prefix string, 
 	}
 	table := display.NewTable(output, "TIME", "RUN", "HOST", "STATUS", "LOCATION", "MESSAGE")
 	for _, failure := range group.Failures {
+		if failure.IsUnread {
+			failure.Message = unreadText
+		}
 		table.AddRow(
 			display.FormatTime(failure.Time),
 			failure.Run,
@@ -160,6 +174,8 @@ func formatFailure(failure *triage.Failure) string {
 	}
 	if failure.Message != "" {
 		text += ": " + display.Truncate(failure.Message, maxShownMessageLength)
+	} else if failure.IsUnread {
+		text += " " + unreadText
 	}
 	return text
 }

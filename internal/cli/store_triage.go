@@ -2,9 +2,12 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/url"
 	"os"
@@ -27,10 +30,13 @@ import (
 )
 
 // triageFlag makes `reprise store` the child process that reads failed scripts. Its value is a URL query, since a name
-// may have any byte. That has a parameter "run" for each run, and "cache" with a subdirectory of getTriageDirectory.
-// With the parameters "script", "process" and "access" of a triage.Failure, the child writes its cause to the standard
-// output instead.
+// may have any byte. That has the fields of a triage.Request, and "cache" with a subdirectory of getTriageDirectory.
+// The child writes a JSON array with the error of each run. With the parameter "group" it finds the cause of the
+// failure of "script" instead, and writes a causeResult whenever it has learned more.
 const triageFlag = "triage"
+
+// causeResult has masked texts.
+type causeResult struct{ Message, Location, Cause string }
 
 func getTriageDirectory(catalog *recording.Catalog) string {
 	return filepath.Join(catalog.GetOptions().CacheDirectory, "triage")
@@ -48,7 +54,7 @@ func newFailureMonitor(
 	ctx context.Context, configuration *config.Config, indexer *startindex.Indexer, budget *tempspace.Budget,
 	running *node.Node,
 ) *triage.Monitor {
-	catalog := indexer.Catalog
+	catalog := allowAbsentGroups(indexer.Catalog, indexer.Catalog.GetOptions().CacheDirectory)
 	_ = os.RemoveAll(getTriageDirectory(catalog)) // what a crash has left
 	runChild := func(ctx context.Context, parameters url.Values, output io.Writer) error {
 		name := "the triage of run " + parameters.Get("run")
@@ -59,21 +65,52 @@ func newFailureMonitor(
 		})
 	}
 	reporter := triage.NewReporter(running.Logger, running.Registerer, configuration.Store.FailureWebhook)
+	reporter.StoreName = indexer.StoreName
 	reporter.FindCause = func(ctx context.Context, failure *triage.Failure) (string, error) {
-		var cause bytes.Buffer
-		err := runChild(ctx, url.Values{
-			"run": {failure.Run}, "script": {failure.ScriptID},
-			"process": {failure.Process}, "access": {strconv.FormatUint(failure.Access, 10)},
-		}, &cause)
-		return cause.String(), err
+		var output bytes.Buffer
+		parameters := url.Values{"run": {failure.Run}, "script": {failure.ScriptID}, "group": {failure.Group}}
+		err := runChild(ctx, parameters, &output)
+		var result causeResult
+		for decoder := json.NewDecoder(&output); decoder.Decode(&result) == nil; {
+			failure.SetMaskedTexts(result.Message, result.Location)
+		}
+		return result.Cause, err
 	}
 	return triage.NewMonitor(ctx, triage.MonitorOptions{
 		Catalog: catalog, Logger: running.Logger, Reporter: reporter, Rules: convertFailureRules(configuration),
 		HasPassed: indexer.HasPassed,
-		DescribeRuns: func(ctx context.Context, runNames []string) error {
-			return runChild(ctx, url.Values{"run": runNames}, io.Discard)
+		DescribeRuns: func(ctx context.Context, request triage.Request) ([]error, error) {
+			var output bytes.Buffer
+			if err := runChild(ctx, url.Values{
+				"run": request.RunNames, "script": request.ScriptIDs,
+				"search": {strconv.FormatBool(request.IsSearch)}, "batch": {strconv.FormatBool(request.IsBatch)},
+			}, &output); err != nil {
+				return nil, err
+			}
+			return decodeRunErrors(output.Bytes(), len(request.RunNames))
 		},
 	})
+}
+
+// allowAbsentGroups returns a catalog with cacheDirectory that goes on without a group that is down.
+func allowAbsentGroups(catalog *recording.Catalog, cacheDirectory string) *recording.Catalog {
+	options := catalog.GetOptions()
+	options.Client, options.CacheDirectory = options.Client.AllowAbsentGroups(), cacheDirectory
+	return recording.NewCatalog(options)
+}
+
+func decodeRunErrors(encoded []byte, runCount int) ([]error, error) {
+	var texts []string
+	if err := json.Unmarshal(encoded, &texts); err != nil || len(texts) != runCount {
+		return nil, fmt.Errorf("the triage process has written %.100q, expected %d results", encoded, runCount)
+	}
+	errs := make([]error, runCount)
+	for index, text := range texts {
+		if text != "" {
+			errs[index] = errors.New(text)
+		}
+	}
+	return errs, nil
 }
 
 // runTriageChild uses a cache of its own, since no removal would reach a pack that stayed in the store's.
@@ -83,25 +120,38 @@ func runTriageChild(ctx context.Context, catalog *recording.Catalog, query strin
 	if err := errors.Join(parseErr, err); err != nil {
 		return err
 	}
-	options := catalog.GetOptions()
-	options.CacheDirectory = filepath.Join(getTriageDirectory(catalog), parameters.Get("cache"))
-	if err := os.MkdirAll(options.CacheDirectory, 0o700); err != nil {
+	cacheDirectory := filepath.Join(getTriageDirectory(catalog), parameters.Get("cache"))
+	if err := os.MkdirAll(cacheDirectory, 0o700); err != nil {
 		return err
 	}
-	if catalog = recording.NewCatalog(options); parameters.Has("script") {
-		failure := triage.Failure{
-			Run: parameters.Get("run"), ScriptID: parameters.Get("script"), Process: parameters.Get("process"),
-		}
-		if failure.Access, err = strconv.ParseUint(parameters.Get("access"), 10, 64); err != nil {
+	if catalog = allowAbsentGroups(catalog, cacheDirectory); parameters.Has("group") {
+		failure, err := triage.FetchFailure(
+			ctx, catalog.GetOptions().Client, parameters.Get("run"), parameters.Get("script"), parameters.Get("group"),
+		)
+		if failure == nil {
 			return err
 		}
-		return writeCause(ctx, catalog, &failure)
+		return writeCause(ctx, catalog, failure)
 	}
-	return triage.DescribeRuns(ctx, catalog, convertFailureRules(configuration), parameters["run"])
+	errs, err := triage.DescribeRuns(ctx, catalog, convertFailureRules(configuration), triage.Request{
+		RunNames: parameters["run"], ScriptIDs: parameters["script"],
+		IsSearch: parameters.Get("search") == "true", IsBatch: parameters.Get("batch") == "true",
+	})
+	texts := make([]string, len(errs))
+	for index, runErr := range errs {
+		if runErr != nil {
+			texts[index] = runErr.Error()
+		}
+	}
+	return cmp.Or(err, json.NewEncoder(os.Stdout).Encode(texts))
 }
 
 // writeCause writes the masked cause that `why --experiments=false` names, if any. A store runs no recorded code.
 func writeCause(ctx context.Context, catalog *recording.Catalog, failure *triage.Failure) error {
+	writeResult := func(formatter *display.Formatter, cause string) error {
+		failure.MaskTexts(formatter)
+		return json.NewEncoder(os.Stdout).Encode(causeResult{failure.Message, failure.Location, formatter.MaskText(cause)})
+	}
 	opening := recording.WithSharedSeal(ctx, recording.SealRequirements{EndsAtFailure: true})
 	opened, err := catalog.OpenListedRun(opening, &recording.RunStatus{Name: failure.Run})
 	if err != nil {
@@ -109,6 +159,9 @@ func writeCause(ctx context.Context, catalog *recording.Catalog, failure *triage
 	}
 	defer opened.Close()
 	engine, err := inspect.NewEngine(ctx, opened, display.Formatter{PayloadLimit: defaultPayloadLimit})
+	if err == nil {
+		err = writeResult(&engine.Formatter, "")
+	}
 	if err != nil {
 		return err
 	}
@@ -119,7 +172,11 @@ func writeCause(ctx context.Context, catalog *recording.Catalog, failure *triage
 	defer index.Close()
 	analyzer := inspect.NewAnalyzer(engine, index)
 	analyzer.OpenCausalSet = func(ctx context.Context, subject inspect.CausalSubject) (*inspect.CombinedRuns, error) {
-		return openCausalSet(ctx, opened, index, display.Formatter{PayloadLimit: defaultPayloadLimit}, subject)
+		combined, err := openCausalSet(ctx, opened, index, engine.Formatter, subject)
+		if err == nil && combined.Analyzer != nil {
+			_ = writeResult(&combined.Analyzer.Formatter, "") // the last write returns the error
+		}
+		return combined, err
 	}
 	explainer := player.NewExplainer(analyzer)
 	explainer.Tools.NewTrialRunner = nil
@@ -127,8 +184,9 @@ func writeCause(ctx context.Context, catalog *recording.Catalog, failure *triage
 	if line, isMatch := failure.FindMatchedLine(engine.Processes); isMatch {
 		failures = []causal.AccessID{line}
 	}
+	tree := event.NewProcessTree(engine.Processes)
 	failureIndex := slices.IndexFunc(failures, func(id causal.AccessID) bool {
-		return getScriptID(&engine.Processes[id.Process]) == failure.ScriptID
+		return tree.GetScript(id.Process).ID.String() == failure.ScriptID
 	})
 	if failureIndex < 0 {
 		return nil
@@ -136,9 +194,7 @@ func writeCause(ctx context.Context, catalog *recording.Catalog, failure *triage
 	explanation, err := explainer.ExplainAccess(ctx, failures[failureIndex])
 	if err == nil && explanation.Cause != nil {
 		cause := explanation.Cause.Description + " (" + string(explanation.Cause.Confidence) + ")"
-		_, err = io.WriteString(os.Stdout, engine.Formatter.MaskText(cause))
+		err = writeResult(&engine.Formatter, cause)
 	}
 	return err
 }
-
-func getScriptID(process *event.Process) string { return process.Script.ID.String() }

@@ -24,7 +24,9 @@ func (f *viewFlags) serveFailures(command *cobra.Command) error {
 	}
 	defer closeCatalog()
 	page := web.NewFleetServer(web.FleetOptions{
-		ListGroups: func(ctx context.Context) ([]triage.Group, error) { return listFailureGroups(ctx, catalog, filter) },
+		ListGroups: func(ctx context.Context) ([]triage.Group, error) {
+			return listFailureGroups(ctx, catalog, filter, "")
+		},
 		ServeRun: func(runName string, serve func(*web.Server)) error {
 			return f.viewRun(command, runName, func(page *web.Server) error {
 				serve(page)

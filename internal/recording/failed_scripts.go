@@ -3,9 +3,11 @@ package recording
 import (
 	"context"
 	"errors"
-	"slices"
+	"maps"
 	"strings"
+	"time"
 
+	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
@@ -17,60 +19,136 @@ const FailureGroupPrefix = "\x01failure-group/"
 // IsFailureGroup reports whether runName has FailureGroupPrefix.
 func IsFailureGroup(runName string) bool { return strings.HasPrefix(runName, FailureGroupPrefix) }
 
-// ScriptLister lists the scripts of one run as that grows. It reads each segment header at most once, and saves no
-// recording.
+// ScriptLister lists the scripts of one run as that grows. It reads each segment header at most once, saves no
+// recording, and keeps only the outline of a run that is not sealed.
 type ScriptLister struct {
 	catalog *Catalog
-	scanner *runScanner
-	// roots are the scripts of the recording sealedID.
-	sealedID Hash
-	roots    []event.Process
+	scanner runScanner
 }
 
 // NewScriptLister returns a lister, which is not safe for concurrent use.
 func (c *Catalog) NewScriptLister() *ScriptLister {
-	return &ScriptLister{catalog: c}
+	return &ScriptLister{catalog: c, scanner: runScanner{client: c.client, isOutline: true, skipsChildren: true}}
 }
 
-// ListScripts returns the first process of each script of a snapshot.
-func (l *ScriptLister) ListScripts(ctx context.Context, run *quorum.Run) ([]event.Process, error) {
-	status := DescribeRun(run)
-	if status.IsSealed {
+// ListedScript is the first process of a script or a step.
+type ListedScript struct {
+	event.Process
+	// LastTime is its host's clock at the last segment of its streams.
+	LastTime time.Time
+}
+
+// ListScripts returns each script and step of a snapshot, which needs the data of the records with ListedPrefixes.
+func (l *ScriptLister) ListScripts(ctx context.Context, run *quorum.Run) ([]ListedScript, error) {
+	if status := DescribeRun(run); status.IsSealed {
 		manifest, err := l.catalog.fetchManifest(ctx, event.Hash(status.Recording))
 		if err == nil {
-			return manifest.listRoots(), nil
-		} else if !errors.Is(err, quorum.ErrNotFound) {
+			return manifest.listScripts(), nil
+		} else if !errors.Is(err, quorum.ErrNotFound) && !errors.Is(err, ErrMemoryBudget) {
 			return nil, err
 		}
 	}
-	if len(ListWindows(run)) > 0 && !status.IsSealed {
-		l.scanner = nil
-		return l.listFollowedScripts(ctx, run)
-	} else if l.scanner == nil {
-		l.scanner = &runScanner{client: l.catalog.client}
-		_ = l.scanner.loadCheckpoint(ctx, run) // without one, all headers are read
+	outline, err := l.scanOutline(ctx, run)
+	if err != nil {
+		return nil, err
 	}
+	return outline.listScripts(), nil
+}
+
+func (l *ScriptLister) scanOutline(ctx context.Context, run *quorum.Run) (*Manifest, error) {
+	isListed := make(map[string]bool, len(run.Streams))
+	for _, stream := range run.Streams {
+		isListed[stream.Name] = true
+	}
+	maps.DeleteFunc(l.scanner.scans, func(name string, _ *streamScan) bool { return !isListed[name] })
 	if err := l.scanner.scanRun(ctx, run); err != nil {
 		return nil, err
 	}
-	set := scanSet{
-		scans:  l.scanner.listScans(),
-		runs:   []runState{{name: run.Name, isVerified: true}},
-		isLive: isAlwaysLive,
-	}
-	return buildManifest(&set).listRoots(), nil
+	return buildLiveManifest(run.Name, l.scanner.listScans()), nil
 }
 
-// listFollowedScripts scans nothing: the follower of run seals it as soon as a script has failed.
-func (l *ScriptLister) listFollowedScripts(ctx context.Context, run *quorum.Run) ([]event.Process, error) {
-	if latest := findLatestSeal(run); latest.HasFailed && latest.Recording != l.sealedID {
-		manifest, err := l.catalog.fetchManifest(ctx, event.Hash(latest.Recording))
-		if err != nil {
-			return nil, err
-		}
-		l.sealedID, l.roots = latest.Recording, manifest.listRoots()
+// buildLiveManifest takes each process without an end for one that is still running.
+func buildLiveManifest(runName string, scans []*streamScan) *Manifest {
+	runs := []runState{{name: runName, isVerified: true}}
+	manifest := buildManifest(&scanSet{scans: scans, runs: runs, isLive: isAlwaysLive})
+	for index := range manifest.Scripts { // a host can put any name in a registration
+		manifest.Scripts[index].Run = runName
 	}
-	return l.roots, nil
+	return manifest
+}
+
+func (m *Manifest) listScripts() (scripts []ListedScript) {
+	for index := range m.Processes {
+		if process := &m.Processes[index]; process.Parent == event.NoParent {
+			script := ListedScript{m.convertProcess(index), m.Scripts[process.Script].StartTime}
+			if last := len(process.Spans) - 1; last >= 0 {
+				script.LastTime = time.Unix(0, m.Streams[process.Spans[last].Stream].LastTime)
+			}
+			scripts = append(scripts, script)
+		}
+	}
+	return scripts
+}
+
+// ScriptFamily is a script with its steps.
+type ScriptFamily struct {
+	// Roots are their first processes. The first is that of the script.
+	Roots   []event.Process
+	Streams []quorum.Object
+}
+
+// ListFamilies returns the scripts of a snapshot with their streams.
+func (l *ScriptLister) ListFamilies(ctx context.Context, run *quorum.Run) (families []ScriptFamily, _ error) {
+	outline, err := l.scanOutline(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	streamsByScript := map[event.ScriptID][]quorum.Object{}
+	for _, stream := range run.Streams {
+		for id := range l.scanner.scans[stream.Name].Scripts {
+			streamsByScript[id] = append(streamsByScript[id], stream)
+		}
+	}
+	processes := outline.listProcesses()
+	tree := event.NewProcessTree(processes)
+	for _, scriptIndex := range tree.ListScripts() {
+		var family ScriptFamily
+		for _, index := range tree.ListFamily(scriptIndex) {
+			if root := processes[index]; root.Parent == event.NoParent {
+				family.Roots = append(family.Roots, root)
+				family.Streams = append(family.Streams, streamsByScript[root.Script.ID]...)
+			}
+		}
+		families = append(families, family)
+	}
+	return families, nil
+}
+
+// ErrNotInMemory is the error of DecodeStreams for streams that need a pack.
+var ErrNotInMemory = errNotDecoded
+
+// DecodeStreams returns all of run.Streams as one log in memory, in which a process without an end is still running.
+// It writes nothing. The caller has bounded their stored size.
+func (c *Catalog) DecodeStreams(ctx context.Context, run *quorum.Run) (event.Log, error) {
+	reader := groupReader{catalog: c, loaded: map[string][]loadedSegment{}}
+	scans, err := reader.scanStreams(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	return reader.decodeLog(ctx, buildLiveManifest(run.Name, scans), new(segment.Decoder))
+}
+
+// OpenStreams is DecodeStreams for any size. It builds a pack in the cache, and saves nothing in the stores.
+func (c *Catalog) OpenStreams(ctx context.Context, run *quorum.Run) (*Recording, error) {
+	scanner := runScanner{client: c.client}
+	if err := scanner.scanRun(ctx, run); err != nil {
+		return nil, err
+	}
+	sealed, err := sealManifest(buildLiveManifest(run.Name, scanner.listScans()))
+	if err != nil {
+		return nil, err
+	}
+	return c.openResolved(ctx, &resolved{manifest: sealed, source: quorumSource{c, sealed.Manifest}})
 }
 
 // MarkStoredRun is MarkFailed for a store, which cannot remove a pin, and so sets one only if the run runName is
@@ -86,24 +164,32 @@ func (c *Catalog) MarkStoredRun(ctx context.Context, runName string) error {
 	return c.client.ConfirmKept(ctx, run)
 }
 
-func (m *Manifest) listRoots() []event.Process {
-	return slices.DeleteFunc(
-		m.listProcesses(),
-		func(process event.Process) bool { return process.Parent != event.NoParent },
-	)
-}
-
-// FailurePrefix starts the name of the record SCRIPT/GROUP/HASH that describes one failed script of a run (package
-// triage).
+// FailurePrefix starts the name of the record SUBJECT/GROUP/HASH that describes one failure of a run (package triage).
+// SUBJECT starts with the ID of its script.
 const FailurePrefix = "failure1/"
 
-// ListFailureGroups returns the group of each failed script of run that has been read, by the ID of the script.
-func ListFailureGroups(run *quorum.Run) map[string]string {
-	groups := map[string]string{}
-	for _, record := range slices.Backward(listRecords(run, FailurePrefix)) {
-		if fields := strings.Split(record.Name, "/"); len(fields) == 4 {
-			groups[fields[1]] = fields[2]
+// FailureName is the parsed name of a record with FailurePrefix.
+type FailureName struct {
+	// Suffix is the rest of the subject. It is empty for the complete record of a script that has failed by its status.
+	ScriptID, Suffix, Group string
+}
+
+// ParseFailureName reports whether recordName has FailurePrefix. The parts that it lacks are empty.
+func ParseFailureName(recordName string) (name FailureName, isFailure bool) {
+	rest, isFailure := strings.CutPrefix(recordName, FailurePrefix)
+	subject, rest, _ := strings.Cut(rest, "/")
+	name.Suffix = strings.TrimLeft(subject, "0123456789abcdef")
+	name.ScriptID = strings.TrimSuffix(subject, name.Suffix)
+	name.Group, _, _ = strings.Cut(rest, "/")
+	return name, isFailure
+}
+
+// ListFailureNames returns those of the records of run.
+func ListFailureNames(run *quorum.Run) (names []FailureName) {
+	for _, record := range run.Records {
+		if name, isFailure := ParseFailureName(record.Name); isFailure {
+			names = append(names, name)
 		}
 	}
-	return groups
+	return names
 }

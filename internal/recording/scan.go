@@ -34,6 +34,8 @@ type streamScan struct {
 	hasBacklog bool
 	// longArgvSize is the state of limitArgv, and memorySize estimates what a seal of the scan takes.
 	longArgvSize, memorySize uint64
+	// isOutline makes addSegment skip all that reduceToOutline removes.
+	isOutline bool
 }
 
 // processScan is what one stream, or the union of several, says about one process.
@@ -103,6 +105,11 @@ func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) erro
 	}
 	for index := range header.Ranges {
 		summary := &header.Ranges[index]
+		if s.isOutline && summary.Key.Number > event.RootProcess {
+			continue
+		} else if s.isOutline {
+			summary.Forks, summary.Waits, summary.Blobs, summary.Peers = nil, nil, nil, nil
+		}
 		process := s.Processes[summary.Key]
 		if process == nil {
 			process = &processScan{}

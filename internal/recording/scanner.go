@@ -32,6 +32,8 @@ type runScanner struct {
 	sealed sealedLengths
 	// isOutline says that the scans may lack all that reduceToOutline removes, so that nothing may be saved from them.
 	isOutline bool
+	// skipsChildren keeps the scans of an outline from growing with the processes of later segments.
+	skipsChildren bool
 	// memorySize is the sum of that of the scans, during scanRun.
 	memorySize atomic.Uint64
 }
@@ -75,6 +77,7 @@ func (s *runScanner) scanRun(ctx context.Context, run *quorum.Run) error {
 var errHeaderInData = errors.New("the segment header is not in the metadata")
 
 func (s *runScanner) scanStream(ctx context.Context, scan *streamScan, selected quorum.StreamRange) error {
+	scan.isOutline = s.skipsChildren
 	addSegment := func(stored quorum.Segment, end quorum.Position) error {
 		previousSize := scan.memorySize
 		if err := scan.addSegment(stored, end); err != nil || scan.memorySize == previousSize {

@@ -115,10 +115,7 @@ func GetOutcome(process *event.Process) Outcome {
 	switch {
 	case process.WaitStatus == 0:
 		return OutcomePassed
-	case process.WaitStatus != event.UnknownStatus:
-		return OutcomeFailed
-	// A recorded process that is known to have ended, yet did not exit, was killed.
-	case process.Recorded && !slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.AccessCount == event.UnknownCount }):
+	case process.HasFailed():
 		return OutcomeFailed
 	default:
 		return OutcomeUnknown
@@ -128,6 +125,6 @@ func GetOutcome(process *event.Process) Outcome {
 // HasFailedScript reports whether a script, not a child, has OutcomeFailed.
 func HasFailedScript(processes []event.Process) bool {
 	return slices.ContainsFunc(processes, func(process event.Process) bool {
-		return process.IsScript() && GetOutcome(&process) == OutcomeFailed
+		return process.IsFailedScript()
 	})
 }

@@ -115,11 +115,7 @@ func (c *Catalog) VisitStreamGroups(
 	decoder := idleGroupDecoders.Get().(*segment.Decoder)
 	defer idleGroupDecoders.Put(decoder)
 	for _, scans := range groupByScript(scans) {
-		runs := []runState{{name: run.Name, isVerified: true}}
-		group := StreamGroup{Manifest: buildManifest(&scanSet{scans: scans, runs: runs, isLive: isAlwaysLive})}
-		for index := range group.Manifest.Scripts { // a host can put any name in a registration
-			group.Manifest.Scripts[index].Run = run.Name
-		}
+		group := StreamGroup{Manifest: buildLiveManifest(run.Name, scans)}
 		if decoder.Reset(); needsEvents {
 			group.Log, err = reader.decodeLog(ctx, group.Manifest, decoder)
 		}

@@ -16,6 +16,7 @@ import (
 
 	"reprise/internal/debug/triage"
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/require"
 )
 
 const password = "hunter2-hunter2"
@@ -225,5 +226,32 @@ func TestRuleMarksATracebackInAPipelineAndInAWorker(t *testing.T) {
 	}
 	if explanation := fleet.RequireSuccess("why", "other"); explanation != "" {
 		t.Errorf("why explains a script that has no rule:\n%s", explanation)
+	}
+}
+
+func TestMistakeInTheFileOfARunningStoreStopsNoReport(t *testing.T) {
+	t.Parallel()
+	reports := make(chan triage.Report, 8)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		content, _ := io.ReadAll(request.Body)
+		reports <- testcluster.DecodeJSONLines[triage.Report](t, string(content))[0]
+	}))
+	defer receiver.Close()
+	fleet := testcluster.Start(t, "[store]\nfailure_webhook = '"+receiver.URL+"'\n")
+	script := fleet.NewCommand("record", "--required", "--", "sh", "-c", "echo; cat; echo error: refused >&2; exit 1")
+	input, _ := script.StdinPipe()
+	output, _ := script.StdoutPipe()
+	require.NoError(t, script.Start())
+	_, err := bufio.NewReader(output).ReadString('\n')
+	require.NoError(t, err)
+	path := fleet.LoadConfig().GetFilePath()
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, os.WriteFile(path, content, 0o600)) }()
+	require.NoError(t, os.WriteFile(path, append(slices.Clone(content), "\nmisspelled = 1\n"...), 0o600))
+	_, _ = input.Close(), script.Wait()
+	testcluster.WaitUntil(t, "a report", func() bool { return len(reports) > 0 })
+	if report := <-reports; report.Message != "error: refused" {
+		t.Errorf("the report is %+v, expected the script's message", report)
 	}
 }

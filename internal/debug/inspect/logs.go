@@ -9,6 +9,7 @@ import (
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/model/masking"
 )
 
 // StreamGap is the OutputLine.Stream of a line that marks a gap.
@@ -119,14 +120,54 @@ type OutputCollector struct {
 	Lines       []OutputLine
 	// unterminated maps a stream to the index of its last line, if that has no terminator yet.
 	unterminated map[string]int
+	// MaxLineLength, unless it is 0, bounds the bytes that are kept of a line. Ellipsis replaces the others.
+	MaxLineLength int
+	// Drain, unless it is nil, receives the earliest of Lines whenever there are many, and must not keep the slice.
+	Drain func(lines []OutputLine)
+	// addedSize counts the bytes since the last call of Drain.
+	addedSize int
+}
+
+// An OutputCollector calls Drain at drainLineCount lines, or after drainSize bytes.
+const drainLineCount, drainSize = 1024, 8 << 20
+
+// drainLines keeps the lines from the first unterminated one on, unless those are most of them.
+func (c *OutputCollector) drainLines() {
+	count := len(c.Lines)
+	for _, index := range c.unterminated {
+		if index >= len(c.Lines)/2 {
+			count = min(count, index)
+		}
+	}
+	c.Drain(c.Lines[:count])
+	c.dropLines(count)
+	c.addedSize = 0
+}
+
+// appendText appends text, which has no terminator before its end, to the payload of a line.
+func (c *OutputCollector) appendText(payload, text []byte) []byte {
+	room := c.MaxLineLength - len(payload)
+	if c.MaxLineLength == 0 || len(text) <= room {
+		c.addedSize += len(text)
+		return append(payload, text...)
+	} else if room >= 0 {
+		c.addedSize += room
+		payload = append(append(payload, text[:room]...), masking.Ellipsis...)
+	}
+	if text[len(text)-1] == '\n' {
+		return append(payload, '\n')
+	}
+	return payload
 }
 
 // DropLinesBefore may drop all but the last keptCount lines.
 func (c *OutputCollector) DropLinesBefore(keptCount int) {
-	droppedCount := len(c.Lines) - keptCount
-	if droppedCount < keptCount {
-		return
+	if droppedCount := len(c.Lines) - keptCount; droppedCount >= keptCount {
+		c.dropLines(droppedCount)
 	}
+}
+
+func (c *OutputCollector) dropLines(droppedCount int) {
 	c.Lines = slices.Delete(c.Lines, 0, droppedCount)
 	for stream := range c.unterminated {
 		if c.unterminated[stream] -= droppedCount; c.unterminated[stream] < 0 {
@@ -171,10 +212,13 @@ func (c *OutputCollector) AddWrite(ctx context.Context, record *Record, stream s
 		if !isContinuation {
 			index, c.Lines = len(c.Lines), append(c.Lines, line)
 		}
-		c.Lines[index].Payload = append(c.Lines[index].Payload, text...)
+		c.Lines[index].Payload = c.appendText(c.Lines[index].Payload, text)
 		c.Lines[index].LastAccess, c.unterminated[stream] = record.AccessNumber, index
 		if text[len(text)-1] == '\n' {
 			delete(c.unterminated, stream)
+		}
+		if c.Drain != nil && (len(c.Lines) >= drainLineCount || c.addedSize >= drainSize) {
+			c.drainLines()
 		}
 	}
 	return err

@@ -7,57 +7,112 @@ import (
 	"slices"
 
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/masking"
 )
 
-// maxMatchCount bounds the result of FindMatches.
-const maxMatchCount = 4096
+const (
+	// maxMatchedLength is the number of bytes of a line that patterns are applied to.
+	maxMatchedLength = 1 << 20
+	// A traceback of more than maxPendingCount lines or maxPendingSize bytes is matched in parts.
+	maxPendingCount, maxPendingSize = 16384, 64 << 20
+	// maxVisitedCount bounds the messages that are remembered in order to omit their repetitions.
+	maxVisitedCount = 4096
+)
 
-// FindMatches returns a message for each line of output or of a log of one process that matches one of patterns.
-// That of a line in a Python traceback is the exception. Messages with the same text and location are listed once.
-func FindMatches(
-	ctx context.Context, engine *inspect.Engine, processIndex int, patterns []*regexp.Regexp,
-) ([]Message, error) {
-	var collector inspect.OutputCollector
+// VisitMatches passes to visit a message for each line of output or of a log of one process that matches one of
+// patterns. That of a line in a Python traceback is the exception. It omits most repetitions of a message with the
+// same text and location. Its memory does not depend on the size of the output.
+func VisitMatches(
+	ctx context.Context, engine *inspect.Engine, processIndex int, patterns []*regexp.Regexp, visit func(Message),
+) error {
+	matcher := lineMatcher{patterns: patterns, visit: visit, isRunning: isProcessRunning(&engine.Processes[processIndex])}
+	collector := inspect.OutputCollector{
+		MaxLineLength: maxMatchedLength, Drain: func(lines []inspect.OutputLine) { matcher.addLines(lines, false) },
+	}
 	err := engine.VisitRecords(ctx, processIndex, func(record *inspect.Record) (bool, error) {
 		return true, collectOutput(ctx, &collector, record)
 	})
-	isRunning := isProcessRunning(&engine.Processes[processIndex])
-	return matchLines(collector.Lines, patterns, isRunning), err
+	if err == nil {
+		matcher.addLines(collector.Lines, true)
+	}
+	return err
 }
 
-// matchLines omits, if isRunning is set, a last line or traceback that later output may complete.
-func matchLines(lines []inspect.OutputLine, patterns []*regexp.Regexp, isRunning bool) (matches []Message) {
-	lines = slices.DeleteFunc(lines, func(line inspect.OutputLine) bool {
-		return len(bytes.TrimSpace(line.Payload)) == 0 || isRunning && !bytes.HasSuffix(line.Payload, []byte("\n"))
-	})
-	type messageKey struct {
-		text     string
-		location Location
+type messageKey struct {
+	text     string
+	location Location
+}
+
+type lineMatcher struct {
+	patterns []*regexp.Regexp
+	visit    func(Message)
+	// isRunning omits a last line or traceback that later output may complete.
+	isRunning bool
+	// pending has the lines whose message depends on later ones.
+	pending   []inspect.OutputLine
+	isVisited map[messageKey]bool
+}
+
+func (m *lineMatcher) isMatch(line inspect.OutputLine) bool {
+	text := bytes.TrimRight(line.Payload, "\r\n")
+	return slices.ContainsFunc(m.patterns, func(pattern *regexp.Regexp) bool { return pattern.Match(text) })
+}
+
+// addLines matches the lines that follow those of earlier calls. isLast says that no others follow.
+func (m *lineMatcher) addLines(added []inspect.OutputLine, isLast bool) {
+	lines, size := m.pending, 0
+	for _, line := range added {
+		mayContinue := isLast && m.isRunning && !bytes.HasSuffix(line.Payload, []byte("\n"))
+		if len(bytes.TrimSpace(line.Payload)) > 0 && !mayContinue {
+			lines = append(lines, line)
+		}
 	}
-	isListed := map[messageKey]bool{}
-	isMatch := func(line inspect.OutputLine) bool {
-		text := bytes.TrimRight(line.Payload, "\r\n")
-		return slices.ContainsFunc(patterns, func(pattern *regexp.Regexp) bool { return pattern.Match(text) })
+	for _, line := range lines {
+		size += len(line.Payload)
 	}
-	var end int
-	for start := 0; start < len(lines) && len(matches) < maxMatchCount; start = end {
-		end = findUnitEnd(lines, start)
+	mayWait, start := !isLast && len(lines) < maxPendingCount && size < maxPendingSize, 0
+	for start < len(lines) {
+		end := findUnitEnd(lines, start)
+		if mayWait && end+recentLineCount > len(lines) {
+			break
+		}
 		isCut := end > len(lines)
 		end = min(end, len(lines))
-		if isCut && isRunning || !slices.ContainsFunc(lines[start:end], isMatch) {
-			continue
+		if mayContinue := isCut && isLast && m.isRunning; !mayContinue && slices.ContainsFunc(lines[start:end], m.isMatch) {
+			m.visitUnit(lines[start:], end-start, isCut)
 		}
-		found := newMessage(lines[start], Location{})
-		if end-start > 1 && !isCut {
-			found = newMessage(lines[end-1], findPythonLocation(lines[start:end-1]))
-		} else {
-			found.Location = findLocation(lines[start:min(start+recentLineCount, len(lines))])
-		}
-		if key := (messageKey{found.Text, found.Location}); !isListed[key] {
-			isListed[key], matches = true, append(matches, found)
+		start = end
+	}
+	m.pending = slices.Delete(lines, 0, start)
+}
+
+// visitUnit takes the lines from the first of a unit of lineCount lines on.
+func (m *lineMatcher) visitUnit(lines []inspect.OutputLine, lineCount int, isCut bool) {
+	lines = truncateLines(lines[:min(max(lineCount, recentLineCount), len(lines))])
+	var found Message
+	if lineCount > 1 && !isCut {
+		found = newMessage(lines[lineCount-1], findPythonLocation(lines[:lineCount-1]))
+	} else {
+		found = newMessage(lines[0], findLocation(lines[:min(recentLineCount, len(lines))]))
+	}
+	if m.isVisited == nil || len(m.isVisited) == maxVisitedCount {
+		m.isVisited = map[messageKey]bool{}
+	}
+	if key := (messageKey{found.Text, found.Location}); !m.isVisited[key] {
+		m.isVisited[key] = true
+		m.visit(found)
+	}
+}
+
+// truncateLines returns a copy of lines with at most maxLineLength bytes of each.
+func truncateLines(lines []inspect.OutputLine) []inspect.OutputLine {
+	lines = slices.Clone(lines)
+	for index := range lines {
+		if payload := &lines[index].Payload; len(*payload) > maxLineLength {
+			*payload = slices.Concat((*payload)[:maxLineLength], []byte(masking.Ellipsis))
 		}
 	}
-	return matches
+	return lines
 }
 
 // findUnitEnd returns start+1, or the index after the last exception of the chain of tracebacks that begins at

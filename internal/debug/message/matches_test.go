@@ -16,6 +16,16 @@ func splitOutput(output string) (lines []inspect.OutputLine) {
 	return lines
 }
 
+// matchLines passes the lines one at a time.
+func matchLines(lines []inspect.OutputLine, patterns []*regexp.Regexp, isRunning bool) (matches []Message) {
+	matcher := lineMatcher{patterns: patterns, isRunning: isRunning}
+	matcher.visit = func(found Message) { matches = append(matches, found) }
+	for index := range lines {
+		matcher.addLines(lines[index:index+1], index == len(lines)-1)
+	}
+	return matches
+}
+
 const taskFrames = "Traceback (most recent call last):\n  File \"/opt/worker.py\", line 7, in run\n    sites[name]\n"
 
 func TestMatchesAreExceptionsOrSingleLines(t *testing.T) {
@@ -49,7 +59,7 @@ func FuzzMatchLines(f *testing.F) {
 	patterns := []*regexp.Regexp{regexp.MustCompile(`.`)}
 	f.Fuzz(func(t *testing.T, output string) {
 		for _, match := range matchLines(splitOutput(output), patterns, false) {
-			if !strings.Contains(output, match.Text) {
+			if !strings.Contains(output, strings.TrimSuffix(match.Text, "...")) {
 				t.Errorf("the message %q is not in the output", match.Text)
 			}
 		}

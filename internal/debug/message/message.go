@@ -15,7 +15,10 @@ import (
 // recentLineCount is the number of final lines among which a message other than a traceback is found.
 const recentLineCount = 32
 
-// Message is the error that one process reported. Its texts are raw.
+// maxLineLength bounds the bytes of a line that this package's expressions search, at about a second for each MB.
+const maxLineLength = 4 << 10
+
+// Message is the error that one process reported. Its texts are raw, and may be cut with masking.Ellipsis.
 type Message struct {
 	Text     string
 	Location Location

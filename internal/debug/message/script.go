@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxLineCount is the number of final lines of a process that are searched.
-	maxLineCount = 256
+	maxLineCount = 512
 	// A child has passed its failure on if it is among the last maxCleanUpCount, and ended within maxCleanUpTime of its
 	// parent.
 	maxCleanUpCount = 8
@@ -31,24 +31,34 @@ type Ending struct {
 	IsIncomplete bool
 }
 
-// ReadEnding reads all events of a failed process, and of each descendant that failed last.
-func ReadEnding(ctx context.Context, engine *inspect.Engine, processIndex int) (Ending, error) {
-	lines, ending, err := readLastLines(ctx, engine, processIndex)
+// ReadEnding reads all events of a failed process, and of each descendant that failed last. tree is that of
+// engine.Processes.
+func ReadEnding(
+	ctx context.Context, engine *inspect.Engine, tree *event.ProcessTree, processIndex int,
+) (Ending, error) {
+	children := tree.ListChildren(processIndex)
+	lines, ending, err := readLastLines(ctx, engine, processIndex, children)
 	if err != nil {
 		return Ending{}, err
 	}
-	if child, isFound := findFailedChild(engine.Processes, processIndex); isFound {
-		childEnding, err := ReadEnding(ctx, engine, child)
+	isLauncher := !engine.Processes[processIndex].Recorded
+	ending.IsIncomplete = ending.IsIncomplete || isLauncher && slices.ContainsFunc(children, func(child int) bool {
+		return engine.Processes[child].Parent == event.NoParent && isProcessRunning(&engine.Processes[child])
+	})
+	if child, isFound := findFailedChild(engine.Processes, processIndex, children); isFound {
+		childEnding, err := ReadEnding(ctx, engine, tree, child)
 		if err != nil {
 			return Ending{}, err
+		}
+		if isLauncher && childEnding.Time.After(ending.Time) { // its own events end where it has executed sudo
+			ending.Time = childEnding.Time
 		}
 		ending.IsIncomplete = ending.IsIncomplete || childEnding.IsIncomplete
 		if len(childEnding.Messages) > 0 && ending.Time.Sub(childEnding.Time) < maxCleanUpTime {
 			ending.Messages = childEnding.Messages
-			lines = slices.DeleteFunc(
-				lines,
-				func(line inspect.OutputLine) bool { return line.Access < engine.Processes[child].ForkAccess },
-			)
+			lines = slices.DeleteFunc(lines, func(line inspect.OutputLine) bool {
+				return isLauncher || line.Access < engine.Processes[child].ForkAccess
+			})
 		}
 	}
 	// The last line of a process that was killed says nothing about its end.
@@ -60,16 +70,14 @@ func ReadEnding(ctx context.Context, engine *inspect.Engine, processIndex int) (
 	return ending, nil
 }
 
-func findFailedChild(processes []event.Process, parent int) (child int, isFound bool) {
-	for child, laterCount := len(processes)-1, 0; child > parent && laterCount < maxCleanUpCount; child-- {
-		if processes[child].Parent != parent {
-			continue
-		}
+func findFailedChild(processes []event.Process, parent int, children []int) (child int, isFound bool) {
+	for laterCount := range min(len(children), maxCleanUpCount) {
+		child := children[len(children)-1-laterCount]
 		// Before the last child, only an equal status shows that the failure was not handled.
-		if status := processes[child].WaitStatus; status == processes[parent].WaitStatus || status > 0 && laterCount == 0 {
+		if processes[child].WaitStatus == processes[parent].WaitStatus ||
+			laterCount == 0 && processes[child].HasFailed() {
 			return child, true
 		}
-		laterCount++
 	}
 	return 0, false
 }
@@ -87,11 +95,15 @@ func readLastLines(
 	ctx context.Context,
 	engine *inspect.Engine,
 	processIndex int,
-) (_ []inspect.OutputLine, ending Ending, _ error) {
-	var collector inspect.OutputCollector
-	isRunningChild := findRunningChildren(engine.Processes, processIndex)
+	children []int,
+) (lines []inspect.OutputLine, ending Ending, _ error) {
+	addLines := func(added []inspect.OutputLine) {
+		lines = append(lines, added[max(len(added)-maxLineCount, 0):]...)
+		lines = slices.Delete(lines, 0, max(len(lines)-maxLineCount, 0))
+	}
+	collector := inspect.OutputCollector{MaxLineLength: maxLineLength, Drain: addLines}
+	isRunningChild := findRunningChildren(engine.Processes, children)
 	err := engine.VisitRecords(ctx, processIndex, func(record *inspect.Record) (bool, error) {
-		collector.DropLinesBefore(maxLineCount)
 		if record.GetTime().After(ending.Time) {
 			ending.Time = record.GetTime()
 		}
@@ -101,7 +113,8 @@ func readLastLines(
 		}
 		return true, collectOutput(ctx, &collector, record)
 	})
-	return collector.Lines, ending, err
+	addLines(collector.Lines)
+	return lines, ending, err
 }
 
 // collectOutput takes a log for standard error, since a crontab usually redirects that.
@@ -121,11 +134,10 @@ func isProcessRunning(process *event.Process) bool {
 }
 
 // findRunningChildren returns a set of PIDs.
-func findRunningChildren(processes []event.Process, parent int) map[uint32]bool {
+func findRunningChildren(processes []event.Process, children []int) map[uint32]bool {
 	isRunning := map[uint32]bool{}
-	for index := range processes {
-		child := &processes[index]
-		if child.Parent == parent && child.PID != 0 && isProcessRunning(child) {
+	for _, index := range children {
+		if child := &processes[index]; child.PID != 0 && isProcessRunning(child) {
 			isRunning[child.PID] = true
 		}
 	}

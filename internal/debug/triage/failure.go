@@ -8,9 +8,6 @@ package triage
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +17,6 @@ import (
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
-	"reprise/internal/storage/quorum"
 )
 
 const maxMessageLength = 500
@@ -40,10 +36,22 @@ type Failure struct {
 	// Process and Access wrote the line that has matched a Rule.
 	Process string `json:"process,omitempty"`
 	Access  uint64 `json:"access,omitempty"`
+	// StepID is the ID of the step that Process belongs to, if any.
+	StepID string `json:"step_id,omitempty"`
+	// IsUnread says that Message and Location are missing, since the run could not be read in time.
+	IsUnread bool `json:"unread,omitempty"`
 	// IsRelayed says that the start is an ssh which has passed on the failure of the recorded script Script.
 	IsRelayed bool `json:"relayed,omitempty"`
+	// script is nil in a saved failure.
+	script *event.Script
 	// isProvisional says that later events may change the message, so the failure is not saved.
 	isProvisional bool
+	// isPending says that its record only stands in for one that a store still has to save.
+	isPending bool
+	// segmentCount is that of the run when the texts were masked. lacksSegments says that the run has had others since,
+	// and lacksPatterns that this process has further secrets.patterns.
+	segmentCount                 uint64
+	lacksSegments, lacksPatterns bool
 }
 
 // newFailure returns a failure without a message.
@@ -55,19 +63,45 @@ func newFailure(script *event.Script, status string, failureTime time.Time) Fail
 		Host:     script.Host,
 		Time:     failureTime.UTC(),
 		Status:   status,
+		script:   script,
 	}
 	failure.Group = computeGroupID(script, status, nil)
 	return failure
 }
 
-func describeScript(ctx context.Context, engine *inspect.Engine, processIndex int) (Failure, error) {
-	ending, err := message.ReadEnding(ctx, engine, processIndex)
+func formatStatus(process *event.Process) string {
+	if process.WaitStatus == event.UnknownStatus {
+		return "killed by an unknown signal"
+	}
+	return display.FormatWaitStatus(process.WaitStatus)
+}
+
+// newUnreadFailure returns what is known of a failed script without its events. Its group is that of one day, so
+// that failures which cannot be read are reported again on the next.
+func newUnreadFailure(script *recording.ListedScript) Failure {
+	failure := newFailure(script.Script, formatStatus(&script.Process), script.LastTime)
+	failure.Group = computeGroupID(script.Script, failure.Status+" unread "+failure.Time.Format(time.DateOnly), nil)
+	failure.IsUnread, failure.isPending = true, true
+	return failure
+}
+
+// mayLackEvents reports whether a store that has not answered may have events of a process, or of its steps.
+func mayLackEvents(process *event.Process) bool {
+	return !process.Recorded || slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool {
+		return gap.Kind == event.GapUnverified || gap.Kind == event.GapDataLoss
+	})
+}
+
+func describeScript(
+	ctx context.Context, engine *inspect.Engine, tree *event.ProcessTree, processIndex int,
+) (Failure, error) {
+	ending, err := message.ReadEnding(ctx, engine, tree, processIndex)
 	if err != nil {
 		return Failure{}, err
 	}
 	process := &engine.Processes[processIndex]
 	script := cmp.Or(findRemoteScript(process), process.Script)
-	failure := newFailure(script, display.FormatWaitStatus(process.WaitStatus), ending.Time)
+	failure := newFailure(script, formatStatus(process), ending.Time)
 	failure.isProvisional, failure.IsRelayed = ending.IsIncomplete, script != process.Script
 	failure.setMessages(engine, script, ending.Messages)
 	return failure, nil
@@ -79,73 +113,12 @@ func (f *Failure) setMessages(engine *inspect.Engine, script *event.Script, mess
 	for index := range messages {
 		found := &messages[index]
 		// The group's ID is a hash of the masked text, from which nobody can guess a secret.
-		found.Text = engine.Formatter.FormatText(found.Text)
-		found.Location.Source = engine.Formatter.FormatText(found.Location.Source)
+		found.Text = engine.Formatter.FormatSummary(found.Text)
+		found.Location.Source = engine.Formatter.FormatSummary(found.Location.Source)
 		texts = append(texts, display.Truncate(found.Text, maxMessageLength))
 		if f.Location == "" {
 			f.Location = engine.Formatter.FormatText(found.Location.String())
 		}
 	}
 	f.Message, f.Group = strings.Join(texts, " | "), computeGroupID(script, f.Status, messages)
-}
-
-// getSubject returns the part of its record's name that identifies the failure within its run.
-func (f *Failure) getSubject() string {
-	if f.Status == statusMatched {
-		return f.ScriptID + ruleSuffix + f.Group
-	}
-	return f.ScriptID
-}
-
-// newUndescribedTest returns a test for the first process of a failed script that is not among known.
-func newUndescribedTest(known []Failure) func(event.Process) bool {
-	isKnown := map[string]bool{}
-	for _, failure := range known {
-		isKnown[failure.getSubject()] = true
-	}
-	return func(process event.Process) bool {
-		return process.IsScript() && process.WaitStatus > 0 && !isKnown[process.Script.ID.String()]
-	}
-}
-
-// saveFailures opens each group before it saves the failure, so that a crash between the two loses no report.
-func saveFailures(ctx context.Context, client *quorum.Client, failures []Failure) error {
-	slices.SortFunc(failures, func(a, b Failure) int { return a.Time.Compare(b.Time) })
-	for _, failure := range failures {
-		if failure.isProvisional {
-			continue
-		}
-		encoded, err := json.Marshal(failure)
-		if err == nil {
-			err = openGroup(ctx, client, &failure)
-		}
-		if err == nil {
-			name := fmt.Sprintf(
-				"%s%s/%s/%.8x",
-				recording.FailurePrefix,
-				failure.getSubject(),
-				failure.Group,
-				sha256.Sum256(encoded),
-			)
-			err = client.PutRecord(ctx, failure.Run, name, encoded)
-		}
-		if err != nil {
-			return fmt.Errorf("save the failure of %s in run %q: %w", failure.Script, failure.Run, err)
-		}
-	}
-	return nil
-}
-
-// listSavedFailures returns one failure for each subject. It skips malformed records, whose scripts are then read
-// again.
-func listSavedFailures(run *quorum.Run) (failures []Failure) {
-	for _, record := range run.Records {
-		var failure Failure
-		if strings.HasPrefix(record.Name, recording.FailurePrefix) && json.Unmarshal(record.Data, &failure) == nil &&
-			isGroupID(failure.Group) {
-			failure.Run = run.Name
-			failures = append(failures, failure)
-		}
-	}
-	return slices.CompactFunc(failures, func(a, b Failure) bool { return a.getSubject() == b.getSubject() })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise/internal/recording"
@@ -20,7 +21,9 @@ type Group struct {
 	Status   string `json:"status"`
 	Message  string `json:"message"`
 	Location string `json:"location"`
-	Count    int    `json:"count"`
+	// IsUnread is that of the latest failure.
+	IsUnread bool `json:"unread,omitempty"`
+	Count    int  `json:"count"`
 	// StartCount is the number of starts of the script in the selected period that the stores still have, passing or not.
 	StartCount int `json:"start_count"`
 	// Rate is the share of starts that failed in this way within the retention period, beyond which only failures remain.
@@ -30,7 +33,7 @@ type Group struct {
 	FirstTime  time.Time `json:"first_time"`
 	LastTime   time.Time `json:"last_time"`
 	ExampleRun string    `json:"example_run"`
-	// Failures are in order of time.
+	// Failures are in order of time. The earlier ones may lack their texts, unless Lister.ShownGroup selects the group.
 	Failures []Failure `json:"-"`
 }
 
@@ -42,7 +45,7 @@ func (l *Lister) ListGroups(ctx context.Context, filter recording.Filter) ([]Gro
 	if err != nil {
 		return nil, err
 	}
-	failuresByRun, err := l.ListFailures(ctx, statuses)
+	failuresByRun, err := l.listFailures(ctx, statuses)
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +55,9 @@ func (l *Lister) ListGroups(ctx context.Context, filter recording.Filter) ([]Gro
 			func(failure Failure) bool { return !matchesFilter(&failure, &filter) },
 		),
 	)
+	if err := l.addTexts(ctx, groups); err != nil {
+		return nil, err
+	}
 	if err := addHistories(ctx, l.Catalog.GetOptions().Client, groups); err != nil {
 		return nil, err
 	}
@@ -63,6 +69,30 @@ func (l *Lister) ListGroups(ctx context.Context, filter recording.Filter) ([]Gro
 		return cmp.Or(stateRanks[a.State]-stateRanks[b.State], b.FirstTime.Compare(a.FirstTime))
 	})
 	return groups, nil
+}
+
+// addTexts sets Message, Location and IsUnread.
+func (l *Lister) addTexts(ctx context.Context, groups []Group) error {
+	var shown []*Failure
+	for _, group := range groups {
+		for index := range group.Failures {
+			if failure := &group.Failures[index]; index == group.Count-1 ||
+				l.ShownGroup != "" && strings.HasPrefix(group.ID, l.ShownGroup) {
+				shown = append(shown, failure)
+			} else if failure.needsMasking() {
+				failure.withholdTexts()
+			}
+		}
+	}
+	if err := l.maskShownFailures(ctx, shown); err != nil {
+		return err
+	}
+	for index := range groups {
+		group := &groups[index]
+		last := &group.Failures[group.Count-1]
+		group.Message, group.Location, group.IsUnread = last.Message, last.Location, last.IsUnread
+	}
+	return nil
 }
 
 // matchesFilter applies to one start what selected its run, which may have many hosts and days.
@@ -92,8 +122,6 @@ func groupFailures(failures []Failure) (groups []Group) {
 			ID:         id,
 			Script:     last.Script,
 			Status:     last.Status,
-			Message:    last.Message,
-			Location:   last.Location,
 			ExampleRun: last.Run,
 			Count:      len(members),
 			HostCount:  len(hosts),

@@ -15,17 +15,26 @@ import (
 // The records of a group are named KIND/TIME, where TIME is Unix nanoseconds. None has a message, since `rm` would not
 // remove it.
 const (
-	// openedKind has the time of the first failure, or of the first after a resolution. "/" and the script's ID follow.
-	// The data is its run.
+	// openedKind has the time of the first failure, or of the first after a resolution, or of a later one while the
+	// group awaits its report. "/" and the script's ID follow. The data is its run.
 	openedKind = "opened"
 	// resolvedKind acknowledges all failures up to its time.
 	resolvedKind = "resolved"
-	// reportedKind has the time of the resolution that a reported failure followed, or 0.
+	// reportedKind says that a webhook has accepted the report. It has the time of the resolution that the reported
+	// failure followed, or 0.
 	reportedKind = "reported"
+	// loggedKind says that a store has logged and counted that report, but has not delivered it. It has the same time.
+	loggedKind = "logged"
 )
 
-// newGroupAge is how long a group is new. A group that began earlier, as before an upgrade, is not reported.
-const newGroupAge = 24 * time.Hour
+const (
+	// newGroupAge is how long a group is new, and how long after its latest opening it is reported. So the backlog of an
+	// upgrade is not.
+	newGroupAge = 24 * time.Hour
+	// A group that awaits its report notes its first maxOpeningCount failures, since someone may remove their runs.
+	// After that it notes one in each half of newGroupAge.
+	maxOpeningCount = 8
+)
 
 // State is that of a group.
 type State string
@@ -50,8 +59,8 @@ type history struct {
 	// resolvedTime is the Unix epoch if it was never resolved.
 	resolvedTime time.Time
 	// openings follow resolvedTime, in order.
-	openings   []opening
-	isReported bool
+	openings             []opening
+	isReported, isLogged bool
 }
 
 func getRecordName(kind string, recordTime time.Time) string {
@@ -59,7 +68,7 @@ func getRecordName(kind string, recordTime time.Time) string {
 }
 
 func parseHistory(run *quorum.Run) history {
-	parsed, reportedTime := history{resolvedTime: time.Unix(0, 0)}, time.Time{}
+	parsed, reportedTime, loggedTime := history{resolvedTime: time.Unix(0, 0)}, time.Time{}, time.Time{}
 	for _, record := range run.Records {
 		fields := append(strings.Split(record.Name, "/"), "", "")
 		nanoseconds, err := strconv.ParseInt(fields[1], 10, 64)
@@ -72,9 +81,11 @@ func parseHistory(run *quorum.Run) history {
 			parsed.resolvedTime = recordTime
 		case fields[0] == reportedKind:
 			reportedTime = recordTime
+		case fields[0] == loggedKind:
+			loggedTime = recordTime
 		}
 	}
-	parsed.isReported = reportedTime.Equal(parsed.resolvedTime)
+	parsed.isReported, parsed.isLogged = reportedTime.Equal(parsed.resolvedTime), loggedTime.Equal(parsed.resolvedTime)
 	parsed.openings = slices.DeleteFunc(
 		parsed.openings,
 		func(opened opening) bool { return !opened.time.After(parsed.resolvedTime) },
@@ -85,28 +96,66 @@ func parseHistory(run *quorum.Run) history {
 func (h *history) wasResolved() bool { return h.resolvedTime.UnixNano() != 0 }
 
 func (h *history) needsReport(now time.Time) bool {
-	return !h.isReported && len(h.openings) > 0 && now.Sub(h.openings[0].time) < newGroupAge
+	return !h.isReported && len(h.openings) > 0 && now.Sub(h.openings[len(h.openings)-1].time) < newGroupAge
 }
 
-// openGroup notes a failure that is the first of its group, or the first since that was resolved.
-func openGroup(ctx context.Context, client *quorum.Client, failure *Failure) error {
+func (h *history) needsOpening(failureTime time.Time) bool {
 	// Failures are not read in order. Within this time a herd of them adds no record each.
 	const tolerance = time.Minute
-	run, err := client.GetRun(ctx, recording.FailureGroupPrefix+failure.Group)
+	count := len(h.openings)
+	switch {
+	case !failureTime.After(h.resolvedTime):
+		return false
+	case count == 0 || h.openings[0].time.Sub(failureTime) >= tolerance:
+		return true
+	default:
+		return !h.isReported && (count < maxOpeningCount || failureTime.Sub(h.openings[count-1].time) > newGroupAge/2)
+	}
+}
+
+func fetchHistory(ctx context.Context, client *quorum.Client, group string) (history, error) {
+	run, err := client.GetRun(ctx, recording.FailureGroupPrefix+group)
+	if err != nil {
+		return history{}, err
+	}
+	return parseHistory(run), nil
+}
+
+// openGroup notes a failure that is the first of its group or the first since that was resolved, or that its report
+// may need.
+func openGroup(ctx context.Context, client *quorum.Client, failure *Failure) error {
+	known, err := fetchHistory(ctx, client, failure.Group)
 	if err != nil {
 		return err
 	}
-	known := parseHistory(run)
-	if !failure.Time.After(known.resolvedTime) ||
-		len(known.openings) > 0 && known.openings[0].time.Sub(failure.Time) < tolerance {
-		return nil
+	times, now := []time.Time{failure.Time}, time.Now()
+	// A failure whose host was cut off, or has a slow clock, is reported by the time at which the stores received it.
+	if now.Sub(failure.Time) > newGroupAge/2 && failure.Time.After(known.resolvedTime) && known.needsOpening(now) {
+		if isRecent, err := hasRecentSegment(ctx, client, failure.Run); err != nil {
+			return err
+		} else if isRecent {
+			times = append(times, now)
+		}
 	}
-	return client.PutRecord(
-		ctx,
-		run.Name,
-		getRecordName(openedKind, failure.Time)+"/"+failure.ScriptID,
-		[]byte(failure.Run),
-	)
+	for _, openingTime := range times {
+		if name := getRecordName(openedKind, openingTime) + "/" + failure.ScriptID; known.needsOpening(openingTime) {
+			if err := client.PutRecord(ctx, recording.FailureGroupPrefix+failure.Group, name, []byte(failure.Run)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hasRecentSegment reports whether a stream of the named run has grown within newGroupAge, by the stores' clocks.
+func hasRecentSegment(ctx context.Context, client *quorum.Client, runName string) (bool, error) {
+	run, err := client.GetRun(ctx, runName)
+	if err != nil || !run.IsVerified {
+		return true, err
+	}
+	ages, err := client.GetStreamAges(ctx, run)
+	isRecent := func(stream quorum.Object) bool { return ages.Highest[stream.Name] < newGroupAge }
+	return slices.ContainsFunc(run.Streams, isRecent), err
 }
 
 // ResolveGroup acknowledges all failures that a group has had so far. A later one reopens it.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"reprise/internal/base/parallel"
-	"reprise/internal/model/display"
+	"reprise/internal/base/stall"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/storage/quorum"
@@ -23,24 +23,30 @@ const (
 // Lister finds the failures of listed runs. It reads those that no store has read yet.
 type Lister struct {
 	Catalog *recording.Catalog
-	// ReadTimeout, unless it is 0, bounds the time for that.
+	// ReadTimeout, unless it is 0, bounds the time for that in the stores.
 	ReadTimeout time.Duration
+	// ShownGroup, unless it is empty, is a prefix of the IDs of the groups whose every failure needs its texts.
+	ShownGroup string
 	// Notify receives a warning for each run whose failures lack their messages.
 	Notify func(message string)
 }
 
-// ListFailures returns the failures of each of statuses, in order of time. A combination has none of its own.
-func (l *Lister) ListFailures(ctx context.Context, statuses []recording.RunStatus) ([][]Failure, error) {
+func (l *Lister) limitReadTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	if l.ReadTimeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return stall.WithTimeout(ctx, l.ReadTimeout)
+}
+
+// listFailures returns the failures of each of statuses, in order of time. A combination has none of its own.
+// They are shown only after maskShownFailures.
+func (l *Lister) listFailures(ctx context.Context, statuses []recording.RunStatus) ([][]Failure, error) {
 	runs, err := l.fetchRuns(ctx, statuses)
 	if err != nil {
 		return nil, err
 	}
-	readContext := ctx
-	if l.ReadTimeout > 0 {
-		var cancel context.CancelFunc
-		readContext, cancel = context.WithTimeout(ctx, l.ReadTimeout)
-		defer cancel()
-	}
+	readContext, cancel := l.limitReadTime(ctx)
+	defer cancel()
 	failures, source := make([][]Failure, len(statuses)), newReader(l.Catalog)
 	return failures, parallel.RunWithLimit(
 		ctx,
@@ -50,7 +56,7 @@ func (l *Lister) ListFailures(ctx context.Context, statuses []recording.RunStatu
 			switch status := &statuses[index]; {
 			case !status.IsFailed() || status.IsAlias:
 			case status.IsImported:
-				failures[index], err = source.describeRecording(readContext, status, nil)
+				failures[index], err = source.describeImport(ctx, status)
 			case runs[status.Name] != nil:
 				failures[index], err = source.listStoredFailures(ctx, readContext, status, runs[status.Name])
 			}
@@ -70,7 +76,7 @@ func (l *Lister) fetchRuns(ctx context.Context, statuses []recording.RunStatus) 
 			names = append(names, status.Name)
 		}
 	}
-	return fetchRuns(ctx, l.Catalog.GetOptions().Client, names, recording.FailurePrefix)
+	return fetchRuns(ctx, l.Catalog.GetOptions().Client, names, listedPrefixes...)
 }
 
 // fetchRuns lists the named runs with the data of the records that have one of recordPrefixes.
@@ -99,6 +105,11 @@ func (r *reader) listStoredFailures(
 	run *quorum.Run,
 ) ([]Failure, error) {
 	failures := listSavedFailures(run)
+	for index := range failures { // a large run is not read again for that
+		failure := &failures[index]
+		failure.lacksSegments = isSmall(run) && failure.segmentCount != 0 && failure.Message != "" &&
+			failure.segmentCount < countSegments(run.Streams)
+	}
 	if status.ScriptCount == 1 && len(failures) > 0 && isSettled(status, failures) || len(run.Streams) == 0 {
 		return failures, nil
 	}
@@ -106,35 +117,36 @@ func (r *reader) listStoredFailures(
 	if err != nil {
 		return failures, err
 	}
-	if slices.ContainsFunc(scripts, newUndescribedTest(failures)) {
+	if len(selectUndescribed(scripts, failures)) > 0 {
 		var added []Failure
 		added, err = r.describeStoredRun(readContext, run, failures)
 		_ = saveFailures(readContext, r.catalog.GetOptions().Client, added) // a store does it otherwise
-		failures = append(failures, added...)
+		failures = append(added, failures...)
 	}
-	return append(failures, listUnreadFailures(status, scripts, failures)...), err
+	failures = removeRepeatedSubjects(failures)
+	return removeRepeatedSubjects(append(failures, listUnreadFailures(status, scripts, failures)...)), err
 }
 
 // isSettled reports whether failures, which are those of a run of one script, include that of its exit status.
 func isSettled(status *recording.RunStatus, failures []Failure) bool {
-	return !status.HasFailed ||
-		slices.ContainsFunc(failures, func(failure Failure) bool { return failure.Status != statusMatched })
+	return !status.HasFailed || slices.ContainsFunc(failures, func(failure Failure) bool {
+		return failure.Status != statusMatched && !failure.isPending
+	})
 }
 
 // listUnreadFailures returns the failures of a run beyond known. Marks and losses are never saved, since a host may
 // return.
-func listUnreadFailures(status *recording.RunStatus, scripts []event.Process, known []Failure) (failures []Failure) {
+func listUnreadFailures(
+	status *recording.RunStatus, scripts []recording.ListedScript, known []Failure,
+) (failures []Failure) {
 	isUndescribed := newUndescribedTest(known)
 	for _, root := range scripts {
 		hasLostTail := slices.ContainsFunc(root.Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapLostTail })
 		switch {
-		case isUndescribed(root):
-			failures = append(
-				failures,
-				newFailure(root.Script, display.FormatWaitStatus(root.WaitStatus), root.Script.StartTime),
-			)
-		case root.WaitStatus <= 0 && hasLostTail:
-			failures = append(failures, newFailure(root.Script, statusLostHost, root.Script.StartTime))
+		case isUndescribed(&root.Process):
+			failures = append(failures, newUnreadFailure(&root))
+		case !root.HasFailed() && hasLostTail:
+			failures = append(failures, newFailure(root.Script, statusLostHost, root.LastTime))
 		}
 	}
 	if len(known)+len(failures) > 0 || len(scripts) == 0 {
@@ -146,6 +158,6 @@ func listUnreadFailures(status *recording.RunStatus, scripts []event.Process, kn
 	} else if status.HasLostData {
 		reason = statusLostData
 	}
-	first := max(slices.IndexFunc(scripts, func(root event.Process) bool { return root.WaitStatus != 0 }), 0)
+	first := max(slices.IndexFunc(scripts, func(root recording.ListedScript) bool { return root.WaitStatus != 0 }), 0)
 	return []Failure{newFailure(scripts[first].Script, reason, status.EndTime)}
 }

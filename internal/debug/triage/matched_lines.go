@@ -1,6 +1,7 @@
 package triage
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -53,13 +54,13 @@ func (f *Failure) FindMatchedLine(processes []event.Process) (id causal.AccessID
 	_, expectedPath, _ := strings.Cut(f.Process, "/")
 	index := slices.IndexFunc(processes, func(process event.Process) bool {
 		_, path, _ := strings.Cut(process.Name, "/")
-		return path == expectedPath && process.Script.ID.String() == f.ScriptID
+		return path == expectedPath && process.Script.ID.String() == cmp.Or(f.StepID, f.ScriptID)
 	})
 	if index < 0 {
 		return id, false
 	}
 	lastAccess := recording.GetLastAccess(&processes[index])
-	if processes[index].WaitStatus > 0 && lastAccess <= f.Access+maxExitDistance {
+	if processes[index].HasFailed() && lastAccess <= f.Access+maxExitDistance {
 		return causal.AccessID{Process: index, Number: lastAccess}, true
 	}
 	return causal.AccessID{Process: index, Number: f.Access}, f.Access <= lastAccess

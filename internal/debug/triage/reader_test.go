@@ -21,8 +21,9 @@ func TestFailureIsSavedOnlyAfterTheEventsOfItsReapedChild(t *testing.T) {
 			catalog := recording.NewCatalog(recording.Options{Client: cluster.Client, CacheDirectory: t.TempDir()})
 			requireMessages := func(expected ...string) {
 				t.Helper()
-				if err := DescribeRuns(t.Context(), catalog, nil, []string{"run"}); err != nil {
-					t.Fatal(err)
+				errs, err := DescribeRuns(t.Context(), catalog, nil, Request{RunNames: []string{"run"}})
+				if err != nil || errs[0] != nil {
+					t.Fatal(errs, err)
 				}
 				run, err := cluster.Client.GetRun(t.Context(), "run")
 				if err != nil {

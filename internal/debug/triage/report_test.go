@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/store/storetest"
 )
@@ -43,7 +42,7 @@ func TestGroupIsReportedOnceWithItsCause(t *testing.T) {
 		reporter.FindCause = func(_ context.Context, failure *Failure) (string, error) {
 			return "<!here> wrote before " + failure.Run, nil
 		}
-		if err := reporter.reportGroup(t.Context(), client, recording.FailureGroupPrefix+group); err != nil {
+		if err := reporter.reportGroup(t.Context(), client, group, true, &delivery{}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -58,7 +57,7 @@ func TestGroupIsReportedOnceWithItsCause(t *testing.T) {
 }
 
 func TestReportOfAMatchedLineHasItsCause(t *testing.T) {
-	reporter := NewReporter(slog.New(slog.DiscardHandler), prometheus.NewRegistry(), "")
+	reporter := NewReporter(slog.New(slog.DiscardHandler), prometheus.NewRegistry(), "http://localhost/unused")
 	reporter.FindCause = func(_ context.Context, failure *Failure) (string, error) {
 		return fmt.Sprintf("the cause of %s:%d", failure.Process, failure.Access), nil
 	}

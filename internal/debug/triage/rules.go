@@ -1,9 +1,13 @@
 package triage
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"regexp"
 	"slices"
+	"sync"
+	"time"
 
 	"reprise/internal/base/glob"
 	"reprise/internal/debug/inspect"
@@ -17,10 +21,6 @@ import (
 const (
 	// statusMatched is the Failure.Status of a script whose output has matched a Rule.
 	statusMatched = "matched a failure rule"
-	// ruleSuffix follows the script's ID in the name of the record of such a failure.
-	ruleSuffix = "+rule"
-	// maxRuleRunSize bounds the stored bytes of a run to which rules apply, since each search reads all of it.
-	maxRuleRunSize = 256 << 20
 	// maxMatchCount bounds the groups that the output of one start opens.
 	maxMatchCount = 32
 )
@@ -44,61 +44,111 @@ func (r Rules) listPatterns(scriptName string) (patterns []*regexp.Regexp) {
 	return patterns
 }
 
-// isSearched reports whether process is the first of a script that has a rule and has not failed by its status.
-func (r Rules) isSearched(process event.Process) bool {
-	return process.Parent == event.NoParent && process.WaitStatus <= 0 && len(r.listPatterns(process.Script.Name)) > 0
-}
-
-func (r Rules) mayApplyTo(run *quorum.Run) bool {
-	return len(r) > 0 && computeStoredSize(run) <= maxRuleRunSize
+// isSearched reports whether a script has a rule, for its name or that of a step, and has not failed by its status.
+func (r Rules) isSearched(family recording.ScriptFamily) bool {
+	return !family.Roots[0].IsFailedScript() &&
+		slices.ContainsFunc(family.Roots, func(root event.Process) bool { return len(r.listPatterns(root.Script.Name)) > 0 })
 }
 
 // describeMatches returns a failure for each group of matching lines of each script that known lacks.
-// It calls getMaskingEngine only if some line matches.
-func (r Rules) describeMatches(
-	ctx context.Context, log event.Log, known []Failure, getMaskingEngine func() (*inspect.Engine, error),
-) (added []Failure, _ error) {
-	if !slices.ContainsFunc(log.ListProcesses(), r.isSearched) {
-		return nil, nil
-	}
+func (r Rules) describeMatches(ctx context.Context, log event.Log, known []Failure) (added []Failure, _ error) {
 	engine, err := inspect.NewEngine(ctx, log, display.Formatter{Reveal: true})
 	if err != nil {
 		return nil, err
 	}
+	getMaskingEngine := sync.OnceValues(func() (*inspect.Engine, error) {
+		return inspect.NewEngine(ctx, log, display.Formatter{})
+	})
 	groupsByScript := map[string][]string{}
 	for _, failure := range known {
-		groupsByScript[failure.ScriptID] = append(groupsByScript[failure.ScriptID], failure.Group)
+		if !failure.isPending {
+			groupsByScript[failure.ScriptID] = append(groupsByScript[failure.ScriptID], failure.Group)
+		}
 	}
+	tree := event.NewProcessTree(engine.Processes)
 	for index := range engine.Processes {
-		root := engine.Processes[engine.GetScriptIndex(index)]
-		if !r.isSearched(root) {
+		process, root := &engine.Processes[index], &engine.Processes[tree.GetScriptIndex(index)]
+		patterns, scriptID, stepID := r.listPatterns(root.Script.Name), root.Script.ID.String(), ""
+		if process.Script.ID != root.Script.ID {
+			patterns, stepID = append(patterns, r.listPatterns(process.Script.Name)...), process.Script.ID.String()
+		}
+		if len(patterns) == 0 || root.IsFailedScript() {
 			continue
 		}
-		matches, err := message.FindMatches(ctx, engine, index, r.listPatterns(root.Script.Name))
-		if err != nil {
-			return nil, err
-		}
-		for _, match := range matches {
-			masking, err := getMaskingEngine()
-			if err != nil {
-				return nil, err
+		var maskingErr error
+		err := message.VisitMatches(ctx, engine, index, patterns, func(match message.Message) {
+			var masking *inspect.Engine
+			groups := groupsByScript[scriptID]
+			if masking, maskingErr = getMaskingEngine(); maskingErr != nil || len(groups) >= maxMatchCount {
+				return
 			}
 			failure := newFailure(root.Script, statusMatched, match.Line.Time)
-			failure.Process, failure.Access = engine.Processes[index].Name, match.Line.LastAccess
-			failure.setMessages(masking, root.Script, []message.Message{match})
-			groups := groupsByScript[failure.ScriptID]
-			if !slices.Contains(groups, failure.Group) && len(groups) < maxMatchCount {
-				groupsByScript[failure.ScriptID], added = append(groups, failure.Group), append(added, failure)
+			failure.Process, failure.Access, failure.StepID = process.Name, match.Line.LastAccess, stepID
+			if failure.setMessages(masking, root.Script, []message.Message{match}); !slices.Contains(groups, failure.Group) {
+				groupsByScript[scriptID], added = append(groups, failure.Group), append(added, failure)
 			}
+		})
+		if err := cmp.Or(err, maskingErr); err != nil {
+			return nil, err
 		}
 	}
 	return added, nil
 }
 
-// markMatchedRun marks the run runName as failed if one of added has matched a rule.
-func markMatchedRun(ctx context.Context, catalog *recording.Catalog, runName string, added []Failure) error {
-	if !slices.ContainsFunc(added, func(failure Failure) bool { return failure.Status == statusMatched }) {
-		return nil
+// selectStreams returns run with only the streams of the scripts that are searched, and are among any scriptIDs.
+func (r *reader) selectStreams(
+	ctx context.Context, run *quorum.Run, rules Rules, scriptIDs []string,
+) (*quorum.Run, error) {
+	if isSmall(run) {
+		return run, nil
 	}
-	return catalog.MarkStoredRun(ctx, runName)
+	families, err := r.catalog.NewScriptLister().ListFamilies(ctx, run)
+	isSelected := map[string]bool{}
+	for _, family := range families {
+		isRequested := len(scriptIDs) == 0 || slices.Contains(scriptIDs, family.Roots[0].Script.ID.String())
+		for index := 0; index < len(family.Streams) && isRequested && rules.isSearched(family); index++ {
+			isSelected[family.Streams[index].Name] = true
+		}
+	}
+	selected := *run
+	selected.Streams = slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool {
+		return !isSelected[stream.Name]
+	})
+	return &selected, err
+}
+
+// searchRun applies rules to scripts of run, marks it if a line matches, and saves the matches. It reads the other
+// scripts only then, for their secrets. A match that cannot be completed in time is saved as pending, and so reported.
+func (r *reader) searchRun(ctx context.Context, run *quorum.Run, rules Rules, scriptIDs []string) error {
+	selected, err := r.selectStreams(ctx, run, rules, scriptIDs)
+	if err != nil || len(selected.Streams) == 0 {
+		return err
+	}
+	var added []Failure
+	openPack := func() (*recording.Recording, error) { return r.catalog.OpenStreams(ctx, selected) }
+	if err := r.visitLog(ctx, selected, openPack, func(log event.Log) (err error) {
+		added, err = rules.describeMatches(ctx, log, listSavedFailures(run))
+		r.correctTimes(ctx, log, added)
+		return err
+	}); err != nil || len(added) == 0 {
+		return err
+	}
+	client, isWhole := r.catalog.GetOptions().Client, len(selected.Streams) == len(run.Streams)
+	pending, masked := slices.Clone(added), make([]*Failure, len(added))
+	for index := range added {
+		added[index].segmentCount, masked[index] = countSegments(run.Streams), &added[index]
+		if pending[index].isPending = true; !isWhole {
+			pending[index].withholdTexts()
+		}
+	}
+	savePending := sync.OnceValue(func() error { return saveFailures(ctx, client, pending) })
+	defer time.AfterFunc(maxReportDelay/2, func() { _ = savePending() }).Stop() // an error below repeats its result
+	// The mark comes first, since a complete failure is not added again.
+	if err = r.catalog.MarkStoredRun(ctx, run.Name); err == nil && !isWhole {
+		err = r.maskFailures(ctx, run, masked)
+	}
+	if err != nil {
+		return errors.Join(err, savePending())
+	}
+	return saveFailures(ctx, client, added)
 }

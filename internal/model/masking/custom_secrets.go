@@ -1,6 +1,7 @@
 package masking
 
 import (
+	"hash/crc32"
 	"regexp"
 	"sync/atomic"
 )
@@ -18,6 +19,14 @@ func SetCustomPatterns(expressions []string) (err error) {
 	}
 	customPatterns.Store(&patterns)
 	return nil
+}
+
+// ListCustomPatternHashes identifies each expression of SetCustomPatterns.
+func ListCustomPatternHashes() (hashes []uint32) {
+	for _, pattern := range listCustomPatterns() {
+		hashes = append(hashes, crc32.ChecksumIEEE([]byte(pattern.String())))
+	}
+	return hashes
 }
 
 func listCustomPatterns() []*regexp.Regexp {

@@ -55,6 +55,7 @@ type Maintainer struct {
 	runFollower func(ctx context.Context, runName string, task *tempspace.Task) error
 	// observeRun is Options.ObserveRun.
 	observeRun      func(ctx context.Context, run *quorum.Run, isResponsible bool) bool
+	late            lateObserver
 	holdClock       holdClock
 	temporaryBudget *tempspace.Budget
 	derivedTasks    taskSet
@@ -102,7 +103,7 @@ type Options struct {
 	// RunFollower, if not nil, runs a recording.Follower of a large run that is growing, and returns when that has ended.
 	RunFollower func(ctx context.Context, runName string, task *tempspace.Task) error
 	// ObserveRun, if not nil, sees each run that a pass looks at, and again in each pass until it returns true.
-	// isResponsible is true on one store.
+	// isResponsible is true on one store, or on two while passes are late. It sees the groups of failures on all stores.
 	ObserveRun func(ctx context.Context, run *quorum.Run, isResponsible bool) (isFinished bool)
 	// FetchHoldTime, if not nil, returns the time before which each failure has the holds of its causal set, or zero.
 	FetchHoldTime func(ctx context.Context) time.Time
@@ -153,6 +154,9 @@ func (m *Maintainer) RunPasses(ctx context.Context) {
 			m.index.Load().mergeTables(ctx)
 		}
 	})
+	if m.observeRun != nil {
+		tasks.Go(func() { m.runLateObserver(ctx) })
+	}
 	var isPublishing atomic.Bool
 	for retry.SleepFor(ctx, maintenanceInterval) == nil {
 		// A listing that starts while something is being published may lack its record.
@@ -191,6 +195,8 @@ type runLook struct {
 	known, next *entry
 	notes       *runNotes
 	rank        int // of this store
+	// isObserved is the result of Options.ObserveRun.
+	isObserved bool
 }
 
 // maintainRun does the work of the store with the look's rank. It returns the recordings of the run that lack a published pack
@@ -271,6 +277,8 @@ func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook
 	var mayExpire bool
 	if !current.relations.runDeferrableTask(func() { mayExpire = m.mayExpire(current, look.next, run) }) || !mayExpire {
 		return false, false, nil
+	} else if m.awaitsObserver(ctx, look) {
+		return false, true, nil
 	}
 	m.mutex.Lock()
 	scan, scanTime := m.scans[run.Name], m.scanTimes[run.Name]
@@ -306,6 +314,17 @@ func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook
 	notes.refusalTime = time.Time{}
 	m.logger.Info("run expired", "run", run.Name, "streams", streamCount, "of", len(run.Streams))
 	return true, false, nil
+}
+
+// awaitsObserver reports whether Options.ObserveRun may still mark a sealed run as failed. A store that takes over an
+// expiry takes that over too. Once space is low nothing waits, since the observer needs some.
+func (m *Maintainer) awaitsObserver(ctx context.Context, look runLook) bool {
+	if m.observeRun == nil || m.isSpaceLow.Load() || !recording.DescribeRun(look.run).IsSealed {
+		return false
+	} else if look.rank == 0 {
+		return !look.isObserved
+	}
+	return !m.observeRun(ctx, look.run, true)
 }
 
 // collectGarbage examines a run whenever its objects or combinations have changed, and reports whether it has none. Only the store

@@ -56,6 +56,7 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 	p := &pass{Maintainer: m, current: m.index.Load(), assignment: m.assignRuns(ctx), startTime: m.getTime()}
 	p.current.noteAssignment(&p.assignment)
 	defer m.holdClock.startUpdate(ctx)()
+	readTime := time.Now()
 	if err := p.current.readChanges(ctx, m.client, m.feedGraceTime); errors.Is(err, quorum.ErrNoQuorum) {
 		return nil, nil // doctor and the stores' own logs report that
 	} else if err != nil {
@@ -67,6 +68,9 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 	p.updateBlockage(ctx)
 	err := p.visitQueue(ctx)
 	var isScanned bool
+	if err == nil && !p.isUnverified {
+		m.late.passTime.Store(&readTime)
+	}
 	if err == nil {
 		isScanned, err = p.continueScan(ctx)
 	}
@@ -212,16 +216,16 @@ func (p *pass) visitRun(ctx context.Context, run *quorum.Run, known, next *entry
 	look := runLook{run: run, known: cmp.Or(known, &entry{}), next: next, notes: &notes, rank: -1}
 	var publications []recording.Publication
 	var err error
-	if p.assignment.isOwnRun(run.Name) {
+	isOwn := p.assignment.isOwnRun(run.Name)
+	if recording.IsFailureGroup(run.Name) {
+		return p.observeRun == nil || p.observeRun(ctx, run, isOwn && p.assignment.getRank(p.storeName, run.Name) == 0)
+	} else if isOwn {
 		var isFinished bool
 		look.rank = p.assignment.getRank(p.storeName, run.Name)
-		isObserved := p.observeRun == nil || p.observeRun(ctx, run, look.rank == 0)
-		if recording.IsFailureGroup(run.Name) {
-			return isObserved
-		}
+		look.isObserved = p.observeRun == nil || p.observeRun(ctx, run, look.rank == 0)
 		publications, isFinished, err = p.maintainRun(ctx, p.current, look)
 		isSettled = isFinished && cmp.Or(err, indexErr) == nil && len(publications) == 0 && p.scheduleRun(run, next)
-		isSettled = isSettled && isObserved
+		isSettled = isSettled && look.isObserved
 	} else {
 		isSettled = indexErr == nil && (next.IsCurrent || !next.HasStreams) && (!next.NeedsTimes || !next.isFailure())
 	}

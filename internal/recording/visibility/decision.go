@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/fleet/pki"
@@ -239,7 +238,7 @@ func (c *Checker) isObjectVisible(
 	ctx context.Context, scope pki.Scope, rules objectRules, info object.Info,
 ) (bool, error) {
 	id, isOfRecording := recording.GetRecordingID(info.Key)
-	failure, isFailure := strings.CutPrefix(info.Name, recording.FailurePrefix)
+	failure, isFailure := recording.ParseFailureName(info.Name)
 	switch {
 	case info.Kind == object.KindStream || recording.IsCombinationRecord(info.Key):
 		return false, nil
@@ -251,8 +250,7 @@ func (c *Checker) isObjectVisible(
 	case info.Kind == object.KindDerived || recording.IsHoldRecord(info.Key):
 		return rules.isAllowed[info.Key], nil
 	case isFailure:
-		scriptName, _, _ := strings.Cut(failure, "/")
-		return rules.hasScript[scriptName], nil
+		return rules.hasScript[failure.ScriptID], nil
 	default:
 		return true, nil
 	}

@@ -223,7 +223,7 @@ func TestVisibleRunShowsNothingOfOtherRunsOrOfRemovedStarts(t *testing.T) {
 	run := f.getRun(f.reader, "own")
 	holds, ids := recording.ListHoldRecords(run), recording.ListRecordingIDs(run)
 	if len(holds) != 1 || holds[0].Holds[0].GetOwnerName() != "sibling" || len(run.Derived) > 0 ||
-		len(recording.ListFailureGroups(run)) > 0 || !slices.Equal(ids, []recording.Hash{recording.Hash(ownID)}) {
+		len(recording.ListFailureNames(run)) > 0 || !slices.Equal(ids, []recording.Hash{recording.Hash(ownID)}) {
 		t.Errorf("the reader sees %+v", run.ListObjects())
 	}
 	for _, listed := range f.getRun(f.Client, "own").ListObjects() {
