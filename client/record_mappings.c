@@ -5,7 +5,8 @@
 // call through which the script can learn of a change, and each difference is a
 // CALL_MAPPED_CHANGE. Of a large mapping, what the process writes to the file is recorded, and a
 // shared one of up to SHARED_FILE_MAX_SIZE is compared when the process has waited for a child.
-// One that may be a daemon's cache is also compared after each receive or wait.
+// One that may be a daemon's cache is also compared after each receive or wait. Beyond a time
+// budget, only the pages of writable shared memory that have lately changed are compared.
 //
 // That misses a change between two calls. Where the protocol on the memory is known to tolerate a
 // delay, the script gets a private view instead, which changes only at calls: its stores reach the
@@ -21,7 +22,7 @@ struct mapping {
   uint64_t device, inode, file_start; // the last is where the file's first byte would be mapped
   uint64_t
       shadow_size; // 0 if the mapping is not compared, and over MAX_WATCHED_SIZE if it is large
-  uint64_t comparison_count, next_ticks; // the latter is when a settled mapping is compared again
+  uint64_t comparison_count, next_ticks; // the latter is when a mapping has a budget again
   char *shadow;
   char *source;                 // the shared memory, if address is a view of it
   int socket;                   // the descriptor of a packet ring plus 1, or 0
@@ -32,6 +33,9 @@ struct mapping {
   bool is_stale;   // what replay holds is unknown
   bool is_settled; // its file is old and not open for writing, and it has not changed
   bool is_cache, has_changed;
+  bool is_over_budget; // the last comparison covered only the hot_pages
+  uint8_t hot_page_count;
+  uint16_t hot_pages[HOT_PAGE_COUNT]; // their indexes
 };
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
@@ -129,6 +133,7 @@ static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
                                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (is_error((long)model.shadow))
     model.shadow_size = 0;
+  model.hot_page_count = 0;
   model.address = start;
   model.size = ROUND_UP(end - start, PAGE_SIZE);
   mappings[mapping_count++] = model;
@@ -254,6 +259,20 @@ static bool read_page(const struct mapping *mapping, size_t offset, void *page) 
   return true;
 }
 
+// A full comparison adds pages to the second half, so that it displaces none that changes often.
+static void mark_hot_page(struct mapping *mapping, uint16_t page) {
+  int index = 0, count = mapping->hot_page_count;
+  while (index < count && mapping->hot_pages[index] != page)
+    index++;
+  int target = index == count            ? MIN(count, HOT_PAGE_COUNT / 2)
+               : mapping->is_over_budget ? 0
+                                         : index;
+  mapping->hot_page_count += index == count && count < HOT_PAGE_COUNT;
+  for (index = MIN(index, HOT_PAGE_COUNT - 1); index > target; index--)
+    mapping->hot_pages[index] = mapping->hot_pages[index - 1];
+  mapping->hot_pages[target] = page;
+}
+
 // Returns false if the page is unreadable, as it is beyond the end of the file.
 static bool record_page(struct record_thread *thread, struct mapping *mapping, size_t offset,
                         bool is_after_call) {
@@ -277,6 +296,7 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
       mapping->is_cache || (mapping->comparison_count && !mapping->is_stale &&
                             !mapping->is_writable && (mapping->is_settled || !is_after_call));
   mapping->is_settled &= !mapping->comparison_count;
+  mark_hot_page(mapping, offset / PAGE_SIZE);
   memcpy(shadow, page, PAGE_SIZE);
   if (mapping->source)
     memcpy((char *)mapping->address + offset, page, PAGE_SIZE);
@@ -406,14 +426,22 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
                                : mapping->source || mapping->is_cache || mapping->is_settled)))
       continue;
     uint64_t ticks = __builtin_ia32_rdtsc();
-    if ((mapping->is_settled || mapping->is_cache) && !mapping->is_stale && !has_child_ended &&
-        ticks < mapping->next_ticks)
+    bool has_budget = mapping->is_shared && mapping->is_writable && is_small(mapping) &&
+                      !mapping->connection_count && mapping->size > HOT_PAGE_COUNT * PAGE_SIZE;
+    bool is_early = !mapping->is_stale && !has_child_ended && ticks < mapping->next_ticks;
+    mapping->is_over_budget = is_early && has_budget;
+    // A change moves a page only among those that have been compared.
+    for (int index = 0; mapping->is_over_budget && index < mapping->hot_page_count; index++)
+      record_page(thread, mapping, mapping->hot_pages[index] * PAGE_SIZE, is_after_call);
+    if (is_early && (has_budget || mapping->is_settled || mapping->is_cache))
       continue;
     for (size_t offset = 0; offset < MIN(mapping->size, mapping->shadow_size); offset += PAGE_SIZE)
       if (!record_page(thread, mapping, offset, is_after_call))
         break;
-    uint64_t start =
-        mapping->is_cache ? MAX(mapping->next_ticks, ticks - CACHE_CREDIT_TICKS) : ticks;
+    uint64_t credit = has_budget          ? WRITABLE_CREDIT_TICKS
+                      : mapping->is_cache ? CACHE_CREDIT_TICKS
+                                          : 0;
+    uint64_t start = MAX(credit ? mapping->next_ticks : 0, ticks - MIN(credit, ticks));
     if (mapping->comparison_count++) // the first one also copies
       mapping->next_ticks =
           start + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
@@ -427,12 +455,13 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
   struct stat status = {0};
   bool has_offset = call->spec->argument_count > 3 && (long)call->arguments[3] >= 0;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if ((is_small(mapping) && !mapping->is_settled) || !mapping->inode || !IS_PERMITTED(QUERIES) ||
+    if ((is_small(mapping) && !mapping->is_settled && !mapping->is_over_budget) ||
+        !mapping->inode || !IS_PERMITTED(QUERIES) ||
         (!status.st_ino && !identify_descriptor(call->arguments[0], &status)) ||
         status.st_ino != mapping->inode || status.st_dev != mapping->device)
       continue;
     mapping->is_settled = false;
-    mapping->is_stale |= is_small(mapping);
+    mapping->is_stale |= is_small(mapping) && !mapping->is_over_budget;
     uint64_t start =
         mapping->file_start +
         (has_offset ? (long)call->arguments[3]

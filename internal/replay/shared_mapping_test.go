@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
 
@@ -100,4 +102,41 @@ func TestSharedMappingChangesNoCallOrSignal(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The parent stores to another page before each access. A child then answers in the page that has changed last.
+func TestComparisonOfSharedMemoryHasABudget(t *testing.T) {
+	t.Parallel()
+	const accessCount = 30_000
+	log, recorded := shimtest.Record(t, python, "-c", `
+import mmap, os, sys
+descriptor, null = os.memfd_create("shared"), os.open(os.devnull, os.O_WRONLY)
+os.ftruncate(descriptor, 1 << 20)
+memory, requests, replies = mmap.mmap(descriptor, 0), os.pipe(), os.pipe()
+for index in range(int(sys.argv[1])):
+    memory[index % 255 + 1 << 12], memory[0] = index // 255 % 255 + 1, index % 2
+    os.write(null, b"")
+if os.fork() == 0:
+    os.read(requests[0], 1)
+    memory[0] = 77
+    os.write(replies[1], b"r")
+    os._exit(0)
+os.write(requests[1], b"q"), os.read(replies[0], 1)
+print(memory[0]), os.wait()`, strconv.Itoa(accessCount))
+	comparedCount, isCompared := 0, false
+	var firstPage uint64
+	for _, e := range log.Events[0] {
+		if e.Call == unix.SYS_MMAP && e.Arguments[1] == 1<<20 && e.Arguments[3]&unix.MAP_SHARED != 0 {
+			firstPage = uint64(e.Result) >> 12
+		}
+		isCompared = isCompared || e.Call == event.CallMappedChange && e.Arguments[0]>>12 != firstPage
+		if e.Kind == event.KindEntry && isCompared {
+			comparedCount, isCompared = comparedCount+1, false
+		}
+	}
+	if recorded.Stdout != "77\n" || comparedCount == 0 || comparedCount > accessCount/2 {
+		t.Errorf("the script prints %q, and %d of its %d accesses have the store before them; expected 77, and at most half",
+			recorded.Stdout, comparedCount, accessCount)
+	}
+	requireReproduced(t, log, recorded)
 }

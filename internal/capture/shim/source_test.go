@@ -22,7 +22,7 @@ func TestGeneratedHeaderIsCurrent(t *testing.T) {
 }
 
 func TestShimStaysThin(t *testing.T) {
-	const maxLineCount = 7500
+	const maxLineCount = 7700
 	paths, err := filepath.Glob(filepath.Join(clientDirectory, "*.[chS]"))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %v, error %v", paths, err)
