@@ -10,7 +10,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
+	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/model/event"
 	"reprise/internal/recording/cache"
 	"reprise/internal/storage/quorum"
@@ -91,16 +94,48 @@ func (s *runScanner) readOutline(ctx context.Context, checkpoint quorum.Object) 
 }
 
 // scanOutline returns the outline of run, in which every stream is live. It is nil if an agent holds back events.
-func (c *Catalog) scanOutline(ctx context.Context, run *quorum.Run) (*Manifest, error) {
-	sealer := c.newSealer(1)
-	scanner := sealer.scanners[0]
-	scanner.isOutline = true
+// A running script that patterns select may have ended unheard, so as in waitForEnds its streams must first grow.
+// The outline is nil if one stays silent.
+func (c *Catalog) scanOutline(ctx context.Context, run *quorum.Run, patterns []string) (*Manifest, error) {
+	sealer, startTime := c.newSealer(1), time.Now()
+	sealer.scanners[0].isOutline = true
+	firstLengths := map[string]uint64{}
+	for _, stream := range run.Streams {
+		firstLengths[stream.Name] = stream.Length
+	}
 	runs, err := sealer.loadCheckpoints(ctx, []*quorum.Run{run})
-	if err == nil {
-		err = sealer.scanRuns(ctx, runs)
+	for elapsed := time.Duration(0); err == nil; {
+		if err = sealer.scanRuns(ctx, runs); err != nil || sealer.hasBacklog(isAlwaysLive) {
+			break
+		}
+		outline := sealer.buildOutline(isAlwaysLive)
+		ifGrownAreLive := sealer.buildOutline(func(stream *Stream) bool {
+			return elapsed >= c.timeouts.settle && stream.SegmentCount > firstLengths[stream.Name]
+		})
+		if outline.countRunningScripts(patterns) == ifGrownAreLive.countRunningScripts(patterns) {
+			return outline, nil
+		} else if elapsed >= c.timeouts.silence {
+			break
+		}
+		err = retry.SleepFor(ctx, max(pollInterval, c.timeouts.settle-time.Since(startTime)))
+		if elapsed = time.Since(startTime); err == nil {
+			runs, err = c.getRuns(ctx, getRunNames(runs))
+		}
 	}
-	if err != nil || sealer.hasBacklog(isAlwaysLive) {
-		return nil, err
+	return nil, err
+}
+
+// countRunningScripts counts those of an outline in which patterns select a process.
+func (m *Manifest) countRunningScripts(patterns []string) (count int) {
+	roots := m.listProcesses()
+	for _, pattern := range patterns {
+		scriptPattern, _, _ := strings.Cut(pattern, "/")
+		indexes, _ := SelectProcesses(roots, []string{scriptPattern}) // meetsRequirements rejects a pattern without a match
+		for _, index := range indexes {
+			if m.Processes[index].isRunning() {
+				count++
+			}
+		}
 	}
-	return sealer.buildOutline(isAlwaysLive), nil
+	return count
 }

@@ -151,7 +151,7 @@ func (c *Catalog) findEarlierManifest(
 	var first *sealedManifest
 	var fetching sync.WaitGroup
 	fetching.Go(func() { first, _ = c.fetchManifest(ctx, event.Hash(ids[0])) }) // without it the caller seals
-	current, err := c.scanOutline(ctx, run)
+	current, err := c.scanOutline(ctx, run, requirements.Patterns)
 	if fetching.Wait(); current == nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,12 +22,14 @@ import (
 type failingRun struct {
 	*growingRun
 	log *eventtest.Log
+	// silentIndexes are the scripts whose hosts send no heartbeat during a command.
+	silentIndexes []int
 }
 
 func newFailingRun(t *testing.T) *failingRun { return newFailingRunIn(startFixture(t)) }
 
 func newFailingRunIn(f *fixture) *failingRun {
-	run := &failingRun{&growingRun{fixture: f}, eventtest.NewLog()}
+	run := &failingRun{growingRun: &growingRun{fixture: f}, log: eventtest.NewLog()}
 	run.addScript("first", 1)
 	run.addScript("passing", 0)
 	run.addScript("second", 1)
@@ -82,7 +85,15 @@ func (r *failingRun) getSnapshot() *quorum.Run {
 }
 
 func (r *failingRun) findEarlier(requirements SealRequirements) Hash {
-	shared, err := r.newCatalog().findEarlierManifest(r.ctx, r.getSnapshot(), requirements)
+	snapshot := r.getSnapshot()
+	for index, stream := range r.streams { // a heartbeat during the command
+		if !slices.Contains(r.silentIndexes, index) {
+			r.SaveStream(growingRunName, stream.AddSegment(segment.Metadata{}))
+		}
+	}
+	catalog := r.newCatalog()
+	catalog.timeouts.silence = time.Nanosecond // it lists the run once more
+	shared, err := catalog.findEarlierManifest(r.ctx, snapshot, requirements)
 	if requireNoError(r.t, err); shared == nil {
 		return Hash{}
 	}
@@ -143,6 +154,18 @@ func TestStoresSealEachFailureAndCommandsShareThatRecording(t *testing.T) {
 	}
 	if fresh := run.sealRun(); fresh == second {
 		t.Error("a seal without WithSharedSeal gave the old recording")
+	}
+}
+
+func TestSharedRecordingNeedsAHeartbeatOfEachSelectedScript(t *testing.T) {
+	t.Parallel()
+	run := newFailingRun(t)
+	run.advanceTime(time.Second, 0)
+	sealed := run.maintainRun(time.Second)
+	run.silentIndexes = []int{2}
+	for pattern, expected := range map[string]Hash{"first": sealed, "passing": sealed, "second": {}, "*": {}} {
+		requirements := SealRequirements{Patterns: []string{pattern}, EndsAtFailure: true}
+		requireEqual(t, "shared recording for "+pattern, run.findEarlier(requirements), expected)
 	}
 }
 
@@ -356,7 +379,7 @@ func TestOutlineOmitsChildrenAndHasLaterFailures(t *testing.T) {
 	requireEqual(t, "processes of the shell", len(saved[run.getSnapshot().Streams[3].Name].Processes), 1)
 
 	run.advanceTime(time.Second, 0, 1)
-	outline, err := run.newCatalog().scanOutline(run.ctx, run.getSnapshot())
+	outline, err := run.newCatalog().scanOutline(run.ctx, run.getSnapshot(), nil)
 	requireNoError(t, err)
 	failedCount, endedCount := outline.countEndedScripts()
 	counts := [3]int{len(outline.Processes), failedCount, endedCount}

@@ -23,6 +23,8 @@ type Answer struct {
 	IsInherited bool
 	// HasDiverged says that the child was executed past Gap, and then made another call than the recorded one.
 	HasDiverged bool
+	// HasEndedEarlier says that it had ended before Options.Origin.
+	HasEndedEarlier bool
 }
 
 // IsSet reports whether the recording answers for the process.
@@ -31,6 +33,23 @@ func (a *Answer) IsSet() bool { return a.FirstAccess != 0 }
 // HasAnswers reports whether the recording has answered for any process of the result.
 func (r *Result) HasAnswers() bool {
 	return slices.ContainsFunc(r.Processes, func(status ProcessStatus) bool { return status.Answer.IsSet() })
+}
+
+// listUnreproducedChildren takes a child with an unknown status for failed. Which child has made its script fail is not
+// recorded, so any of them that the replay shows up to its end may be the failure.
+func (r *Result) listUnreproducedChildren(summaries []event.Process) (children []int) {
+	if !r.HasAnswers() {
+		return nil
+	}
+	tree := event.NewProcessTree(summaries)
+	for _, status := range r.Processes {
+		mayBeFailure := status.Answer.IsSet() && !status.Answer.HasEndedEarlier && status.State == StateEnded &&
+			summaries[status.Process].WaitStatus != 0 && summaries[tree.GetScriptIndex(status.Process)].WaitStatus > 0
+		if mayBeFailure || status.Answer.HasDiverged {
+			children = append(children, status.Process)
+		}
+	}
+	return children
 }
 
 // answersGap reports whether the recording may answer for a process at gap.
@@ -88,7 +107,8 @@ func (p *process) answerLostFork() {
 
 // forkAnsweredChild is forkChild without a process to copy.
 func (p *process) forkAnsweredChild(child *process, entry *event.Event) {
-	child.table, child.answer = p.table.Fork(child.index, child.summary.PID), Answer{1, p.answer.Gap, true, false}
+	child.table = p.table.Fork(child.index, child.summary.PID)
+	child.answer = Answer{FirstAccess: 1, Gap: p.answer.Gap, IsInherited: true}
 	child.hasLeftImage.Store(true)
 	p.isForking = false
 	child.activate(entry.Time)
@@ -185,7 +205,7 @@ func (p *process) answerSkippedProcess(gap *event.Gap, isUnverified bool) {
 	case p.summary.Parent != event.NoParent:
 		answer.Gap = p.session.processes[p.summary.Parent].answer.Gap
 	}
-	if answer.Gap.Kind != 0 && p.session.options.answersGap(p.summary, answer.Gap) {
+	if answer.HasEndedEarlier = gap == nil; answer.Gap.Kind != 0 && p.session.options.answersGap(p.summary, answer.Gap) {
 		p.state, p.waitStatus, p.answer, p.outputLimits.HasLostOutput = StateEnded, p.summary.WaitStatus, answer, gap != nil
 	}
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -63,10 +64,30 @@ func (s *Session) runAcrossCut(ctx context.Context, cut *Cut) {
 		}
 		s.switchToGates()
 	}
-	// With a wrong clock, a failure can depend on an event beyond the end times.
-	if s.runUntilHeld(ctx, cut.endTimes) && !s.haveAwaitedScriptsEnded() && !slices.ContainsFunc(s.ListStatuses(), isAtLostEvents) {
-		s.runUntilHeld(ctx, nil)
+	// With a wrong clock or a coarse plan, what precedes a failure can wait for an event beyond the end times.
+	endTimes := maps.Clone(cut.endTimes)
+	for extension := int64(endMargin); s.runUntilHeld(ctx, endTimes) && s.needsLaterEvents(cut); extension *= 2 {
+		for script, endTime := range endTimes {
+			endTimes[script] = endTime + min(extension, math.MaxInt64-endTime)
+		}
+		if extension > math.MaxInt64/2 {
+			return
+		}
 	}
+}
+
+// needsLaterEvents reports whether the replay has not shown all that precedes the failures, but could go on.
+func (s *Session) needsLaterEvents(cut *Cut) bool {
+	statuses := s.ListStatuses()
+	isWaitingBeforeFailure := func(status ProcessStatus) bool {
+		failureTime := cut.endTimes[s.processes[status.Process].output.scriptIndex] - int64(endMargin)
+		return status.State == StateWaiting && status.Next.Time <= failureTime
+	}
+	// With Options.RunsAhead, the status of a process that is held can be that of an earlier event.
+	canGoOn := len(s.unstarted) > 0 ||
+		slices.ContainsFunc(s.options.Selected, func(index int) bool { return s.processes[index].state == StateHeld })
+	return canGoOn && !slices.ContainsFunc(statuses, isAtLostEvents) &&
+		(!s.haveAwaitedScriptsEnded() || slices.ContainsFunc(statuses, isWaitingBeforeFailure))
 }
 
 // switchToGates needs every process to be held, ended or halted.
@@ -91,18 +112,4 @@ func (s *Session) haveAwaitedScriptsEnded() bool {
 // isAtLostEvents is false at the end of the recording of a script that is still running.
 func isAtLostEvents(status ProcessStatus) bool {
 	return status.State == StateAtGap && status.Gap.Kind != event.GapStillRunning
-}
-
-// getStatusAfterFailures returns the outcome of a replay without a divergence, which need not run beyond the failures of its cut.
-func (s *Session) getStatusAfterFailures(result *Result) Status {
-	switch {
-	case slices.ContainsFunc(result.Processes, isAtLostEvents):
-		return StatusGap
-	case result.Status == StatusReproduced || result.Status == StatusPartial:
-		return result.Status
-	case s.haveAwaitedScriptsEnded():
-		return StatusStopped
-	default:
-		return result.Status
-	}
 }

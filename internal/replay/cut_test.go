@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/checkpoint"
@@ -99,6 +101,34 @@ func TestGatesApplyFromTheCutOn(t *testing.T) {
 	requireNoError(t, errors.Join(err, session.Close()))
 	if result.Status != replay.StatusStopped || len(lines) != 2*21 || lines[0] != "0:50" || slices.Index(lines, "1:50") < slices.Index(lines, "0:59") {
 		t.Errorf("the status is %s and the lines are %q, expected 50 to 70 of each script, and 1:50 after 0:59", result.Status, lines)
+	}
+}
+
+// The second script waits, before the failure, for an access of the first that lies beyond the end times.
+func TestOutputBeforeAFailureIsShownBehindALateGate(t *testing.T) {
+	t.Parallel()
+	recorded, _ := shimtest.Record(t, "perl", "-e", `syswrite STDOUT, "early\n"; sleep 2; syswrite STDOUT, "late\n"`)
+	log := repeatedLog{recorded, slices.Repeat(recorded.ListProcesses(), 2)}
+	log.processes[1].Key.Script[0]++
+	writes := slices.DeleteFunc(slices.Clone(recorded.Events[0]), func(e event.Event) bool {
+		return e.Kind != event.KindEntry || e.Call != unix.SYS_WRITE
+	})
+	early, late := writes[0], writes[1]
+	for _, runsAhead := range []bool{false, true} {
+		origin, err := replay.FindCutAt(t.Context(), log, nil, []int{0, 1}, early.Time, late.Time-1e8)
+		requireNoError(t, err)
+		outputs := [2]string{}
+		session, err := replay.Start(replay.Options{Log: log, Selected: []int{0, 1}, Origin: origin, RunsAhead: runsAhead,
+			Plan: &plan.Plan{Gates: [][]plan.Gate{nil, {{Access: uint32(early.Access), EnteredAccess: uint32(late.Access)}}}},
+			WriteOutput: func(script int, _ descriptor.Stream, content []byte) error {
+				outputs[script] += string(content)
+				return nil
+			}})
+		requireNoError(t, err)
+		_, err = session.Run(t.Context())
+		if requireNoError(t, errors.Join(err, session.Close())); !strings.HasPrefix(outputs[1], "early\n") {
+			t.Errorf("with RunsAhead=%v the outputs are %q, expected the early line of both scripts", runsAhead, outputs)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package replay
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"reprise/internal/analysis/plan"
@@ -16,6 +17,7 @@ type Status string
 const (
 	StatusReproduced Status = "reproduced"
 	// StatusPartial is StatusReproduced, except that the recording has answered for a child; see Options.AnswersGaps.
+	// Any of Result.UnreproducedChildren makes it StatusGap.
 	StatusPartial  Status = "partial"
 	StatusDiverged Status = "diverged"
 	StatusGap      Status = "gap"
@@ -91,6 +93,8 @@ type Result struct {
 	Divergence *Divergence
 	// IsBeforeCut says that the divergence precedes the cut of Options.Origin.
 	IsBeforeCut bool
+	// UnreproducedChildren are the answered processes that differed, or that failed in a script that failed.
+	UnreproducedChildren []int
 }
 
 // ListStatuses returns the states of the selected processes, also after an interrupted Run.
@@ -112,9 +116,11 @@ func (s *Session) buildResult() (*Result, error) {
 	}
 	result, err := NewResult(s.options.Log.ListProcesses(), statuses, divergence)
 	if err == nil && s.getCut() != nil {
-		if result.IsBeforeCut = s.isBeforeCut; divergence == nil {
-			result.Status = s.getStatusAfterFailures(result)
+		// Other scripts may have reached the end of the recording after the failures.
+		if divergence == nil && result.Status == StatusGap && s.haveAwaitedScriptsEnded() {
+			result = NewStoppedResult(s.options.Log.ListProcesses(), statuses)
 		}
+		result.IsBeforeCut = s.isBeforeCut
 	}
 	return result, err
 }
@@ -122,7 +128,22 @@ func (s *Session) buildResult() (*Result, error) {
 // NewResult derives the outcome of a replay in which no process advances any more, or
 // reports its stall. divergence may be nil.
 func NewResult(summaries []event.Process, statuses []ProcessStatus, divergence *Divergence) (*Result, error) {
+	return decideStatus(summaries, statuses, divergence, slices.ContainsFunc(statuses, isHeld))
+}
+
+// NewStoppedResult derives the outcome of a replay that has shown, without a divergence, all that it was asked to.
+func NewStoppedResult(summaries []event.Process, statuses []ProcessStatus) *Result {
+	result, _ := decideStatus(summaries, statuses, nil, true) // only a replay that is not stopped can stall
+	return result
+}
+
+func isHeld(status ProcessStatus) bool { return status.State == StateHeld }
+
+// decideStatus gives a status with the exit status 0 only if all that precedes the end or the stop has been compared.
+func decideStatus(summaries []event.Process, statuses []ProcessStatus, divergence *Divergence,
+	isStopped bool) (*Result, error) {
 	result := &Result{Status: StatusReproduced, Processes: statuses, Divergence: divergence}
+	result.UnreproducedChildren = result.listUnreproducedChildren(summaries)
 	stateCounts := map[State]int{}
 	for _, status := range statuses {
 		stateCounts[status.State]++
@@ -132,7 +153,9 @@ func NewResult(summaries []event.Process, statuses []ProcessStatus, divergence *
 		result.Status = StatusGap
 	case divergence != nil:
 		result.Status = StatusDiverged
-	case stateCounts[StateHeld] > 0:
+	case slices.ContainsFunc(statuses, isAtLostEvents) || len(result.UnreproducedChildren) > 0:
+		result.Status = StatusGap
+	case isStopped:
 		result.Status = StatusStopped
 	case stateCounts[StateAtGap] > 0:
 		result.Status = StatusGap

@@ -17,7 +17,7 @@ import (
 // parentScript runs its arguments between two lines of output, and then fails.
 const parentScript = `echo before; "$@"; echo "status $?"; exit 1`
 
-// gapScripts each have a gap, and then write a line, run a child and exit with 7.
+// gapScripts each have a gap, and then write a line, run a child and exit.
 var gapScripts = map[string]string{
 	"call":   `ctypes.CDLL(None).syscall(206, 1, ctypes.byref(ctypes.c_long()))`, // io_setup
 	"output": `os.sendfile(2, os.open("/proc/version", os.O_RDONLY), 0, 1)`,
@@ -29,9 +29,9 @@ os.read(source, 1); os.write(sink, memory[:1])`,
 
 const gapScriptTemplate = `import ctypes, mmap, os
 %s
-print("child", flush=True); os.system("echo grandchild"); os._exit(7)`
+print("child", flush=True); os.system("echo grandchild"); os._exit(%d)`
 
-const expectedPartialOutput = "before\nchild\ngrandchild\nstatus 7\n"
+const partialOutputFormat = "before\nchild\ngrandchild\nstatus %d\n"
 
 // listGateModes returns the flags of each way in which a replay enforces its gates.
 func (f *fleet) listGateModes() (modes [][]string) {
@@ -45,21 +45,27 @@ func (f *fleet) listGateModes() (modes [][]string) {
 }
 
 // requirePartialReplay replays the script "main" of run in every mode, and returns the last summary.
-func (f *fleet) requirePartialReplay(run, expectedOutput string) (summary report.Summary) {
+func (f *fleet) requirePartialReplay(run string, childStatus int, isReproduced bool) (summary report.Summary) {
 	f.t.Helper()
+	expectedOutput := fmt.Sprintf(partialOutputFormat, childStatus)
+	expectedStatus, expectedExitStatus := replay.StatusPartial, 0
+	if !isReproduced {
+		expectedStatus, expectedExitStatus = replay.StatusGap, driver.ExitGap
+	}
 	for _, flags := range f.listGateModes() {
 		directory := f.t.TempDir()
 		arguments := []string{"replay", run, testcluster.AllowPartial, "--json", "--output-directory", directory}
 		result := f.RunCommand(append(arguments, flags...)...)
-		if result.ExitStatus != 0 {
-			f.t.Fatalf("the replay of %s with %q gives %+v, expected the exit status 0", run, flags, result)
+		if result.ExitStatus != expectedExitStatus {
+			f.t.Fatalf("the replay of %s with %q gives %+v, expected the exit status %d", run, flags, result, expectedExitStatus)
 		}
 		summary = testcluster.DecodeJSONLines[report.Summary](f.t, result.Stdout)[0]
 		output, _ := os.ReadFile(filepath.Join(directory, "main.stdout")) // an error fails the comparison
 		list, _ := os.ReadFile(filepath.Join(directory, "main.partial"))
 		exitStatus := summary.Processes[0].ExitStatus
-		if summary.Status != replay.StatusPartial || summary.IsOutputExact || exitStatus == nil || *exitStatus != 1 ||
+		if summary.Status != expectedStatus || summary.IsOutputExact || exitStatus == nil || *exitStatus != 1 ||
 			string(output) != expectedOutput || len(summary.AnsweredProcesses) < 2 ||
+			summary.AnsweredProcesses[0].FailsReplay == isReproduced ||
 			!strings.HasPrefix(string(list), "main/1 (/usr/bin/python3) did not run from access") {
 			f.t.Errorf("the replay of %s with %q gives %s, the output %q and the list %q", run, flags, result.Stdout, output,
 				list)
@@ -76,13 +82,16 @@ func newParentArguments(run, childScript string) []string {
 func TestRecordingAnswersForChildAtGap(t *testing.T) {
 	f := startFixture(t).startFleet(t)
 	for run, statements := range gapScripts {
-		f.RunCommand(newParentArguments(run, fmt.Sprintf(gapScriptTemplate, statements))...)
-		f.requirePartialReplay(run, expectedPartialOutput)
+		f.RunCommand(newParentArguments(run, fmt.Sprintf(gapScriptTemplate, statements, 0))...)
+		headline := "reprise: partial replay of"
+		if run == "divergence" {
+			headline = "reprise: did not reproduce all of"
+		}
+		f.requirePartialReplay(run, 0, run != "divergence")
 		text := f.RunCommand("replay", run, testcluster.AllowPartial).Stderr
-		if !strings.Contains(text, "reprise: partial replay of") ||
-			!strings.Contains(text, "main/1 (/usr/bin/python3) did not run") ||
-			strings.Contains(text, "reproduced") {
-			t.Errorf("the report of %s is %q, expected a partial replay that names main/1", run, text)
+		if !strings.Contains(text, headline) || !strings.Contains(text, "main/1 (/usr/bin/python3) did not run") ||
+			strings.Contains(text, "reprise: reproduced") {
+			t.Errorf("the report of %s is %q, expected %q and the name main/1", run, text, headline)
 		}
 		if result := f.RunCommand("replay", run, "--strict"); result.ExitStatus != driver.ExitGap ||
 			result.Stdout != "before\n" {
@@ -90,10 +99,34 @@ func TestRecordingAnswersForChildAtGap(t *testing.T) {
 		}
 		session := f.RequireSuccess("debug", run, "--batch", "-e", "continue", "-e", "reverse-continue", "-e", "continue",
 			"-e", "info processes")
-		if strings.Count(session, "status 7") == 0 || !strings.Contains(session,
+		if strings.Count(session, "status 0") == 0 || !strings.Contains(session,
 			"by the recording; it has not run since a GAP") {
 			t.Errorf("the debugger shows %q for %s, expected the parent's last line and the answered child", session, run)
 		}
+	}
+}
+
+func TestFailedChildThatDidNotRunIsNoReproduction(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	arguments := newParentArguments("failed", fmt.Sprintf(gapScriptTemplate, gapScripts["call"], 7))
+	f.RunCommand(arguments...)
+	f.requirePartialReplay("failed", 7, false)
+	arguments[slices.Index(arguments, "failed")], arguments[slices.Index(arguments, parentScript)] = "passed", `"$@"; true`
+	f.RequireSuccess(arguments...)
+	f.RequireSuccess("replay", "passed", testcluster.AllowPartial)
+}
+
+func TestUntilDoesNotHideAScriptThatHalted(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	f.RequireSuccess("record", "--required", "--run", "job", "--name", "halted", "--",
+		"/usr/bin/python3", "-I", "-S", "-c", fmt.Sprintf(gapScriptTemplate, gapScripts["call"], 0))
+	f.RequireSuccess("record", "--required", "--run", "job", "--name", "later", "--", "sh", "-c", "echo 1; echo 2; echo 3")
+	for _, flags := range [][]string{nil, f.addWorkerFlags()} {
+		arguments := append([]string{"replay", "job", "--until", "later:3"}, flags...)
+		if result := f.RunCommand(arguments...); result.ExitStatus != driver.ExitGap {
+			t.Errorf("%q gives %+v, expected the exit status %d", arguments, result, driver.ExitGap)
+		}
+		f.RequireSuccess(append(arguments, "-p", "later")...)
 	}
 }
 
@@ -127,7 +160,7 @@ func TestRecordingAnswersForChildAcrossLostEvents(t *testing.T) {
 	})
 	requireNoError(t, stdin.Close())
 	_ = command.Wait() // the script fails
-	summary := f.requirePartialReplay("lost", expectedPartialOutput)
+	summary := f.requirePartialReplay("lost", 7, false)
 	if !slices.ContainsFunc(summary.Processes[1].OutputLimits,
 		func(limit string) bool { return strings.Contains(limit, "is absent") }) {
 		t.Errorf("main/1 has the output limits %q, expected one for its lost events", summary.Processes[1].OutputLimits)

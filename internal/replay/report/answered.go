@@ -21,16 +21,15 @@ type AnsweredProcess struct {
 	FirstAccess uint64        `json:"first_access"`
 	Gap         event.GapKind `json:"gap"`
 	Reason      string        `json:"reason"`
+	// FailsReplay says that it differed, or failed in a script that failed. The status is then "gap".
+	FailsReplay bool `json:"fails_replay,omitempty"`
 
 	script string
 }
 
-func describeAnswer(processes []event.Process, index int, answer replay.Answer,
+func describeAnswer(processes []event.Process, tree *event.ProcessTree, index int, answer replay.Answer,
 	formatter *display.Formatter) AnsweredProcess {
-	process, script := &processes[index], &processes[index]
-	for script.Parent != event.NoParent {
-		script = &processes[script.Parent]
-	}
+	process, script := &processes[index], &processes[tree.GetScriptIndex(index)]
 	described := AnsweredProcess{Process: process.Name, FirstAccess: answer.FirstAccess, Gap: answer.Gap.Kind,
 		Reason: display.FormatGap(answer.Gap), script: script.Name}
 	if len(process.Argv) > 0 {
@@ -62,6 +61,16 @@ func (s *Summary) writeAnswers(text *strings.Builder) {
 		} else {
 			otherNames = append(otherNames, answered.Process)
 		}
+	}
+	var failingNames []string
+	for _, answered := range s.AnsweredProcesses {
+		if answered.FailsReplay && len(failingNames) < maxListedCount {
+			failingNames = append(failingNames, answered.Process)
+		}
+	}
+	if len(failingNames) > 0 {
+		fmt.Fprintf(text, "reprise: not reproduced, since a child that did not run differed or may be the failure: %s\n",
+			display.Escape(strings.Join(failingNames, ", ")))
 	}
 	if len(otherNames) > 0 {
 		fmt.Fprintf(text, "reprise: the recording also answered for %s\n", display.Escape(strings.Join(otherNames, ", ")))

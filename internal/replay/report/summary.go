@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -133,6 +134,7 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		}
 	}
 	summary.Cut = describeCut(processes, options.Origin)
+	getTree := sync.OnceValue(func() *event.ProcessTree { return event.NewProcessTree(processes) })
 	haltingGaps, steps := map[int]event.Gap{}, findLaunchedSteps(processes, options.Selected)
 	for _, status := range result.Processes {
 		process := &processes[status.Process]
@@ -153,8 +155,9 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		default:
 		}
 		if status.Answer.IsSet() {
-			summary.AnsweredProcesses = append(summary.AnsweredProcesses, describeAnswer(processes, status.Process,
-				status.Answer, formatter))
+			answered := describeAnswer(processes, getTree(), status.Process, status.Answer, formatter)
+			answered.FailsReplay = containsSorted(result.UnreproducedChildren, status.Process)
+			summary.AnsweredProcesses = append(summary.AnsweredProcesses, answered)
 		}
 		added.addVerifiers(processes, options.Origin, &status)
 		if status.HasCompetingThreads {
@@ -373,6 +376,8 @@ func (s *Summary) writeHeadline(text *strings.Builder, accessCount uint64) {
 		headline = "partial replay, stopped after"
 	} else if s.IsStopped {
 		headline = "stopped after"
+	} else if s.Status == replay.StatusGap && !slices.ContainsFunc(s.Gaps, func(gap Gap) bool { return gap.HasHalted }) {
+		headline = "did not reproduce all of"
 	}
 	note := ""
 	if count := len(s.AnsweredProcesses); count > 0 {

@@ -108,7 +108,7 @@ func (a *attempt) buildResult(processes []event.Process) (*replay.Result, error)
 		}
 	}
 	if a.isUntilReached && a.divergence == nil && a.committer == nil && (a.options.Replay.OrdersAccesses() || !a.isQuiescent() || a.requestScripts()) {
-		return &replay.Result{Status: replay.StatusStopped, Processes: statuses}, nil // the other workers were stopped, and hold no process
+		return replay.NewStoppedResult(processes, statuses), nil // the other workers were stopped, and hold no process
 	}
 	return replay.NewResult(processes, statuses, a.divergence)
 }
