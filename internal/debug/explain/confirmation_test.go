@@ -226,3 +226,62 @@ func TestLoggedErrorBeforeAnUnrelatedExitIsNotConfirmed(t *testing.T) {
 	a.expirePoll(socket, 2).WritePayload(2, "metrics skipped: timed out\n").WritePayload(1, "usage: a DEVICE\n").ExitProcess(2)
 	requireStatements(t, newTestExplainer(t, log), "cause: timeout", `\(confirmed`)
 }
+
+func TestOnlyTheTestedEventIsConfirmed(t *testing.T) {
+	revertKey := func(a, b, c inspecttest.Client) {
+		a.WriteKey("k", "active")
+		b.WriteKey("k", "drained")
+		c.ReadKey("k", "active")
+	}
+	takeLock := func(client inspecttest.Client) { client.SendCommand("+OK\r\n", "SET", "lock", "1", "NX", "PX", "1") }
+	for name, test := range map[string]statementTest{
+		"unrecorded revert": {revertKey, `stale read \(consistent\) .* set it back, or a replica`, `confirmed\)`},
+		"value that arrives later": {func(a, b, c inspecttest.Client) {
+			revertKey(a, b, c)
+			a.ReadKey("k", "drained")
+		}, `stale read \(confirmed\) .* from a replica`, ""},
+		"flush after a race": {func(a, b, c inspecttest.Client) {
+			a.ReadKey("k", "1")
+			b.ReadKey("k", "1")
+			a.WriteKey("k", "2")
+			b.WriteKey("k", "2")
+			a.SendCommand("+OK\r\n", "FLUSHDB")
+			b.ReadKey("k", "")
+			b.WriteKey("k", "1")
+			c.ReadKey("k", "1")
+		}, "", "cause: lost"},
+		"counter that is set back": {func(a, b, c inspecttest.Client) {
+			a.ReadKey("k", "5")
+			b.ReadKey("k", "5")
+			a.WriteKey("k", "6")
+			b.WriteKey("k", "6")
+			a.ReadKey("k", "0")
+			a.WriteKey("k", "1")
+			c.ReadKey("k", "1")
+		}, "", "cause: lost"},
+		"holder that has ended": {func(a, _, c inspecttest.Client) {
+			takeLock(a)
+			a.WriteKey("k", "old")
+			a.WriteKey("k", "draining")
+			a.ExitProcess(0)
+			takeLock(c)
+			c.ReadKey("k", "draining")
+		}, `cause: another script's write \(confirmed`, "expired lock"},
+		"holder that goes on": {func(a, _, c inspecttest.Client) {
+			takeLock(a)
+			a.WriteKey("k", "old")
+			a.WriteKey("k", "draining")
+			takeLock(c)
+			c.ReadKey("k", "draining")
+			a.WriteKey("other", "1")
+		}, `lock \(consistent`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := eventtest.NewLog()
+			a, b, c := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b"), inspecttest.AddClient(log, "c")
+			test.addEvents(a, b, c)
+			c.ExitProcess(1)
+			requireStatementsWithTrials(t, log, 0, test.expected, test.forbidden)
+		})
+	}
+}

@@ -32,9 +32,16 @@ func (h *listHistory) writeList(client inspecttest.Client, elements []string) {
 }
 
 // runJobs takes words of the forms NAME, -ELEMENT, and STALE(WORD+WORD) for jobs between the read and the write of
-// STALE.
+// STALE. =ELEMENT replaces the list without a read, and !ELEMENT does so unrecorded.
 func (h *listHistory) runJobs(words ...string) {
 	for _, word := range words {
+		if word[0] == '=' {
+			h.writeList(inspecttest.AddClient(h.log, "job-replace"), []string{word[1:]})
+			continue
+		} else if word[0] == '!' {
+			h.elements = []string{word[1:]}
+			continue
+		}
 		name, inner, isStale := strings.Cut(strings.TrimSuffix(word, ")"), "(")
 		removed, isRemoval := strings.CutPrefix(name, "-")
 		client, elements := h.readList(strings.Replace(name, "-", "job-remove_", 1))
@@ -76,6 +83,12 @@ func TestOccurrenceAccountsForTheValue(t *testing.T) {
 			`\(confirmed\) s1 overwrote job-remove_gone`, ""},
 		"removal without a race": {"first gone -gone s2(lost2) last", "gone is missing", "gone",
 			`\(confirmed\) job-remove_gone wrote list .* without gone`, "cause: lost"},
+		"repaired race, then a removal": {"first s1(lost1) lost1 -lost1 last", "lost1 is missing", "lost1",
+			`\(confirmed\) job-remove_lost1 wrote list .* without lost1`, "cause: lost"},
+		"repaired race, unnamed":  {"first s1(lost1) lost1 -lost1 last", "audit failed", "lost1", "", "cause: lost"},
+		"blind overwrite":         {"first s1(lost1) =other", "lost1 is missing", "lost1", "", "cause: lost"},
+		"unrecorded overwrite":    {"first s1(lost1) !other last", "lost1 is missing", "lost1", "", "cause: lost"},
+		"later writes are steps":  {"first s1(lost1) last", "lost1 is missing", "lost1", `last:.* changes it later`, ""},
 		"later write is at fault": {"first s1(lost1) bad last", "audit failed", "-bad", "", "Probable cause: lost"},
 		"many later writes": {"first s1(lost1) " + strings.Join(manyJobs, " "), "lost1 is missing", "lost1",
 			`\(confirmed\) s1 overwrote lost1`, ""},

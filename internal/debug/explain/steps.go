@@ -2,6 +2,7 @@ package explain
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"reprise/internal/analysis/causal"
@@ -36,7 +37,7 @@ func (s *search) addSteps(ctx context.Context, explanation *Explanation) error {
 			return s.GetScriptIndex(edge.From.Process) == s.GetScriptIndex(edge.To.Process)
 		}))
 	}
-	steps := slices.Concat(found.ContextSteps, found.AccessSteps)
+	steps := slices.Concat(found.ContextSteps, found.AccessSteps, s.listLaterWriteSteps(found))
 	if fed := found.Feeds; fed != nil {
 		if steps = slices.Concat(steps, fed.AccessSteps); fed.GetSymptomAccess().Request != nil {
 			steps = append(steps, s.NewRequestStep(fed.GetSymptomAccess().Request, "decides the failure"))
@@ -46,6 +47,27 @@ func (s *search) addSteps(ctx context.Context, explanation *Explanation) error {
 		insertStep(explanation, step)
 	}
 	return err
+}
+
+// listLaterWriteSteps shows the last changes of the key between a race and the read that saw its result.
+func (s *search) listLaterWriteSteps(found *finding.Finding) (steps []*graph.Step) {
+	const maxStepCount = 5
+	var changes []*graph.Request
+	for _, later := range s.ListLaterVersions(found, found.Subject) {
+		isChange := later.IsWrite() && s.FindFinalWrite(later) == later || later.Kind == protocol.KindExpire
+		if isChange && found.Notes[later.Request] == "" && !found.Subject.IsWide() {
+			changes = append(changes, later.Request)
+		}
+	}
+	changes = slices.Compact(changes)
+	omittedCount := max(len(changes)-maxStepCount, 0)
+	for _, change := range changes[omittedCount:] {
+		steps = append(steps, s.NewRequestStep(change, "changes it later"))
+	}
+	if omittedCount > 0 {
+		steps[0].Note += fmt.Sprintf(", after %d more", omittedCount)
+	}
+	return steps
 }
 
 // linkStep links a step to the last earlier step that conflicts with it.

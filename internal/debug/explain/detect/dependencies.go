@@ -378,6 +378,7 @@ func (d *Detector) findMissedWrite(read *graph.Operation) *finding.Finding {
 		found = finding.NewFinding(finding.StaleRead, read, "%s read %s from a replica, cache or snapshot that lacked %s's write to %s.",
 			reader, d.FormatKey(read), d.GetActorName(previous.Request, read.Request), display.Escape(previous.Channel))
 		found.AddNote(previous, "acknowledged write").AddNote(read, "stale read")
+		d.addPossibleRevert(found, previous, read, isOutsideSnapshot)
 	case read.Value.State == protocol.StateAbsent && state != graph.ExpiryImpossible:
 		found = finding.NewFinding(finding.UnexpectedValue, read, "%s had a time to live, and had expired when %s read it.",
 			d.FormatKey(read), reader)

@@ -5,6 +5,7 @@ import (
 
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
+	"reprise/internal/model/display"
 )
 
 // limitByDoubts keeps found from stating a conflict that the recording does not show.
@@ -24,4 +25,23 @@ func limitByDoubts(found *finding.Finding) {
 			found.AddAssumption(finding.Unconfirmed, "That name may be two tables, since the search paths differ.")
 		}
 	}
+}
+
+// addPossibleRevert takes a StaleRead. Unless the recording shows a replica, a cache or a snapshot, it also names the
+// other explanation of an older value.
+func (d *Detector) addPossibleRevert(found *finding.Finding, write, read *graph.Operation, isOutsideSnapshot bool) {
+	_, after := d.ListNeighbors(read)
+	next := graph.FindFirst(after, func(later *graph.Operation) bool {
+		return later.IsWrite() || later.HasObserved(write)
+	})
+	if isSeenLater := next != nil && next.IsRead(); isSeenLater || isOutsideSnapshot || read.MayBeStale ||
+		write.ChannelID != read.ChannelID {
+		return
+	}
+	found.SetStatement("%s read a value of %s from before %s's write to %s. "+
+		"Either something that was not recorded set it back, or a replica or cache lacked that write.",
+		d.GetActorName(read.Request, write.Request), d.FormatKey(read), d.GetActorName(write.Request, read.Request),
+		display.Escape(write.Channel))
+	found.Notes[read.Request] = "reads the older value"
+	found.AddAssumption(finding.Consistent, "The recording shows no replica or cache.")
 }

@@ -18,7 +18,10 @@ func (d *Detector) findBrokenLock(first, second *graph.LockInterval) *finding.Fi
 		first, second = second, first
 	}
 	own, other := first.Acquisition, second.Acquisition
-	if first.GetEndPosition() <= other.Position || own.IsOnLock() {
+	// A script that leaves its lock to expire relies on it only until its end.
+	if first.GetEndPosition() <= other.Position || own.IsOnLock() ||
+		d.HasEndedBefore(own.ID.Process, other.SendTime) &&
+			d.HasEndedBefore(d.GetScriptIndex(own.ID.Process), other.SendTime) {
 		return nil
 	}
 	holder, successor := d.GetActorName(own.Request, other.Request), d.GetActorName(other.Request, own.Request)
@@ -118,6 +121,9 @@ func (d *Detector) blameBrokenLock(found *finding.Finding) {
 			if broken := d.findBrokenLock(firstHold, secondHold); broken != nil {
 				broken.AddStatement("The result: %s.", found.Kind.FormatTitle())
 				found.Statements = slices.Concat(broken.Statements, found.Statements)
+				if !found.IsCycle { // the trial of a cycle tests the serial order that the lock was to enforce
+					found.AddAssumption(finding.Consistent, "No replay tested whether the lock would have prevented that.")
+				}
 				found.Kind, found.IsCycle = broken.Kind, true
 				for part, note := range broken.Notes {
 					found.Notes[part] = note

@@ -82,7 +82,8 @@ func (d *Detector) findNamedOccurrence(
 			}
 			for _, found := range d.splitLostUpdate(cycle) {
 				base, lost := d.findLostChange(found)
-				if graph.ContainsWord(string(base), change.token) != graph.ContainsWord(string(lost), change.token) {
+				if graph.ContainsWord(string(base), change.token) != graph.ContainsWord(string(lost), change.token) &&
+					!d.hasEffectEnded(found, read) {
 					found.AddEvidence(finding.AccountsForMessage)
 					return d.AddSerialAlternatives(found, read, write)
 				}
@@ -98,7 +99,9 @@ func (d *Detector) findNamedOccurrence(
 // listOccurrences is listVisibleAnomalies, with the one that the failure's message names in place of a later lost
 // update.
 func (d *Detector) listOccurrences(ctx context.Context, read *graph.Operation) []*finding.Finding {
-	anomalies := d.listVisibleAnomalies(ctx, read)
+	anomalies := slices.DeleteFunc(d.listVisibleAnomalies(ctx, read), func(found *finding.Finding) bool {
+		return d.hasEffectEnded(found, read)
+	})
 	before, _ := d.SplitAtState(d.ListVersions(read), read)
 	named := d.findNamedOccurrence(ctx, read, before)
 	if named == nil {
@@ -218,21 +221,13 @@ func (d *Detector) ListOtherOccurrences(ctx context.Context, found *finding.Find
 			isSame := func(known *finding.Finding) bool {
 				return known.Final.Request == cycle.Final.Request && known.Lost.Request == cycle.Lost.Request
 			}
-			if !isSame(found) && !slices.ContainsFunc(others, isSame) &&
+			if !isSame(found) && !slices.ContainsFunc(others, isSame) && !d.hasEffectEnded(cycle, read) &&
 				(cycle.Kind != finding.LostUpdate || read.IsWide() || d.computeRestoredValue(cycle, read) != nil) {
 				others = append(others, d.AddSerialAlternatives(cycle, read, write).AddNote(read, "sees the result"))
 			}
 		}
 	}
 	return others
-}
-
-// erasesHistory reports whether write has replaced the value that read saw without having read it.
-func (d *Detector) erasesHistory(write, read *graph.Operation) bool {
-	earlier, _ := d.ListNeighbors(write)
-	own, _ := d.FindOwnPrevious(write, earlier)
-	return write.IsBlindWrite() && read.Target == write.Target &&
-		(own == nil || !own.IsRead() && !write.IsContinuationOf(own))
 }
 
 // FindNamedOccurrence returns the only one of occurrences whose last write has a token of the failure's message that
