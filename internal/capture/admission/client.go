@@ -207,12 +207,12 @@ type AgentError string
 // Error returns the agent's message.
 func (e AgentError) Error() string { return string(e) }
 
-// probeRun does not exist, so flushing it has no effect.
-const probeRun = "reprise-doctor-probe"
+// ProbeRun does not exist, so flushing it has no effect.
+const ProbeRun = "reprise-doctor-probe"
 
 // CheckAgent returns an AgentError if the agent answers that it would refuse a script, or could not save it.
 func CheckAgent(ctx context.Context, socketPath string) error {
-	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: probeRun, NeedsHealth: true})
+	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: ProbeRun, NeedsHealth: true})
 	return err
 }
 

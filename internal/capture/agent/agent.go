@@ -110,10 +110,10 @@ type Agent struct {
 	callers          callerTable
 	goroutines       sync.WaitGroup
 
-	refusalDirectories   [stepRefusalIndex + 1]refusalDirectory
-	refusalSubmitMutex   sync.Mutex   // makes an addition to pendingRefusals and the submission of its task atomic
-	pendingRefusals      sync.Map     // the file names of the refusals that are not yet saved
-	volatileRefusalCount atomic.Int64 // those of them that are not spooled either
+	refusalDirectories  [stepRefusalIndex + 1]refusalDirectory
+	refusalSubmitMutex  sync.Mutex   // makes an addition to pendingRefusals and the submission of its task atomic
+	pendingRefusals     sync.Map     // the file names of the refusals that are not yet saved
+	pendingRefusalCount atomic.Int64 // those of them that a stream or a parked run has
 
 	// durableBatches await the next pass, which needs no wakeup of the drain loop for each.
 	durableMutex   sync.Mutex
@@ -212,17 +212,11 @@ func (a *Agent) takeOver() error {
 	a.markAlive()
 	a.takeOverLease()
 	a.uploader.spool.onRecoveredFileLost = a.handleLostSpoolFile
-	a.resendEndedRegistrations()
 	files, err := a.uploader.spool.recoverFiles()
 	if err != nil {
 		return err
 	}
-	for _, file := range files {
-		if !isRefusalStream(file.origin) {
-			a.backlog.deferRun(a.getRun(file.run))
-		}
-		a.resendSpoolFile(file)
-	}
+	a.parkRecovered(files)
 	if err := a.resumeScripts(); err != nil {
 		return err
 	}
@@ -271,7 +265,12 @@ func (a *Agent) Run(stopRequest context.Context) {
 	defer stopServing()
 	a.goroutines.Go(func() { a.clocks.probeStores(ctx, a.options.Stores) })
 	var renewals sync.WaitGroup
-	renewals.Go(func() { a.renewLease(ctx) })
+	renewals.Go(func() {
+		for index := range a.refusalDirectories { // the first renewal must cover those from before the start
+			a.collectRefusals(&a.refusalDirectories[index])
+		}
+		a.renewLease(ctx)
+	})
 	a.goroutines.Go(func() { a.resendReleasedFiles(ctx) })
 	a.goroutines.Go(func() { a.acceptConnections(ctx, a.listener) })
 	a.goroutines.Go(func() { a.serveSteps(ctx) })

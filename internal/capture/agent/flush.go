@@ -7,6 +7,7 @@ import (
 
 	"reprise/internal/base/glob"
 	"reprise/internal/base/retry"
+	"reprise/internal/capture/admission"
 )
 
 // flushRequest waits for a pass that leaves nothing of some runs in the rings.
@@ -15,13 +16,24 @@ type flushRequest struct {
 	pattern string
 	pass    uint64 // the last one that started before the request
 	saved   chan []flushedStream
+	parked  []*parkedRun // those that match, until they are unparked
+}
+
+func (f *flushRequest) matches(name string) bool {
+	return name == f.pattern || glob.MatchText(f.pattern, name)
+}
+
+func (f *flushRequest) addIfMatching(parked *parkedRun) {
+	if f.matches(parked.name) {
+		f.parked = append(f.parked, parked)
+	}
 }
 
 // flushRuns returns once all that the matching runs have done on this host is saved.
 // It calls onProgress for each flushProgressInterval in which a part of that was uploaded, since a large file can take minutes.
 func (a *Agent) flushRuns(ctx context.Context, pattern string, onProgress func()) error {
 	for index := range a.refusalDirectories {
-		for a.collectRefusals(&a.refusalDirectories[index]) {
+		for pattern != admission.ProbeRun && a.collectRefusals(&a.refusalDirectories[index]) {
 			if retry.SleepFor(ctx, retry.MaxDelay) != nil {
 				return ctx.Err()
 			}
@@ -30,6 +42,9 @@ func (a *Agent) flushRuns(ctx context.Context, pattern string, onProgress func()
 	request := &flushRequest{ctx: ctx, pattern: pattern, saved: make(chan []flushedStream, 1)}
 	a.submitTask(func() {
 		request.pass = a.pass
+		for _, parked := range a.backlog.parked {
+			request.addIfMatching(parked)
+		}
 		a.flushRequests = append(a.flushRequests, request)
 	})
 	var streams []flushedStream
@@ -83,12 +98,19 @@ func (a *Agent) serveFlushRequests() {
 }
 
 func (a *Agent) tryFlush(request *flushRequest) (isDone bool) {
+	for len(request.parked) > 0 && request.parked[0].isUnparked {
+		request.parked = request.parked[1:]
+	}
+	if len(request.parked) > 0 {
+		// A user waits for this run, so it need not wait for the others. Its reused name may have thousands of starts.
+		if next := request.parked[0]; next.name == request.pattern && a.clocks.hasQuorum.Load() {
+			a.backlog.moveToFront(next)
+		}
+		return false
+	}
 	var runs []*run
 	for _, r := range a.runs {
-		if glob.MatchText(request.pattern, r.name) || r.name == request.pattern {
-			if r.name == request.pattern && a.clocks.hasQuorum.Load() { // a user waits for this one
-				r.startSending()
-			}
+		if request.matches(r.name) {
 			if !r.isDrainedAfter(request.pass) {
 				return false
 			}
@@ -100,12 +122,19 @@ func (a *Agent) tryFlush(request *flushRequest) (isDone bool) {
 		if len(r.scripts) != 0 {
 			a.flushRun(r)
 		}
+		r.flushContexts = append(r.getFlushContexts(), request.ctx)
 		for _, s := range r.listStreams() {
 			saved = append(saved, flushedStream{s.notifyWhenSaved(), s.countProgress})
 		}
 	}
 	request.saved <- saved
 	return true
+}
+
+// getFlushContexts omits those that are done.
+func (r *run) getFlushContexts() []context.Context {
+	r.flushContexts = slices.DeleteFunc(r.flushContexts, func(ctx context.Context) bool { return ctx.Err() != nil })
+	return r.flushContexts
 }
 
 func (r *run) isDrainedAfter(pass uint64) bool {

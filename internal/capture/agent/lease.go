@@ -75,13 +75,11 @@ func (h *leaseHolder) mayHaveWindow() bool {
 	return startTime == nil || time.Since(*startTime) >= lease.SilenceTimeout/2
 }
 
-// requestRenewal ends the delay before the next renewal, if mayHaveWindow.
+// requestRenewal ends the delay before the next renewal.
 func (h *leaseHolder) requestRenewal() {
-	if h.mayHaveWindow() {
-		select {
-		case h.wakeup <- struct{}{}:
-		default:
-		}
+	select {
+	case h.wakeup <- struct{}{}:
+	default:
 	}
 }
 
@@ -99,11 +97,14 @@ func (h *leaseHolder) waitForRenewal(ctx context.Context) {
 func (h *leaseHolder) addUnsaved(admissionTime time.Time) (onFinished func(isSaved bool)) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if h.unsavedTimes == nil {
+		h.unsavedTimes = map[*time.Time]bool{}
+	}
 	h.unsavedTimes[&admissionTime] = true
 	return func(bool) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		if delete(h.unsavedTimes, &admissionTime); len(h.unsavedTimes) == 0 {
+		if delete(h.unsavedTimes, &admissionTime); len(h.unsavedTimes) == 0 && h.mayHaveWindow() {
 			h.requestRenewal()
 		}
 	}
@@ -158,7 +159,7 @@ func (a *Agent) takeOverLease() {
 		a.logger.Error("spool files of an earlier boot are missing; the runs of their time will show a gap")
 		previous = leaseFile{}
 	}
-	a.lease.unsavedTimes, a.lease.wakeup = map[*time.Time]bool{}, make(chan struct{}, 1)
+	a.lease.wakeup = make(chan struct{}, 1)
 	a.lease.isHostKnown.Store(string(knownHost) == a.getLeaseHost())
 	a.openLease(previous)
 	if spooled.ID != "" { // after a power loss it would hide the scripts of this agent

@@ -94,7 +94,7 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 		case hasBacklog || a.needsPass:
 		case a.hasBusyScript || a.isAwaited():
 			a.runTasksUntil(ctx, timer, passTime.Add(busyInterval))
-		case len(a.scripts) == 0 && len(a.backlog.deferred) == 0 && !a.sources.hasActiveSource():
+		case len(a.scripts) == 0 && a.backlog.countRuns() == 0 && !a.sources.hasActiveSource():
 			a.runTasksUntil(ctx, timer, passTime.Add(cleanupInterval))
 		default:
 			a.runTasksUntil(ctx, timer, fullPassTime.Add(flushInterval))
@@ -157,6 +157,7 @@ func (a *Agent) cleanUp(now time.Time) {
 		a.uploader.allowsEarlyExpiry.Store(true)
 	}
 	a.removeIdleRuns(now)
+	a.parkWaitingRuns(now)
 	a.removeOldMappedFiles(now)
 	a.sources.mounts.updateIfDue(now)
 	a.files.removeUnused(now, !slices.ContainsFunc(a.scripts, func(s *script) bool {

@@ -63,6 +63,9 @@ func (s *stream) waitForSpoolAction(ctx context.Context, file *spoolFile) spoolA
 }
 
 func (s *stream) selectSpoolAction(ctx context.Context, file *spoolFile) (spoolAction, error) {
+	if s.isIntactInRunningGroups(ctx, file) {
+		return spoolSend, nil
+	}
 	state, err := s.stores.GetStreamState(ctx, s.run, file.ownerPrefix+file.origin)
 	switch {
 	case state == quorum.StreamRemoved && !file.isRecovered:
@@ -74,12 +77,28 @@ func (s *stream) selectSpoolAction(ctx context.Context, file *spoolFile) (spoolA
 		return spoolSend, err
 	case file.isHeld(): // the tombstone that an earlier agent saw may have been lost with its group
 		return spoolHold, nil
+	case file.hasUnsavedRegistration: // nothing else would ever show that its script ran
+		return spoolSend, nil
 	}
 	mayBeRemoved, err := s.stores.MayHaveForgotten(ctx, file.writeTime, file.epochs)
 	if mayBeRemoved {
 		return spoolHold, err
 	}
 	return spoolSend, err
+}
+
+// isIntactInRunningGroups reports whether a group is down, and the others show that file may be sent.
+// Every other decision waits for that group.
+func (s *stream) isIntactInRunningGroups(ctx context.Context, file *spoolFile) bool {
+	running, hasDownGroup := s.stores.OmitDownGroups()
+	if !hasDownGroup || file.isHeld() {
+		return false
+	}
+	if hasTrace, err := running.HasTraceOfRemoval(ctx, s.run, file.ownerPrefix+file.origin); hasTrace || err != nil {
+		return false
+	}
+	mayBeRemoved, err := running.MayHaveForgotten(ctx, file.writeTime, file.epochs)
+	return err == nil && (!mayBeRemoved || file.hasUnsavedRegistration || isRefusalStream(file.origin))
 }
 
 // selectActionAfterRemoval holds a file back while the restore of another group may still bring its run back.

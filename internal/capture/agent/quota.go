@@ -107,7 +107,7 @@ func (a *Agent) checkCapacity() error {
 	if used := a.uploader.memorySize.Load(); used > 2*maxAgentMemory {
 		return fmt.Errorf("%d bytes of segments are neither saved nor spooled", used)
 	}
-	if count := len(a.backlog.deferred); count >= maxDeferredRunCount {
+	if count := a.backlog.countRuns(); count >= maxDeferredRunCount {
 		return fmt.Errorf("the spool holds %d unsaved starts, which is the limit", count)
 	}
 	if a.uploader.spool.isFailing.Load() && a.uploader.volatileCount.Load() > 0 && !a.clocks.hasQuorum.Load() {

@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// maxVolatileRefusalCount bounds the refusals that are in memory. Further files wait until those are durable.
-	maxVolatileRefusalCount = 1024
+	// maxPendingRefusalCount bounds the refusals that streams and parked runs have. Further files wait until those are saved.
+	maxPendingRefusalCount = 1024
 	// maxRefusalFileCount is how many files one scan lists. Further ones wait until those are saved.
 	maxRefusalFileCount = 1 << 16
 	// incompleteRefusalTimeout is how long an invalid file may be one that a client is still writing.
@@ -43,6 +43,8 @@ const stepRefusalIndex = 4
 type refusalDirectory struct {
 	path      string
 	scanMutex sync.Mutex
+	// onBacklogRead ends the part that unread files have in the lease. It is nil unless a scan has left some.
+	onBacklogRead func(bool)
 }
 
 // addDefaultRefusalDirectories follows the locking of the configured ones. The agent works without them, as in a read-only home.
@@ -67,6 +69,17 @@ func (a *Agent) addDefaultRefusalDirectories() {
 func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 	source.scanMutex.Lock()
 	defer source.scanMutex.Unlock()
+	if source.onBacklogRead != nil && a.pendingRefusalCount.Load() > maxPendingRefusalCount/2 {
+		return true // listing thousands of files is not worth it
+	}
+	defer func() {
+		if hasBacklog && source.onBacklogRead == nil {
+			source.onBacklogRead = a.lease.addUnsaved(findOldestFileTime(source.path))
+		} else if !hasBacklog && source.onBacklogRead != nil {
+			source.onBacklogRead(true)
+			source.onBacklogRead = nil
+		}
+	}()
 	directory, err := os.Open(source.path)
 	if err != nil {
 		return isResourceShortage(err)
@@ -77,7 +90,7 @@ func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 		if a.isRefusalPending(name) {
 			continue
 		}
-		if a.volatileRefusalCount.Load() >= maxVolatileRefusalCount {
+		if a.pendingRefusalCount.Load() >= maxPendingRefusalCount {
 			return true
 		}
 		path := filepath.Join(source.path, name)
@@ -105,6 +118,18 @@ func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 		}
 	}
 	return false
+}
+
+// findOldestFileTime returns the present time if directory has no file.
+func findOldestFileTime(directory string) time.Time {
+	oldestTime := time.Now()
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.ModTime().Before(oldestTime) {
+			oldestTime = info.ModTime()
+		}
+	}
+	return oldestTime
 }
 
 // isResourceShortage reports whether err is transient and says nothing about the file.
@@ -138,8 +163,8 @@ func (a *Agent) addRefusal(name string, refusal *admission.Refusal) error {
 		return err
 	}
 	next := &upload{segments: [][]byte{encoded}, isFromEarlierAgent: refusal.Time < a.startTime.UnixNano()}
-	next.onDurable = func() { a.volatileRefusalCount.Add(-1) }
 	next.onFinished = []func(bool){func(isSaved bool) {
+		defer a.pendingRefusalCount.Add(-1)
 		if isSaved {
 			a.removeRefusalFiles(name)
 		} else {
@@ -151,7 +176,8 @@ func (a *Agent) addRefusal(name string, refusal *admission.Refusal) error {
 	if !isPending {
 		a.metrics.refusals.Inc()
 		a.metrics.gaps.WithLabelValues(event.GapRefused.String()).Inc()
-		a.volatileRefusalCount.Add(1)
+		a.pendingRefusalCount.Add(1)
+		next.onFinished = append(next.onFinished, a.lease.addUnsaved(time.Unix(0, refusal.Time)))
 		a.submitTask(func() {
 			a.saveRefusal(script.Run, fmt.Sprintf("%s%x", refusalStreamPrefix, sha256.Sum256(encoded)), next)
 		})
@@ -174,9 +200,13 @@ func isRefusalStream(name string) bool { return strings.HasPrefix(name, refusalS
 
 // saveRefusal starts the stream whose only segment is refusal.
 func (a *Agent) saveRefusal(runName, streamName string, refusal *upload) {
-	r, origin := a.getRun(runName), new(atomic.Pointer[string])
+	a.addRefusalStream(a.getRun(runName), streamName, refusal)
+}
+
+func (a *Agent) addRefusalStream(r *run, streamName string, refusal *upload) {
+	origin := new(atomic.Pointer[string])
 	origin.Store(&streamName)
-	added := a.uploader.serveStream(&stream{run: runName, name: streamName, origin: origin, onReset: func() {}})
+	added := a.uploader.serveStream(&stream{run: r.name, name: streamName, origin: origin, onReset: func() {}})
 	added.addUpload(refusal)
 	r.refusals = append(r.refusals, added)
 }

@@ -94,24 +94,28 @@ func (a *Agent) resolvePending(s *script) {
 
 // saveRegistration sends the registration of s in the stream of admissions of its run.
 func (a *Agent) saveRegistration(s *script) (saved <-chan struct{}) {
-	r, path := s.run, s.pathPrefix+unsavedSuffix
-	admissionTime := time.Now().Add(-time.Duration(getBootTime() - s.AdmissionTime))
-	removeLink := func(bool) { a.logIfFailed("cannot remove a registration", os.RemoveAll(path)) }
+	r := s.run
 	if a.isQuorumDown() && r.admissions.origin.Load() == nil && r.admissions.isIdle() {
 		a.backlog.deferRun(r)
 	}
-	r.admissions.addUpload(&upload{
-		isRegistrationOnly: true, scripts: []*event.Script{new(s.Script)},
-		onFinished: []func(bool){removeLink, a.lease.addUnsaved(admissionTime)},
-	})
+	r.admissions.addUpload(a.newRegistrationUpload(s))
 	if r.admissions.origin.Load() == nil { // a link without any stream of its agent would look like a loss
 		a.holdBack(r.events, r.admissions)
 	}
 	return r.admissions.notifyWhenSaved()
 }
 
-// resendEndedRegistrations sends those of the scripts whose events an earlier agent has moved to the spool.
-func (a *Agent) resendEndedRegistrations() {
+func (a *Agent) newRegistrationUpload(s *script) *upload {
+	path, admissionTime := s.pathPrefix+unsavedSuffix, time.Now().Add(-time.Duration(getBootTime()-s.AdmissionTime))
+	removeLink := func(bool) { a.logIfFailed("cannot remove a registration", os.RemoveAll(path)) }
+	return &upload{
+		isRegistrationOnly: true, registrationPath: path, scripts: []*event.Script{new(s.Script)},
+		onFinished: []func(bool){removeLink, a.lease.addUnsaved(admissionTime)},
+	}
+}
+
+// visitEndedRegistrations visits the unsaved ones of the scripts whose events an earlier agent has moved to the spool.
+func (a *Agent) visitEndedRegistrations(visit func(*script)) {
 	entries, _ := os.ReadDir(a.options.RingDirectory) // resumeScripts reports the error
 	for _, entry := range entries {
 		path := filepath.Join(a.options.RingDirectory, entry.Name())
@@ -125,9 +129,7 @@ func (a *Agent) resendEndedRegistrations() {
 		} else if err != nil {
 			a.logger.Error("cannot read a registration", "path", path, "error", err)
 		} else if isMissing(s.pathPrefix+registrationSuffix) || isMissing(s.pathPrefix+ringSuffix) {
-			s.run = a.getRun(s.Script.Run)
-			a.backlog.deferRun(s.run)
-			a.saveRegistration(s)
+			visit(s)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,9 +45,13 @@ type run struct {
 	recovered          *stream
 	refusals           []*stream // one for each refusal that is not saved
 	scripts            map[*script]bool
-	hasUnlistedScripts bool        // some script was in no upload of the current event stream
-	wasReset           atomic.Bool // its scripts may have been removed, so a later one must not share their streams
-	isDeferred         atomic.Bool // see backlog.go
+	hasUnlistedScripts bool              // some script was in no upload of the current event stream
+	wasReset           atomic.Bool       // its scripts may have been removed, so a later one must not share their streams
+	isDeferred         atomic.Bool       // see backlog.go
+	isClosed           bool              // its streams are stopped
+	timeoutCount       int               // how often it has lost its slot in the backlog
+	precedesScripts    bool              // resumed scripts wait for recovered
+	flushContexts      []context.Context // of the flushes that may wait for its streams
 	batch              batch
 	isPending          bool               // it is in Agent.pendingRuns
 	blobs              map[event.Hash]int // indexes in batch.blobs
@@ -87,19 +92,32 @@ func (r *run) acceptsScripts(now time.Time) bool {
 func (a *Agent) getRun(name string) *run {
 	r := a.runs[name]
 	if r != nil && !r.acceptsScripts(time.Now()) {
-		// It goes on until it is idle, under a key that is no run's name.
-		a.runs[fmt.Sprintf("\x00%p", r)], r = r, nil
+		a.retainRun(r)
+		r = nil
 	}
 	if r == nil || len(r.scripts) == 0 && len(r.refusals) == 0 && r.closeIfIdle(time.Now()) {
-		r = &run{name: name, scripts: map[*script]bool{}, blobs: map[event.Hash]int{}, lastFlushTime: time.Now(), creationTime: time.Now()}
-		onReset := func() {
-			r.wasReset.Store(true) // before the stream confirms another registration
-			a.submitTask(func() { r.hasUnlistedScripts = true })
-		}
-		r.events, a.runs[name] = a.startStream(r, &stream{onReset: onReset}), r
-		// Its origin is separate: after a reset it names a stream of scripts that move to other streams, and expire on their own.
-		r.admissions = a.startStream(r, &stream{onReset: onReset, isAdmissions: true})
+		r = a.newRun(name, "")
+		a.runs[name] = r
 	}
+	return r
+}
+
+// retainRun lets r go on until it is idle, under a key that is no run's name.
+func (a *Agent) retainRun(r *run) { a.runs[fmt.Sprintf("\x00%p", r)] = r }
+
+// newRun starts the streams of a run. admissionsName is the firstName of its admissions.
+func (a *Agent) newRun(name, admissionsName string) *run {
+	r := &run{
+		name: name, scripts: map[*script]bool{}, blobs: map[event.Hash]int{},
+		lastFlushTime: time.Now(), creationTime: time.Now(),
+	}
+	onReset := func() {
+		r.wasReset.Store(true) // before the stream confirms another registration
+		a.submitTask(func() { r.hasUnlistedScripts = true })
+	}
+	// Its origin is separate: after a reset it names a stream of scripts that move to other streams, and expire on their own.
+	r.admissions = a.startStream(r, &stream{onReset: onReset, isAdmissions: true, firstName: admissionsName})
+	r.events = a.startStream(r, &stream{onReset: onReset, admissions: r.admissions})
 	return r
 }
 
@@ -119,17 +137,28 @@ func (r *run) listStreams() []*stream {
 
 // resendSpoolFile queues a file that an earlier agent wrote.
 func (a *Agent) resendSpoolFile(file *spoolFile) {
-	if isRefusalStream(file.origin) {
-		a.saveRefusal(file.run, file.origin, &upload{file: file})
-		return
+	a.sendSpoolFile(a.getRun(file.run), a.newRecoveredUpload(file))
+}
+
+func (a *Agent) newRecoveredUpload(file *spoolFile) *upload {
+	writeTime := time.Now().Add(-max(time.Since(file.writeTime), 0))                    // the host's clock may have been ahead
+	return &upload{file: file, onFinished: []func(bool){a.lease.addUnsaved(writeTime)}} // no store may know its scripts
+}
+
+// sendSpoolFile queues an upload that has a file in the stream of r that it belongs to.
+func (a *Agent) sendSpoolFile(r *run, spooled *upload) {
+	switch {
+	case isRefusalStream(spooled.file.origin):
+		a.addRefusalStream(r, spooled.file.origin, spooled)
+	case !spooled.file.isRecovered:
+		r.events.addUpload(spooled)
+	default:
+		if r.recovered == nil {
+			r.recovered = a.startStream(r, &stream{onReset: func() {}})
+			a.holdBack(r.recovered, r.admissions)
+		}
+		r.recovered.addUpload(spooled)
 	}
-	r := a.getRun(file.run)
-	if r.recovered == nil {
-		r.recovered = a.startStream(r, &stream{onReset: func() {}})
-		a.holdBack(r.recovered, r.admissions)
-	}
-	onFinished := []func(bool){a.lease.addUnsaved(file.writeTime)} // no store may know its scripts
-	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file), onFinished: onFinished})
 }
 
 // holdBack makes later append nothing until the present uploads of earlier, which may be nil, are saved.
@@ -248,10 +277,15 @@ func (r *run) closeIfIdle(now time.Time) (isClosed bool) {
 	if len(r.scripts) != 0 || r.isPending || now.Sub(r.creationTime) <= runLinger || !r.isSaved() {
 		return false
 	}
+	r.close()
+	return true
+}
+
+func (r *run) close() {
+	r.isClosed = true
 	for _, s := range r.listStreams() {
 		s.stop()
 	}
-	return true
 }
 
 // flushRun hands the run's batch, which is a heartbeat if it is empty, to its event stream.

@@ -255,8 +255,12 @@ func (a *Agent) resumeScripts() error {
 	for _, s := range resumed {
 		starts[getStart(s)] = append(starts[getStart(s)], s)
 	}
-	for name, r := range a.runs {
-		recovered[name] = r.recovered
+	isResumed := map[string]bool{}
+	for _, s := range resumed {
+		isResumed[s.Script.Run] = true
+	}
+	for _, r := range a.unparkRuns(func(name string) bool { return isResumed[name] }) {
+		recovered[r.name], r.precedesScripts = r.recovered, true
 	}
 	for _, s := range resumed {
 		if scripts := starts[getStart(s)]; s == scripts[0] {

@@ -69,15 +69,17 @@ type spool struct {
 type spoolFile struct {
 	run, path string
 	// These are the fields of spoolContent.
-	origin, ownerPrefix string
-	segmentCount        int
-	writeTime           time.Time
-	epochs              quorum.Epochs
+	origin, ownerPrefix    string
+	segmentCount           int
+	writeTime              time.Time
+	epochs                 quorum.Epochs
+	hasUnsavedRegistration bool
 
 	isRecovered bool // an earlier agent has written it, or it was held
 	action      spoolAction
 	size        int64
 	blobs       []*spooledBlob
+	isUnloaded  bool                 // blobs is nil, although the file holds its references
 	fileBlocks  map[event.Hash]*blob // those that are in blobs too have a spoolPath
 }
 
@@ -115,6 +117,7 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 				// was either saved or ended in a refusal, which repeats it.
 				s.removeFile(file)
 			} else {
+				file.unloadBlobList()
 				files = append(files, file)
 			}
 		}
@@ -166,7 +169,7 @@ func readSpoolHeader(path string) (*spoolContent, int64, error) {
 func (f *spoolFile) setContent(content *spoolContent, size int64) {
 	f.run, f.origin, f.ownerPrefix, f.segmentCount = content.Run, content.Origin, content.OwnerPrefix, content.SegmentCount
 	f.writeTime, f.epochs, f.size = time.Unix(0, content.Time), content.Epochs, roundToBlocks(size)
-	f.fileBlocks = map[event.Hash]*blob{}
+	f.hasUnsavedRegistration, f.fileBlocks = content.HasUnsavedRegistration, map[event.Hash]*blob{}
 	for name, location := range content.FileBlocks {
 		if hash, err := object.ParseHash(name); err == nil && location != nil {
 			block := &blob{hash: event.Hash(hash), size: location.Size, location: location}
@@ -191,6 +194,37 @@ func (s *spool) recoverFile(file *spoolFile) error {
 	}
 	s.adoptCopies(file)
 	return nil
+}
+
+// unloadBlobList frees the list of a file that has to wait, in which a start of Python has hundreds of blobs.
+func (f *spoolFile) unloadBlobList() {
+	if len(f.fileBlocks) == 0 { // or else the header lacks the copies
+		f.blobs, f.fileBlocks, f.isUnloaded = nil, nil, true
+	}
+}
+
+// reloadBlobList reverses unloadBlobList, and returns the file's scripts. The blobs of a file whose header is lost
+// stay until the next agent starts.
+func (s *spool) reloadBlobList(ctx context.Context, file *spoolFile) []*event.Script {
+	var content *spoolContent
+	readHeader := func() (err error) {
+		content, _, err = readSpoolHeader(file.path)
+		return err
+	}
+	if retryRead(ctx, readHeader) != nil {
+		return nil
+	} else if !file.isUnloaded {
+		return content.Scripts
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, name := range content.Blobs {
+		if hash, _ := object.ParseHash(name); s.blobs[event.Hash(hash)] != nil { // decodeSpoolHeader has checked it
+			file.blobs = append(file.blobs, s.blobs[event.Hash(hash)])
+		}
+	}
+	file.isUnloaded = false
+	return content.Scripts
 }
 
 func (s *spool) referenceBlob(hash event.Hash, size int) *spooledBlob {

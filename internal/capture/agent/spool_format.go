@@ -27,6 +27,8 @@ type spoolContent struct {
 	// Origin, which is empty before any admission, names a stream that was saved no earlier than the admission of
 	// any of the scripts. If it has been removed, so have they. For a refusal it is the refusal's own stream.
 	Origin string `json:"origin,omitempty"`
+	// HasUnsavedRegistration says that Origin may never have been saved, so that its absence suggests no removal.
+	HasUnsavedRegistration bool `json:"unsaved_registration,omitempty"`
 	// OwnerPrefix precedes Origin on the stores. An agent with another certificate may recover the file. Earlier releases omit it.
 	OwnerPrefix string          `json:"owner_prefix,omitempty"`
 	Epochs      quorum.Epochs   `json:"epochs,omitempty"` // the latest that the agent had seen

@@ -84,7 +84,7 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 	}
 	if origin := s.origin.Load(); origin != nil {
 		content.Origin, content.OwnerPrefix = *origin, s.stores.GetOwnerPrefix()
-		content.Epochs = s.stores.GetEpochs()
+		content.Epochs, content.HasUnsavedRegistration = s.stores.GetEpochs(), s.admissions != nil && !s.admissions.isIdle()
 	}
 	blobs := s.listUnlinked(s.spooling)
 	if s.isAwaitingRoom = !s.fitBlocks(blobs); s.isAwaitingRoom {

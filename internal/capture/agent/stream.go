@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -37,16 +38,21 @@ type stream struct {
 	origin *atomic.Pointer[string]
 	// isAdmissions says that it has only registrations. They are never spooled, since the ring directory has them.
 	isAdmissions bool
+	// admissions is that stream of its run if this one has the events, and otherwise nil.
+	admissions *stream
 	// isRunDeferred is the isDeferred of its run, or nil for a refusal.
 	isRunDeferred *atomic.Bool
-	// firstName is the name of its first writer's stream.
+	// firstName is the name of its first writer's stream. serveStream chooses it if it is empty.
 	firstName string
 	// holdCount is the number of calls of holdBack that still apply. Events that overtook an earlier agent's spool
 	// would make a seal take the spooled ones for lost.
 	holdCount  atomic.Int32
 	stop       context.CancelFunc
 	memorySize atomic.Int64 // of the uploads that are not spooled
-	wakeup     chan struct{}
+	// ownVolatileCount is its part of uploader.volatileCount.
+	ownVolatileCount atomic.Int64
+	wakeup           chan struct{}
+	done             chan struct{} // closed when its goroutine has ended
 
 	mutex                  sync.Mutex
 	incoming               []*upload
@@ -74,9 +80,9 @@ type savedWaiter struct {
 func (u *uploader) serveStream(s *stream) *stream {
 	ctx, cancel := context.WithCancel(u.ctx)
 	s.uploader, s.stop, s.wakeup = u, cancel, make(chan struct{}, 1)
-	s.spoolResults = make(chan *spoolFile, 1)
+	s.spoolResults, s.done = make(chan *spoolFile, 1), make(chan struct{})
 	s.sources = map[event.Hash]weak.Pointer[blob]{}
-	s.openWriter()
+	s.openWriter(s.firstName)
 	s.firstName = s.name
 	u.goroutines.Go(func() { s.serve(ctx) })
 	return s
@@ -88,6 +94,7 @@ func (s *stream) addUpload(added *upload) {
 	added.metadata.Time = added.creationTime.UnixNano()
 	if added.file == nil && !s.isAdmissions {
 		s.volatileCount.Add(1)
+		s.ownVolatileCount.Add(1)
 		s.addMemory(added.memorySize)
 	}
 	s.mutex.Lock()
@@ -148,6 +155,7 @@ func (s *stream) callWhenSaved(onSaved func()) {
 }
 
 func (s *stream) serve(ctx context.Context) {
+	defer close(s.done)
 	defer func() { s.writer.Close() }()
 	defer s.releaseChain()
 	spoolTimer, spoolTime := time.NewTimer(0), time.Time{}
@@ -199,6 +207,7 @@ func (s *stream) encodeIncoming(ctx context.Context) {
 	s.incoming[0], s.incoming = nil, s.incoming[1:]
 	hasMore := len(s.incoming) != 0
 	s.mutex.Unlock()
+	s.reloadUpload(ctx, next)
 	switch s.encodeUpload(s.run, next); {
 	case s.isAdmissions:
 	case next.file == nil:
@@ -208,7 +217,7 @@ func (s *stream) encodeIncoming(ctx context.Context) {
 		s.addTemplate(next)
 		s.noteBlobs(next)
 		next.isAppended = next.isFromEarlierAgent && s.isRefusalRemoved(ctx)
-	default:
+	case next.file.isRecovered || !next.file.hasUnsavedRegistration: // any other is sent whatever the stores answer
 		next.isAppended = s.isSkipped(ctx, next.file)
 	}
 	s.queue = append(s.queue, next)
@@ -226,9 +235,10 @@ func (u *uploader) saveWitness(ctx context.Context, writer *quorum.StreamWriter)
 	}
 }
 
-func (s *stream) openWriter() {
+// openWriter takes the name of a stream that no store has, or "" for a new one.
+func (s *stream) openWriter(name string) {
 	if !isRefusalStream(s.name) {
-		s.name = s.newStreamName()
+		s.name = cmp.Or(name, s.newStreamName())
 	}
 	openStream := s.stores.OpenUniqueStream
 	if s.isAdmissions || isRefusalStream(s.name) {
@@ -361,7 +371,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 	if err != nil && saved.Length == 0 {
 		_ = retry.SleepFor(ctx, time.Second) // the new one will probably be rejected too
 	}
-	s.openWriter()
+	s.openWriter("")
 	s.length, s.savedLength, s.largeLength = 0, 0, 0
 	for _, unsaved := range s.queue {
 		unsaved.isAppended, unsaved.appendedCount, unsaved.endLength = unsaved.file != nil && s.isSkipped(ctx, unsaved.file), 0, 0
@@ -406,4 +416,5 @@ func (s *stream) markDurable(durable *upload) {
 		durable.onDurable()
 	}
 	s.volatileCount.Add(-1)
+	s.ownVolatileCount.Add(-1)
 }

@@ -47,6 +47,7 @@ type upload struct {
 	metadata           segment.Metadata
 	ranges             []*segment.RangeEncoder
 	isRegistrationOnly bool
+	registrationPath   string          // of the file that has the script of such an upload
 	scripts            []*event.Script // registered, if the stream has not done so, before the segments
 	blobs              []*blob         // all that the segments name, or until file is loaded, those in the spool
 	needsNewLinks      bool            // an expiry in progress may remove the stream's earlier links

@@ -94,6 +94,8 @@ type Client struct {
 	onlyStore      *member // restricts reads and listings, if not nil
 	// allowsAbsentGroups is set by AllowAbsentGroups.
 	allowsAbsentGroups bool
+	// omitsDownGroups is set by OmitDownGroups.
+	omitsDownGroups bool
 	// ownStoreName is set by ForGroupOfStore.
 	ownStoreName string
 	// retainedBytes counts saved segments that writers keep for a lagging store.

@@ -342,10 +342,15 @@ func selectGroupAmong(groups []*group, key object.Key) *group {
 func (c *Client) visitGroups(ctx context.Context, visit func(*group) error) error {
 	for visitedCount := 0; visitedCount < len(c.getGroups()); {
 		for _, group := range c.getGroups()[visitedCount:] {
+			if visitedCount++; c.omitsDownGroups && c.isAbandoned(group) {
+				continue
+			}
 			if err := visit(group); err != nil {
 				return err
 			}
-			visitedCount++
+		}
+		if c.omitsDownGroups { // its owner probes all stores, and so knows the groups
+			continue
 		}
 		_, _ = c.listGroups(ctx, newStatusRequest()) // a saved group that fails is visited too
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -83,6 +84,24 @@ func (c *Client) getAnyStatus(ctx context.Context, g *group) (Status, error) {
 func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, error) {
 	tombstoneGroupCount, _, err := c.probeStream(ctx, run, name)
 	return tombstoneGroupCount > 0, err
+}
+
+// OmitDownGroups returns a client whose functions in this file skip the groups that new data avoids since they are
+// down, and whether there is one. It shares the connections.
+func (c *Client) OmitDownGroups() (_ *Client, hasDownGroup bool) {
+	restricted := *c
+	restricted.omitsDownGroups = true
+	return &restricted, slices.ContainsFunc(c.getGroups(), c.isAbandoned)
+}
+
+// HasTraceOfRemoval reports whether some group has a tombstone or a removal marker for the stream. Remove leaves one
+// of them in each group.
+func (c *Client) HasTraceOfRemoval(ctx context.Context, run, name string) (bool, error) {
+	isRemoved, err := c.IsStreamRemoved(ctx, run, name)
+	if isRemoved || err != nil || !c.usesRemovalMarkers() {
+		return isRemoved, err
+	}
+	return c.IsStreamRemoved(ctx, run, name+removalMarkerSuffix)
 }
 
 // IsRemovalConfirmed reports whether two groups have a tombstone for the stream, or the only group has. A removal reaches the group of the run's
