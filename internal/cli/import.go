@@ -17,7 +17,8 @@ func newImportCommand() *cobra.Command {
 		Short: "Check an export file and keep its recording on this host",
 		Long: `Import checks every byte of an export file and copies it into this host's home, where all
 commands find it by run name or recording ID. It needs no cluster and writes nothing to the
-stores. An imported recording is kept until 'reprise rm'.`,
+stores. An imported recording is kept until 'reprise rm'. Another export of the same recording
+adds its scripts of other runs to those of the first.`,
 		Example: "  reprise import nightly.reprise && reprise replay nightly",
 		GroupID: groupRecord,
 		Args:    cobra.ExactArgs(1),

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/base/atomicfile"
 )
 
@@ -102,6 +104,31 @@ func (d importDirectory) findArchive(name string, notify func(string, ...any)) (
 	default:
 		return "", newAmbiguityError(name, ids)
 	}
+}
+
+// OpenImportedContent returns nil if the recording with id is not imported, or if its file cannot be opened.
+func (c *Catalog) OpenImportedContent(id Hash) *Content {
+	found, err := openArchive(c.imports.getPath(id, archiveExtension))
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			c.notify("replacing the earlier import of recording %s: %v", FormatID(id), err)
+		}
+		return nil
+	}
+	return c.newContent(found)
+}
+
+// LockImports excludes other imports until unlock is called, since each may extend the file of an earlier one.
+func (c *Catalog) LockImports() (unlock func(), _ error) {
+	if err := os.MkdirAll(string(c.imports), privateDirectoryMode); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(string(c.imports))
+	if err != nil {
+		return nil, err
+	}
+	_ = unix.Flock(int(directory.Fd()), unix.LOCK_EX) // a network file system may have no locks on directories
+	return func() { _ = directory.Close() }, nil
 }
 
 // AddImport keeps the export file that write writes, whose recording has the summary.

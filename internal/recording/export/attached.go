@@ -43,6 +43,29 @@ func (l contentList) listRuns() (runs []string) {
 	return runs
 }
 
+// mergeWith returns the recordings of l and earlier, without those whose processes the others have as completely.
+// The larger of two recordings of one run comes first, since a name selects the first that has it.
+func (l contentList) mergeWith(earlier contentList) (merged contentList) {
+	candidates, sizes := slices.Concat(l, earlier), map[*recording.Content]uint64{}
+	for _, content := range candidates {
+		sizes[content] = content.GetSummary().AccessCount
+	}
+	slices.SortStableFunc(candidates, func(a, b *recording.Content) int { return cmp.Compare(sizes[b], sizes[a]) })
+	keptCounts := map[event.ProcessKey]uint64{}
+	for _, content := range candidates {
+		isNeeded := false
+		for _, process := range content.ListProcesses() {
+			if keptCount, isKept := keptCounts[process.Key]; !isKept || process.AccessCount > keptCount {
+				keptCounts[process.Key], isNeeded = process.AccessCount, true
+			}
+		}
+		if isNeeded {
+			merged = append(merged, content)
+		}
+	}
+	return merged
+}
+
 // attachments are the recordings that follow the exported one, and what has to stay open for them.
 type attachments struct {
 	catalog  *recording.Catalog

@@ -166,6 +166,7 @@ func WriteFile(ctx context.Context, catalog *recording.Catalog, name string, opt
 
 // Import checks an untrusted export file completely and keeps a copy of it, which
 // commands then find by run name or ID. A file that fails a check changes nothing.
+// The ID does not cover the scripts of other runs, so the copy also gets those of an earlier import.
 func Import(ctx context.Context, catalog *recording.Catalog, path string) (recording.Summary, error) {
 	content, err := catalog.OpenFileContent(ctx, path)
 	if err != nil {
@@ -179,9 +180,23 @@ func Import(ctx context.Context, catalog *recording.Catalog, path string) (recor
 	}
 	defer opened.Close()
 	summary := opened.GetSummary()
+	unlock, err := catalog.LockImports()
+	if err != nil {
+		return summary, err
+	}
+	defer unlock()
+	attached := contentList(content.ListAttached())
+	if earlier := catalog.OpenImportedContent(summary.Recording); earlier != nil {
+		defer earlier.Close()
+		if attached = attached.mergeWith(earlier.ListAttached()); len(attached) > archive.MaxAttachedCount {
+			return summary, fmt.Errorf("with its earlier import, recording %s would have scripts of %d other runs, "+
+				"and the limit is %d; 'reprise rm' removes that import",
+				recording.FormatID(summary.Recording), len(attached), archive.MaxAttachedCount)
+		}
+	}
 	return summary, catalog.AddImport(&summary, func(file *os.File) error {
 		// Copying verifies again, so a file that changes meanwhile is not imported.
-		_, err := append(contentList{content}, content.ListAttached()...).writeArchive(ctx, archive.EmptyFile{File: file})
+		_, err := append(contentList{content}, attached...).writeArchive(ctx, archive.EmptyFile{File: file})
 		return err
 	})
 }
