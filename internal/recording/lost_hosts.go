@@ -130,6 +130,20 @@ func (c *Catalog) NoteUnknownScripts(ctx context.Context, filter Filter) {
 	}
 }
 
+// noteUnknownScriptsOfRemoved tells the user if run may return with scripts that its removal could not name.
+func (c *Catalog) noteUnknownScriptsOfRemoved(ctx context.Context, run *quorum.Run) {
+	if status := DescribeRun(run); status.IsSealed && !status.mayBeJoined() {
+		return
+	}
+	if hosts := c.getLeases(ctx).LateHosts; len(hosts) > 0 {
+		c.notify("run %q may be listed again, with scripts that these hosts have not saved yet: %s; remove it again then",
+			run.Name, joinFirstHosts(hosts))
+	}
+}
+
+// mayBeJoined is listJoinableRuns for a sealed run.
+func (s *RunStatus) mayBeJoined() bool { return s.HasChosenName || IsJoinable(s.Name, len(s.Hosts)) }
+
 func (c *Catalog) formatLostHosts(ctx context.Context, filter *Filter) string {
 	leases := slices.DeleteFunc(slices.Collect(maps.Values(c.getLeases(ctx).Leases)), func(known lease.Lease) bool {
 		// The lease of a local cluster has another name than its scripts.
@@ -266,7 +280,7 @@ func (c *Catalog) hasOtherLostHosts(ctx context.Context, manifest *Manifest) boo
 
 // updateLostHosts makes the status of a sealed run unsealed if hasOtherLostHosts holds for its recording.
 func (c *Catalog) updateLostHosts(ctx context.Context, status *RunStatus) {
-	if !status.IsSealed || !status.HasChosenName && !IsJoinable(status.Name, len(status.Hosts)) {
+	if !status.IsSealed || !status.mayBeJoined() {
 		return
 	}
 	hosts, isKnown := c.listLostHosts(ctx, Interval{status.StartTime, status.EndTime})

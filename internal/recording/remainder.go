@@ -50,6 +50,9 @@ func (c *Catalog) removeStoredRun(ctx context.Context, runName string, force boo
 	if err == nil && len(names) > 0 && !DescribeRun(run).IsSealed {
 		c.notify("a script of run %q has not ended: the run may be listed again until it has, and the stores then remove the rest", run.Name)
 	}
+	if err == nil {
+		c.noteUnknownScriptsOfRemoved(ctx, run)
+	}
 	return err
 }
 

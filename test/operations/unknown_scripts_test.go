@@ -5,9 +5,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/testcluster"
+	"reprise/internal/storage/lease"
 )
 
 const unknownScriptsNotice = "may have run unknown scripts"
@@ -125,4 +127,24 @@ func TestOnlyAHostThatNoStoreKnowsWarnsAndRefuses(t *testing.T) {
 	testcluster.WaitUntil(t, "the script is saved", func() bool {
 		return strings.Contains(home.RunCommand("replay", "plain", "-p", "plain").Stdout, "plain\n")
 	})
+}
+
+func TestRemovalSaysThatAHostMayStillHaveScriptsOfTheRun(t *testing.T) {
+	t.Parallel()
+	home := testcluster.Start(t)
+	recordEcho(home, "shared", "before")
+	waitUntilRunHasState(t, home, "shared", "succeeded")
+	killAllStores(home)
+	recordEcho(home, "shared", "during")
+	home.StopNode(config.AgentName)
+	time.Sleep(lease.SilenceTimeout / 2) // an outage in which the lease gets no window
+	startStores(t, home)
+	var result testcluster.Result
+	testcluster.WaitUntil(t, "the run is removed", func() bool {
+		result = home.RunCommand("rm", "shared")
+		return result.ExitStatus == 0
+	})
+	if !strings.Contains(result.Stderr, `run "shared" may be listed again`) {
+		t.Errorf("rm says %q, expected that the run may return", result.Stderr)
+	}
 }

@@ -27,6 +27,7 @@ const (
 	// LocalHost is the Renewal.Host of a local cluster, since a container or a laptop may get another name at each boot.
 	LocalHost = "localhost"
 
+	lateAge     = SilenceTimeout / 2
 	maxNameSize = 255
 )
 
@@ -134,6 +135,9 @@ type Set struct {
 	KnownSince time.Time `json:"known_since"`
 	// Leases has the key Owner, a space and ID.
 	Leases map[string]Lease `json:"leases"`
+	// LateHosts, in a response, are the running hosts whose GetStartTime was at least lateAge ago. Unlike a window, that
+	// counts an outage of the stores, so it holds for every host just after one. Merge ignores it.
+	LateHosts []string `json:"late_hosts,omitempty"`
 }
 
 // Merge adds other to s.

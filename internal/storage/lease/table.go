@@ -108,7 +108,7 @@ func (t *Table) saveChanges(changeCount uint64) error {
 		t.mutex.Unlock()
 		return nil
 	}
-	saved := tableFile{Set{t.set.KnownSince, maps.Clone(t.set.Leases)}, t.changeCount}
+	saved := tableFile{Set{KnownSince: t.set.KnownSince, Leases: maps.Clone(t.set.Leases)}, t.changeCount}
 	t.isDirty = false
 	t.mutex.Unlock()
 	if err := t.writeFile(&saved); err != nil {
@@ -218,6 +218,9 @@ func (t *Table) selectLeases(minDelay time.Duration, keys []string) Set {
 	for key, known := range t.set.Leases {
 		if known.isBehindBy(minDelay) {
 			selected.Leases[key] = known
+		}
+		if !known.IsClosed && known.EndTime.IsZero() && time.Since(known.GetStartTime()) >= lateAge {
+			selected.LateHosts = append(selected.LateHosts, known.Host)
 		}
 	}
 	for _, key := range keys {
