@@ -44,3 +44,18 @@ func TestImportNeedsForceLikeAStoredRun(t *testing.T) {
 		t.Fatalf("the listing is %s, expected none", output)
 	}
 }
+
+func TestRemovalOfAnImportByItsIDLeavesTheStoredRun(t *testing.T) {
+	t.Parallel()
+	cluster, path := testcluster.Start(t), filepath.Join(t.TempDir(), "export.reprise")
+	cluster.RequireSuccess("record", "--required", "--run", "run", "true")
+	cluster.RequireSuccess("export", "run", "-o", path)
+	imported := testcluster.DecodeJSONLines[struct{ Recording string }](t, cluster.RequireSuccess("import", path, "--json"))
+	if result := cluster.RunCommand("rm", imported[0].Recording[:12]); !strings.Contains(result.Stderr, "removed only") {
+		t.Errorf("rm gives %+v, expected a notice that the stores keep the run", result)
+	}
+	rows := testcluster.DecodeJSONLines[struct{ Imported bool }](t, cluster.RequireSuccess("ls", "--json"))
+	if len(rows) != 1 || rows[0].Imported {
+		t.Errorf("the listing has %+v, expected only the stored run", rows)
+	}
+}

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/base/atomicfile"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // Recordings hold secrets, so only their owner may read their files.
@@ -168,6 +170,32 @@ func (d importDirectory) checkRemovable(found *target, name string, force bool) 
 		return fmt.Errorf("recording %q combines %d runs; --force removes all of them", name, len(summaries[index].Runs))
 	}
 	return nil
+}
+
+// findTarget returns nil unless the recording with id is imported.
+func (d importDirectory) findTarget(id Hash) *target {
+	if _, err := os.Stat(d.getPath(id, summaryExtension)); err != nil {
+		return nil
+	}
+	return &target{archivePath: d.getPath(id, archiveExtension), isImported: true}
+}
+
+func (c *Catalog) removeImportedRecording(found *target, name string, force bool) error {
+	if err := c.imports.checkRemovable(found, name, force); err != nil {
+		return err
+	}
+	c.cache.RemoveRecording(event.Hash(found.getID()))
+	return removeImport(found.archivePath)
+}
+
+// noteRemainingImports follows the removal of runs from the stores, whose names then select those imports.
+func (c *Catalog) noteRemainingImports(runs []*quorum.Run) {
+	summaries, _ := c.imports.listSummaries() // a listing reports the damage
+	for _, summary := range summaries {
+		if slices.ContainsFunc(runs, func(run *quorum.Run) bool { return slices.Contains(summary.Runs, run.Name) }) {
+			c.notify("the imported recording %s stays on this host; rm with that ID removes it", FormatID(summary.Recording))
+		}
+	}
 }
 
 func removeImport(archivePath string) error {

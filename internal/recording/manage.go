@@ -192,11 +192,14 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		return fmt.Errorf("remove combination %q: %w", name, quorum.ErrRunChanged)
 	}
 	if found.isImported {
-		if err := c.imports.checkRemovable(found, name, force); err != nil {
-			return err
+		return c.removeImportedRecording(found, name, force)
+	}
+	// An import has the ID of its original, and no other name selects it. The stores may have the only other copy.
+	if imported := c.imports.findTarget(found.getID()); imported != nil && found.hasIDPrefix(name) {
+		if err = c.removeImportedRecording(imported, name, force); err == nil {
+			c.notify("removed only this host's import of %q; the stores have it too, and another rm removes its runs", name)
 		}
-		c.cache.RemoveRecording(event.Hash(found.getID()))
-		return removeImport(found.archivePath)
+		return err
 	}
 	if len(found.runs) > 1 && !force {
 		return fmt.Errorf("recording %q combines %d runs; --force removes all of them", name, len(found.runs))
@@ -223,6 +226,7 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		runNames := readManifestRuns(content)
 		return len(runNames) > 0 && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return slices.Contains(runNames, run.Name) })
 	})
+	defer c.noteRemainingImports(found.runs)
 	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error {
 		if err := c.removeStoredRun(ctx, found.runs[index].Name, force); errors.Is(err, quorum.ErrPinned) {
 			return fmt.Errorf("run %q is pinned; unpin it, or pass --force", found.runs[index].Name)
