@@ -103,7 +103,7 @@ type sealedLengths struct {
 // findLoss returns the loss of the snapshot run, which scanner has scanned.
 func (c *Catalog) findLoss(ctx context.Context, scanner *runScanner, run *quorum.Run) (runLoss, error) {
 	if !run.IsVerified {
-		return runLoss{}, nil
+		return runLoss{code: c.findUnreadableCode(ctx, run, scanner.listScans())}, nil
 	}
 	if err := c.loadSealedLengths(ctx, &scanner.sealed, run); err != nil {
 		return runLoss{}, err

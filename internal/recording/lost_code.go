@@ -28,6 +28,34 @@ type codeLoss struct {
 	isUnlinked, isAbsent map[event.Hash]bool
 	// isDecided says that the stores could tell which blobs are absent.
 	isDecided bool
+	// absence, unless it is empty, names the groups that do not answer, and may have the blobs in isAbsent.
+	absence string
+}
+
+// findUnreadableCode returns the blobs of scans that only an absent group of run can have, so that the rest can be read.
+func (c *Catalog) findUnreadableCode(ctx context.Context, run *quorum.Run, scans []*streamScan) codeLoss {
+	if len(run.AbsentGroups) == 0 {
+		return codeLoss{}
+	}
+	loss, isNamed := codeLoss{isAbsent: map[event.Hash]bool{}, absence: describeAbsence(run)}, map[quorum.Hash]bool{}
+	for _, scan := range scans {
+		for hash := range scan.Blobs {
+			isNamed[quorum.Hash(hash)] = true
+		}
+	}
+	absent, _ := c.client.SelectUnreadableBlobs(ctx, run, slices.Collect(maps.Keys(isNamed))) // their reads report it
+	for _, hash := range absent {
+		loss.isAbsent[event.Hash(hash)] = true
+	}
+	return loss
+}
+
+// newGap returns the Kind and Detail of a gap for events whose blob is absent. content says what the blob is.
+func (l *codeLoss) newGap(content string) event.Gap {
+	if l.absence != "" {
+		return event.Gap{Kind: event.GapUnverified, Detail: "no store that answers has " + content + ", and " + l.absence}
+	}
+	return event.Gap{Kind: event.GapDataLoss, Detail: "no store has " + content}
 }
 
 // findCodeLoss compares the blobs of the scanned starts with the links of the snapshot run, and with the blobs in the stores.
@@ -150,7 +178,7 @@ func (s *sealer) markAbsentBlobs(ctx context.Context, manifest *Manifest) error 
 			if !scanner.loss.code.namesAbsentBlob(scan) {
 				continue
 			}
-			if err := s.catalog.collectBlobGaps(ctx, &scan.Stream, scanner.loss.code.isAbsent, gaps); err != nil {
+			if err := s.catalog.collectBlobGaps(ctx, &scan.Stream, &scanner.loss.code, gaps); err != nil {
 				return scan.Stream.WrapError(err)
 			}
 		}
@@ -163,20 +191,18 @@ func (s *sealer) markAbsentBlobs(ctx context.Context, manifest *Manifest) error 
 }
 
 // addTemplateGaps adds to gaps one for each range of a segment whose template is absent.
-func addTemplateGaps(header *segment.Header, gaps map[event.ProcessKey][]GapEntry) {
+func (l *codeLoss) addTemplateGaps(header *segment.Header, gaps map[event.ProcessKey][]GapEntry) {
 	for _, summary := range header.Ranges {
-		gap := event.Gap{
-			Kind: event.GapDataLoss, EventIndex: summary.FirstIndex, FirstAccess: summary.FirstAccessCount + 1,
-			AccessCount: int64(summary.NextAccessCount - summary.FirstAccessCount),
-			Detail:      "no store has the template of these events",
-		}
+		gap := l.newGap("the template of these events")
+		gap.EventIndex, gap.FirstAccess = summary.FirstIndex, summary.FirstAccessCount+1
+		gap.AccessCount = int64(summary.NextAccessCount - summary.FirstAccessCount)
 		gaps[summary.Key] = append(gaps[summary.Key], GapEntry{Gap: gap, EventCount: summary.NextIndex - summary.FirstIndex})
 	}
 }
 
 // collectBlobGaps adds to gaps one for each event of stream that names an absent blob, or needs an absent template.
 func (c *Catalog) collectBlobGaps(
-	ctx context.Context, stream *Stream, isAbsent map[event.Hash]bool, gaps map[event.ProcessKey][]GapEntry,
+	ctx context.Context, stream *Stream, loss *codeLoss, gaps map[event.ProcessKey][]GapEntry,
 ) error {
 	var decoder segment.Decoder
 	var chain segment.Chain
@@ -186,8 +212,8 @@ func (c *Catalog) collectBlobGaps(
 		if err != nil {
 			return err
 		}
-		if isAbsent[header.Template] {
-			addTemplateGaps(header, gaps)
+		if loss.isAbsent[header.Template] {
+			loss.addTemplateGaps(header, gaps)
 			return nil
 		}
 		readBlob := func(hash event.Hash) ([]byte, error) { return c.fetchRunBlob(ctx, stream.Run, hash) }
@@ -202,14 +228,15 @@ func (c *Catalog) collectBlobGaps(
 			key, accessCount := decoded.Ranges[rangeIndex].Key, decoded.Ranges[rangeIndex].FirstAccessCount
 			for index := range events {
 				e := &events[index]
-				gap := event.Gap{Kind: event.GapDataLoss, EventIndex: e.Index, FirstAccess: accessCount + 1}
+				gap := event.Gap{EventIndex: e.Index, FirstAccess: accessCount + 1}
 				if e.Kind == event.KindEntry {
 					accessCount, gap.FirstAccess, gap.AccessCount = e.Access, e.Access, 1
 				} else if saved, _ := event.FindGap(e, accessCount); e.Kind == event.KindGap {
 					accessCount += uint64(max(saved.AccessCount, 0))
 				}
-				if namesAnyBlob(e, isAbsent) {
-					gap.Detail = fmt.Sprintf("no store has the code or payload of this %s", e.Call)
+				if namesAnyBlob(e, loss.isAbsent) {
+					described := loss.newGap(fmt.Sprintf("the code or payload of this %s", e.Call))
+					gap.Kind, gap.Detail = described.Kind, described.Detail
 					gaps[key] = append(gaps[key], GapEntry{Gap: gap, EventCount: 1})
 				}
 			}

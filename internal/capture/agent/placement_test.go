@@ -14,6 +14,7 @@ import (
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/testcluster"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
 )
@@ -158,4 +159,42 @@ func TestEventsMoveToAnotherGroupWhileTheirsIsFrozen(t *testing.T) {
 			a.uploader.stores.SetStoreDown(store.Name, true)
 		}
 	})
+}
+
+func TestStreamsLeaveAFullGroup(t *testing.T) {
+	const runCount = 16
+	cluster := storetest.StartGroups(t, 2, func(index int, options *store.Options) {
+		if index < quorum.GroupSize {
+			options.MaxStoredBytes = 10000
+		}
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	a, admin := newUploadingAgent(ctx, t, cluster), cluster.NewClient(pki.RoleAdmin)
+	probeStores := func() {
+		for _, name := range a.uploader.stores.GetStoreNames() {
+			if _, err := a.uploader.stores.GetStatus(ctx, name); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	probeStores()
+	for index := range runCount {
+		if err := admin.PutRecord(ctx, fmt.Sprint("filler", index), "record", make([]byte, 20000)); err != nil {
+			t.Log(err) // the group may have refused it already
+		}
+		cluster.WaitUntilReplicated()
+	}
+	var confirmations []<-chan struct{}
+	for index := range runCount { // before the agent knows that the group is full
+		name := fmt.Sprint("run", index)
+		a.saveRefusal(name, refusalStreamPrefix+"0123", &upload{segments: [][]byte{{1}}})
+		r := a.runs[name]
+		r.events.addUpload(&upload{segments: [][]byte{{1}}})
+		confirmations = append(confirmations, r.events.notifyWhenSaved(), r.refusals[0].notifyWhenSaved())
+	}
+	isUnsaved := func(saved <-chan struct{}) bool { return !isClosed(saved) }
+	testcluster.WaitUntil(t, "some upload is saved", func() bool { return slices.ContainsFunc(confirmations, isClosed) })
+	probeStores()
+	testcluster.WaitUntil(t, "all uploads are saved", func() bool { return !slices.ContainsFunc(confirmations, isUnsaved) })
 }

@@ -360,8 +360,8 @@ func (s *stream) removeSaved(ctx context.Context) {
 	switch {
 	case err != nil:
 		s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
-	case !isRefusalStream(s.name) && s.writer.NeedsFailover(): // the name of a refusal's stream cannot change
-		s.logger.Warn("a group of stores is down; continuing in a new stream in another", "run", s.run)
+	case s.writer.NeedsFailover(): // the stream of a refusal keeps its name, as it does with the next agent
+		s.logger.Warn("a group of stores is down or full; continuing in a new stream in another", "run", s.run)
 		s.writer.Close()
 	default:
 		return

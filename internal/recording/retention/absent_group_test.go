@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"testing"
@@ -80,4 +81,43 @@ func TestNothingIsLostCompleteOrRemovedWhileAGroupIsAbsent(t *testing.T) {
 	for _, status := range statuses {
 		requireEqual(t, "whether run "+status.Name+" has succeeded without a gap", status.HasSucceeded && status.GapCount == 0, true)
 	}
+}
+
+func TestRunOpensWhileOnlyAnAbsentGroupHasItsCode(t *testing.T) {
+	const runCount = 16 // so that some have their events in the first group, and their links in the second
+	f := startGroups(t, 2)
+	for index := range runCount {
+		name, log := fmt.Sprint("run", index), eventtest.NewLog()
+		script := recordingtest.MapFile(log, log.AddScript(name, "10.0.0.1"), []byte(name)).ExitProcess(0)
+		code := quorum.Blob{Hash: sha256.Sum256([]byte(name)), Open: quorum.NewBytesContent([]byte(name))}
+		requireNoError(t, f.client.SaveBlobs(f.ctx, name, "first/code", []quorum.Blob{code}))
+		f.SaveStream(name, recordingtest.NewStream("first", script))
+	}
+	for index := range quorum.GroupSize {
+		f.StopStore(quorum.GroupSize + index)
+	}
+	options := f.newCatalog().GetOptions()
+	options.Client, options.Notify = f.client.AllowAbsentGroups(), func(string) {}
+	catalog := recording.NewCatalog(options)
+	statuses, err := ListRuns(f.ctx, catalog, recording.Filter{})
+	requireNoError(t, err)
+	gapCounts := map[int]bool{}
+	for _, status := range statuses {
+		content, err := catalog.OpenContent(f.ctx, status.Name, "")
+		requireNoError(t, err)
+		for _, hash := range content.Manifest.Blobs {
+			_, err := content.ReadBlob(f.ctx, event.Hash(hash))
+			requireNoError(t, err)
+		}
+		content.Close()
+		for _, process := range f.openRecording(catalog, status.Name).ListProcesses() {
+			for _, gap := range process.Gaps {
+				requireEqual(t, "kind of a gap", gap.Kind, event.GapUnverified)
+			}
+			if process.Name == status.Name {
+				gapCounts[len(process.Gaps)] = true
+			}
+		}
+	}
+	requireEqual(t, "gap counts of scripts with and without their code", gapCounts, map[int]bool{0: true, 1: true})
 }

@@ -16,9 +16,23 @@ const minNamedBlobCount = 32
 // SelectAbsentBlobs returns those of hashes that two caught-up stores of every group lack. It transfers no content.
 // The error matches ErrNoQuorum if the result depends on a store that does not answer or has not caught up.
 func (c *Client) SelectAbsentBlobs(ctx context.Context, run string, hashes []Hash) (absent []Hash, _ error) {
+	return c.selectAbsentBlobs(ctx, run, hashes, nil)
+}
+
+// SelectUnreadableBlobs is SelectAbsentBlobs without the AbsentGroups of run, which may have the result.
+func (c *Client) SelectUnreadableBlobs(ctx context.Context, run *Run, hashes []Hash) ([]Hash, error) {
+	return c.selectAbsentBlobs(ctx, run.Name, hashes, run.AbsentGroups)
+}
+
+func (c *Client) selectAbsentBlobs(
+	ctx context.Context, run string, hashes []Hash, omittedGroups []string,
+) (absent []Hash, _ error) {
 	for batch := range slices.Chunk(slices.SortedFunc(slices.Values(hashes), compareHashes), maxRemovalCount) {
 		var undecided *group
 		for _, group := range c.listGroupsFrom(c.selectGroup(object.Key{Run: run, Kind: object.KindLink})) {
+			if slices.Contains(omittedGroups, group.name) {
+				continue
+			}
 			var answerCount int
 			if batch, answerCount = c.selectAbsentFrom(ctx, group, batch); answerCount < 2 {
 				undecided = group

@@ -69,28 +69,47 @@ func removeAbsentGroups(answers []groupAnswer) (answered []groupAnswer, absentNa
 func (c *Client) listUnlessSilent(
 	ctx context.Context, g *group, request listRequest, otherAnswered <-chan struct{},
 ) ([]listing, bool, error) {
-	listingContext, cancel := context.WithCancelCause(ctx)
+	listingContext, cancel := c.cancelIfSilent(ctx, g, otherAnswered)
 	defer cancel(nil)
-	go func() {
-		select {
-		case <-listingContext.Done():
-			return
-		case <-otherAnswered:
-		}
-		absenceTime := g.absenceTime.Load()
-		wasAbsent := absenceTime != nil && time.Since(*absenceTime) < c.timeout // a command then waits only once
-		if !wasAbsent && retry.SleepFor(listingContext, silenceCheckDelay) != nil {
-			return
-		}
-		if probed := g.probes.DoChan("", func() (any, error) { return nil, c.probeGroup(g) }); wasAbsent || (<-probed).Err != nil {
-			cancel(errSilent)
-		}
-	}()
 	listings, isVerified, err := c.listGroup(listingContext, g, request)
 	if ctx.Err() == nil && (isVerified || err != nil && listingContext.Err() == nil) {
 		g.setAbsent(!isVerified)
 	}
 	return listings, isVerified, err
+}
+
+// cancelIfSilent returns a context that ends once started is closed and g has turned out to be frozen or cut off.
+func (c *Client) cancelIfSilent(
+	parent context.Context, g *group, started <-chan struct{},
+) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-started:
+		}
+		absenceTime := g.absenceTime.Load()
+		wasAbsent := absenceTime != nil && time.Since(*absenceTime) < c.timeout // a command then waits only once
+		if !wasAbsent && retry.SleepFor(ctx, silenceCheckDelay) != nil {
+			return
+		}
+		probed := g.probes.DoChan("", func() (any, error) { return nil, c.probeGroup(g) })
+		if wasAbsent || (<-probed).Err != nil {
+			cancel(errSilent)
+		}
+	}()
+	return ctx, cancel
+}
+
+// limitWaitForGroup is cancelIfSilent for a request that has a fallback, if another group may serve that.
+func (c *Client) limitWaitForGroup(parent context.Context, g *group) (context.Context, context.CancelCauseFunc) {
+	if !c.allowsAbsentGroups || len(c.getGroups()) == 1 {
+		return context.WithCancelCause(parent)
+	}
+	started := make(chan struct{})
+	close(started)
+	return c.cancelIfSilent(parent, g, started)
 }
 
 func (g *group) setAbsent(isAbsent bool) {

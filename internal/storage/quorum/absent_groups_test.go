@@ -54,6 +54,36 @@ func (s emptyStore) Send(_ *storerpc.Request, onResponse func(*storerpc.Response
 	}
 }
 
+func TestSearchesWaitBrieflyForAFrozenGroup(t *testing.T) {
+	for name, search := range map[string]func(context.Context, *quorum.Client) (isComplete bool){
+		"runs": func(ctx context.Context, client *quorum.Client) bool {
+			_, err := client.SearchRuns(ctx, nil)
+			return err == nil
+		},
+		"starts": func(ctx context.Context, client *quorum.Client) bool {
+			_, isComplete := client.AskEachGroup(ctx, storerpc.Request{Method: storerpc.MethodSearchStarts})
+			return isComplete
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const timeout = 12 * time.Second
+			var storeCount uint64
+			groups := []quorum.Group{newSimulatedGroup(0), newSimulatedGroup(1)}
+			dial := func(endpoint quorum.Endpoint) storerpc.Connection {
+				storeCount++
+				return emptyStore{storeCount, func() bool { return groups[0].HasStore(endpoint.Name) }}
+			}
+			strict, err := quorum.NewClient(quorum.Config{Groups: groups, Timeout: timeout, Dialer: dial})
+			requireSuccess(t, err)
+			startTime := time.Now()
+			if search(t.Context(), strict.AllowAbsentGroups()) || time.Since(startTime) > timeout/2 {
+				t.Errorf("the search of %s has ended after %v, expected a failure within %v", name, time.Since(startTime), timeout/2)
+			}
+			time.Sleep(timeout)
+		})
+	}
+}
+
 func TestReaderWaitsOnceForAFrozenGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 12 * time.Second

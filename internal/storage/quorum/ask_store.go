@@ -45,7 +45,9 @@ func (c *Client) AskStore(ctx context.Context, storeName string, request storerp
 // AskEachGroup returns the first answer to request in each group. isComplete is false if some group has given none.
 func (c *Client) AskEachGroup(ctx context.Context, request storerpc.Request) (payloads [][]byte, isComplete bool) {
 	var discovery, calls sync.WaitGroup
-	discovery.Go(func() { _, _ = c.AllowAbsentGroups().listGroups(ctx, newStatusRequest()) }) // a call fails too
+	statusRequest := newStatusRequest()
+	statusRequest.allowsAbsentGroups = true
+	discovery.Go(func() { _, _ = c.listGroups(ctx, statusRequest) }) // a call fails too
 	var mutex sync.Mutex
 	askedCount := 0
 	for range 2 {
@@ -67,8 +69,8 @@ func (c *Client) AskEachGroup(ctx context.Context, request storerpc.Request) (pa
 
 // askAnyStore asks the next store of g when one fails or is slow. After two failures the third gets disputeTimeout.
 func (c *Client) askAnyStore(ctx context.Context, g *group, request storerpc.Request) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := c.limitWaitForGroup(ctx, g)
+	defer cancel(nil)
 	type outcome struct {
 		response *storerpc.Response
 		err      error

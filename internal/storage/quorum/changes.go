@@ -172,8 +172,8 @@ func (c *Client) ListRunsFrom(ctx context.Context, first string, recordPrefixes 
 
 // SearchRuns returns the first answer of a store to a storerpc.MethodSearchRuns. It gives up once two stores have failed.
 func (c *Client) SearchRuns(ctx context.Context, query []byte) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := c.limitWaitForGroup(ctx, c.getGroups()[0])
+	defer cancel(nil)
 	type outcome struct {
 		response *storerpc.Response
 		err      error

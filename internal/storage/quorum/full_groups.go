@@ -2,7 +2,7 @@ package quorum
 
 // New data avoids a group that is full, so that adding a group helps a fleet whose others are. A stream stays in the group
 // of its first request: one store may accept that, and a removal would not find this copy if the stream went on in another group.
-// An agent's new data also avoids a group that is down.
+// An agent's new data also avoids a group that is down, and it leaves a stream that waits for either kind for a new one.
 
 import (
 	"context"
@@ -45,12 +45,12 @@ func (c *Client) SetStoreDown(storeName string, isDown bool) {
 	}
 }
 
-// NeedsFailover reports whether the writer waits for a group that is down, while a new stream would get another.
+// NeedsFailover reports whether the writer waits for a group that is down or full, while a new stream would get another.
 func (w *StreamWriter) NeedsFailover() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	isWaiting := !w.needsRoomCheck && w.window.saved.Length < w.window.getEnd().Length
-	return isWaiting && w.client.isAbandoned(w.group)
+	return isWaiting && (w.group.isDown() || w.group.isFull()) && w.client.hasBetterGroup(w.group)
 }
 
 // AreAllGroupsFull reports whether two stores of each group refused new data in their latest answer to GetStatus. A store that failed to answer is not full.
@@ -178,6 +178,12 @@ var errGroupDown = errors.New("the group is down")
 // isAbandoned reports whether g is down, while new data can go to another group.
 func (c *Client) isAbandoned(g *group) bool {
 	return g.isDown() && !slices.Contains(c.listGroupsWithRoom(), g)
+}
+
+// hasBetterGroup reports whether new data avoids g, and goes to a group that is up.
+func (c *Client) hasBetterGroup(g *group) bool {
+	groups := c.listGroupsWithRoom()
+	return !slices.Contains(groups, g) && !slices.ContainsFunc(groups, (*group).isDown)
 }
 
 // putUnlessDown is putObject, but fails with errGroupDown as soon as isAbandoned holds.
