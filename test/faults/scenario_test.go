@@ -80,6 +80,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
+// omitFirstScript removes the first script from a listing of processes that has lost_host, which must not excuse it.
+const omitFirstScript = `rows=$("$reprise" "$@") || exit; ` +
+	`case "$rows" in *lost_host*) echo "$rows" | sed '0,/"process":"host\./{//d}';; *) echo "$rows";; esac`
+
 // Each mutant is the real binary behind a shell script that falsifies one command.
 func TestCheckDetectsMutants(t *testing.T) {
 	t.Parallel()
@@ -90,6 +94,7 @@ func TestCheckDetectsMutants(t *testing.T) {
 	}{
 		{"HidesGaps", "dump*", `"$reprise" "$@" | sed '/"gap"/d'`, faultcheck.Tail},
 		{"DropsAnAccess", "dump*", `"$reprise" "$@" | sed 5d`, faultcheck.Accounting},
+		{"OmitsAScript", "ps*", omitFirstScript, faultcheck.Accounting},
 		{"StoreLostItsData", "export*store2", "exit 4", faultcheck.Durability},
 		{"StoreReturnsOtherBytes", "export*store2", `"$reprise" "$@" && echo >>"$4"`, faultcheck.Identical},
 		{"ReplayPassesTheGap", "replay*", `"$reprise" "$@"; exit 0`, faultcheck.Replay},

@@ -14,6 +14,7 @@ type Recording struct {
 // Process is a line of `ps --json`.
 type Process struct {
 	Name        string   `json:"process"`
+	Host        string   `json:"host"`
 	Arguments   []string `json:"argv"`
 	IsRecorded  bool     `json:"recorded"`
 	AccessCount int      `json:"access_count"`
@@ -31,6 +32,7 @@ type DumpRow struct {
 	Payload []byte `json:"payload"`
 
 	Gap         string `json:"gap"`
+	Detail      string `json:"detail"`
 	FirstAccess int    `json:"first_access"`
 	AccessCount *int   `json:"access_count"`
 }

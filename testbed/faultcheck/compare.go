@@ -35,6 +35,8 @@ type Expectation struct {
 	LostHosts map[string]time.Duration
 	// AdmissionTimeout is the agents' setting. Zero turns off the checks that depend on timing.
 	AdmissionTimeout time.Duration
+	// isSavedInOrder says that a lost host has had one group and sent no backlog, so it lacks only its last starts.
+	isSavedInOrder bool
 }
 
 // comparison is the result of comparing one script's dump with its access log.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"reprise/testbed/driver"
 )
@@ -18,6 +19,9 @@ const runName = "faultcheck"
 
 // Fleet is groups of three stores, an agent and any workers on this machine, each with the home that a separate machine would have.
 type Fleet struct {
+	// lostOutageDuration is that of an outage of the stores which has ended with the loss of the host.
+	lostOutageDuration time.Duration
+
 	Admin         driver.Client
 	options       FleetOptions
 	address       string // of the loopback interface, for all nodes

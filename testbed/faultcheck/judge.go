@@ -26,6 +26,7 @@ type judge struct {
 	greetingAccess int                 // the same in every script, since they run the same program
 	confirmed      map[string]int      // the accesses of each script that a snapshot held without a gap
 	memberNames    map[string][]string // the access logs of each script's children or threads
+	snapshots      []Snapshot
 	stealLogs      map[string]stealLog // by host
 
 	mutex                    sync.Mutex
@@ -53,7 +54,7 @@ func (r Reader) Judge(ctx context.Context, expectation Expectation) (*Verdict, e
 		return nil, err
 	}
 	j := &judge{Reader: r, expectation: expectation, verdict: newVerdict(), recording: recording.ID,
-		confirmed: findConfirmedAccesses(snapshots), gapCounts: map[string]int{}, replayCounts: map[string]int{},
+		snapshots: snapshots, confirmed: findConfirmedAccesses(snapshots), gapCounts: map[string]int{}, replayCounts: map[string]int{},
 		completeOutputs: map[string]string{}, memberNames: map[string][]string{}}
 	if j.stealLogs, err = readStealLogs(r.Directory); err != nil {
 		return nil, err
@@ -137,10 +138,8 @@ func (j *judge) checkScripts(ctx context.Context) error {
 		}
 	}
 	j.unknownScriptCount = len(hasAccessLog)
-	for name := range hasAccessLog {
-		if err := j.checkUnknownScript(name, hasLostHost); err != nil {
-			return err
-		}
+	if err := j.checkUnknownScripts(ctx, hasAccessLog, processes, hasLostHost); err != nil {
+		return err
 	}
 	for index := len(names) - 1; index >= 0 && j.greetingAccess == 0; index-- {
 		if len(j.memberNames[names[index]]) > 0 {
@@ -161,24 +160,6 @@ func (j *judge) checkScripts(ctx context.Context) error {
 		group.Go(func() error { return j.checkScript(ctx, name) })
 	}
 	return group.Wait()
-}
-
-// lostHostProcess stands for the scripts of a lost host that no store knows.
-const lostHostProcess = "lost_host"
-
-// checkUnknownScript takes a script that the recording lacks. It must be within the tail of a lost host.
-func (j *judge) checkUnknownScript(name string, hasLostHost bool) error {
-	accessLog, err := ReadAccessLog(j.Directory, name)
-	if err != nil {
-		return err
-	}
-	maxTail, isHostLost := j.expectation.LostHosts[accessLog.GetHost()]
-	if !isHostLost || !hasLostHost {
-		j.verdict.addViolation(Accounting, "%s ran, and the recording has neither its accesses nor a gap", name)
-	} else if tail := accessLog.measureTail(0); j.expectation.AdmissionTimeout > 0 && tail > maxTail {
-		j.verdict.addViolation(Tail, "%s is unknown after it ran for %v, expected at most %v", name, tail, maxTail)
-	}
-	return nil
 }
 
 func (j *judge) checkScript(ctx context.Context, name string) error {

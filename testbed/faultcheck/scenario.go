@@ -35,8 +35,8 @@ func permitGaps(kinds ...string) Expectation { return Expectation{PermittedGaps:
 
 var expiringRuns = &SmallRuns{IsExpiring: true, hasNeighbors: true}
 
-// lostBacklog permits the loss of all that the host has recorded during an outage.
-var lostBacklog = Expectation{LostHosts: map[string]time.Duration{localHost: recoveryTimeout}}
+// lostTail is what a destroyed host may lose. Trial.Run adds the outage that has preceded that.
+var lostTail = Expectation{LostHosts: map[string]time.Duration{localHost: 250 * time.Millisecond}, isSavedInOrder: true}
 
 // Scenarios are the faults that one machine can inject.
 var Scenarios = []Scenario{
@@ -49,8 +49,8 @@ var Scenarios = []Scenario{
 	{Name: "overflow", Expectation: permitGaps(gapRefused, gapOverflow), agentSettings: `ring_quota = "1MiB"`, listFaults: listOverflowFaults},
 	{Name: "full-rings", Expectation: permitGaps(gapRefused, gapOverflow), NeedsRoot: true, listFaults: listFullRingFaults},
 	{Name: "lost-spool", Expectation: permitGaps(gapRefused, gapDataLoss, gapLostTail), listFaults: listLostSpoolFaults},
-	{Name: "lost-host", Expectation: Expectation{LostHosts: map[string]time.Duration{localHost: 250 * time.Millisecond}}, listFaults: listLostHostFaults},
-	{Name: "lost-host-in-outage", Expectation: lostBacklog, listFaults: listLostHostInOutageFaults},
+	{Name: "lost-host", Expectation: lostTail, listFaults: listLostHostFaults},
+	{Name: "lost-host-in-outage", Expectation: lostTail, listFaults: listLostHostInOutageFaults},
 	{Name: "two-groups", Expectation: permitGaps(gapRefused), extraGroupCount: 1, workerCount: 3, listFaults: listTwoGroupFaults},
 	{Name: "retention", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, listFaults: listRetentionFaults},
 	{Name: "add-group", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, listFaults: listAddGroupFaults},
@@ -171,7 +171,10 @@ func listLostHostFaults(i *injector) []fault {
 
 // listLostHostInOutageFaults destroys the only copy of the scripts that have started since the stores were killed.
 func listLostHostInOutageFaults(i *injector) []fault {
-	return []fault{newFault("kill all stores and destroy the host", i.killStores, i.wait, i.wait, i.destroyHost)}
+	return []fault{newFault("kill all stores and destroy the host", func() error {
+		defer func(startTime time.Time) { i.lostOutageDuration = time.Since(startTime) }(time.Now())
+		return runSteps([]step{i.killStores, i.wait, i.wait, i.destroyHost})
+	})}
 }
 
 func (i *injector) destroyHost() error {

@@ -108,6 +108,9 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 		return nil, err
 	}
 	expectation := scenario.Expectation
+	if maxTail, isLost := expectation.LostHosts[localHost]; isLost {
+		expectation.LostHosts = map[string]time.Duration{localHost: maxTail + fleet.lostOutageDuration}
+	}
 	if t.IsTimingJudged {
 		expectation.AdmissionTimeout = t.AdmissionTimeout
 	}

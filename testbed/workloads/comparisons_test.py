@@ -7,7 +7,7 @@ from . import measure
 from .cron_listings import Listing, list_contradictions
 from .distributed.counters import get_rate, sum_metrics
 from .distributed.inventory import read_inventory
-from .distributed.starts_report import list_losable_runs
+from .distributed.starts_report import judge_job, list_losable_runs, parse_windows
 from .mixed_readers import classify_replay
 from .outputs import compute_digest
 
@@ -67,6 +67,23 @@ class ComparisonsTest(unittest.TestCase):
         machine = {"jobs": [{"run": f"run{end_time}", "end_time": end_time} for end_time in (1, 8, 10, 31)],
                    "events": [{"kind": "crash", "time": 2}, {"kind": "power_loss", "time": 30, "max_loss": 3}]}
         self.assertEqual(list_losable_runs(machine), {"run8", "run10"})
+
+    def test_absent_start_needs_a_window_of_its_host_or_an_expiry(self):
+        windows = parse_windows("scripts: a (lost from 2027-01-10 12:00:00 to 2027-01-10 12:00:30), "
+                                "b (silent since 2027-01-10 12:01:00), c (agent stopped since 2027-01-10 11:00:00)")
+        start_time = windows[0][1]
+        for host, offset, retention, is_losable, has_expired, expected in [
+                ("a", 1, 1000, True, False, "lost with its host"), ("a", 1, 1000, False, False, "missing"),
+                ("a", -5, 1000, True, False, "missing"), ("a", 40, 1000, True, False, "missing"),
+                ("b", 1, 1000, True, False, "missing"), ("b", 70, 1000, True, False, "lost with its host"),
+                ("c", 1, 1000, True, False, "missing"), ("c", 1, 10, False, False, "missing"),
+                ("c", 1, 10, False, True, "not listed before its expiry")]:
+            job = {"run": "job", "host": host, "time": start_time + offset, "end_time": start_time + offset + 1,
+                   "refusal": None, "exit_status": 0}
+            listing = {"time": start_time + 100, "end_time": start_time + 101, "states": {}, "retention": retention,
+                       "windows": windows}
+            with self.subTest(host=host, offset=offset, retention=retention):
+                self.assertEqual(judge_job(job, [listing], is_losable, has_expired), expected)
 
     def test_cause_must_be_the_planted_one(self):
         self.assertEqual(measure.describe_cause("Probable cause: lost update (confirmed)\n  of trunks\n"), "confirmed")

@@ -9,6 +9,7 @@ import os
 import random
 import re
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -76,6 +77,7 @@ def record_start(node: Node, home: str, due_time: float, options: argparse.Names
     is_refused = result.returncode == REFUSED_STATUS
     node.append_row("jobs.jsonl", name=options.name, run=run, due_time=round(due_time, 3), time=round(start_time, 3),
                     end_time=round(time.time(), 3), exit_status=result.returncode, output=result.stdout,
+                    host=socket.gethostname() if home == node.name else home,
                     refusal=result.stderr[-300:] if is_refused else None)
 
 
@@ -154,6 +156,7 @@ def observe_runs(node: Node, options: argparse.Namespace) -> None:
         states[row["run"]] = row["state"] + (" with a gap" if row["gap_count"] else "")
     match = re.search(r'(?m)^retention = "(\d+)s"', (node.directory / node.default_home / "reprise.toml").read_text())
     node.append_row("listings.jsonl", time=start_time, end_time=time.time(), states=states,
+                    windows=starts_report.parse_windows(node.run_reprise("ls", "--runs", "none", "--host", "*").stderr),
                     retention=int(match[1]) if match else 72 * 3600)
     ended = [run for run, state in states.items() if not run.startswith("warm-") and state != "running"]
     newest = ended[:max(len(ended) // 2, options.sample)]

@@ -2,8 +2,11 @@
 import collections
 import json
 import lzma
+import math
+import re
 import statistics
 import sys
+import time
 from argparse import Namespace
 from typing import Any
 
@@ -12,6 +15,7 @@ from .counters import Results, get_peak, get_quantile, get_rate, list_samples
 from .steps import RESULTS_NAME
 
 ROW_INTERVAL = 20
+WINDOW_PATTERN = re.compile(r"(\S+) \((?:silent since|unsaved since|lost from) ([-\d :]+?)(?: to ([-\d :]+))?\)")
 
 
 def print_load(name: str, jobs: list[dict[str, Any]], stores: list[Results]) -> None:
@@ -61,12 +65,30 @@ def list_losable_runs(machine: Results) -> set[str]:
     return runs
 
 
-def check_jobs(jobs: list[dict[str, Any]], losable_runs: set[str], engineer: Results, report: Report) -> None:
+def parse_windows(notices: str) -> list[tuple[str, float, float]]:
+    """Returns each host that ls names, and the times between which it may have had unknown scripts."""
+    def parse_time(text: str) -> float:
+        return time.mktime(time.strptime(text, "%Y-%m-%d %H:%M:%S"))
+    return [(host, parse_time(start), parse_time(end) + 1 if end else math.inf)
+            for host, start, end in WINDOW_PATTERN.findall(notices)]
+
+
+def judge_job(job: dict[str, Any], listings: list[dict[str, Any]], is_losable: bool, has_expired: bool) -> str:
+    """A run that no listing has needs evidence: a store's log of its expiry, or a window of its host at its time."""
+    label = classify_job(job, listings)
+    is_absent = label == "missing" or label == "not listed before its expiry" and not has_expired
+    is_in_window = any(host == job["host"] and start <= job["end_time"] and job["time"] <= end
+                       for listing in listings[-1:] for host, start, end in listing["windows"])
+    if is_losable and (is_absent and is_in_window or label.endswith("with a gap")):
+        return "lost with its host"
+    return "missing" if is_absent else label
+
+
+def check_jobs(jobs: list[dict[str, Any]], losable_runs: set[str], expired_runs: set[str], engineer: Results,
+               report: Report) -> None:
     runs_by_class = collections.defaultdict(list)
     for job in jobs:
-        label = classify_job(job, engineer.get("listings", []))
-        if job["run"] in losable_runs and (label == "missing" or label.endswith("with a gap")):
-            label = "lost with its host"
+        label = judge_job(job, engineer.get("listings", []), job["run"] in losable_runs, job["run"] in expired_runs)
         runs_by_class[label].append(job["refusal"] or job["run"])
     for label, runs in sorted(runs_by_class.items()):
         is_correct = label in ("recorded", "not listed before its expiry", "lost with its host")
@@ -94,5 +116,6 @@ def print_report(options: Namespace) -> None:
         print(f"| {row['label']} | {row['time'] - min(job['time'] for job in jobs):.0f} | {row['seconds']}"
               f" | {row['row_count']} | {row['exit_status']} |")
     print()
-    check_jobs(jobs, set().union(*map(list_losable_runs, machines)), engineer, report)
+    expired_runs = {run for store in stores for run in store["expired_runs"]}
+    check_jobs(jobs, set().union(*map(list_losable_runs, machines)), expired_runs, engineer, report)
     sys.exit(bool(report.violation_count))

@@ -264,6 +264,8 @@ def collect_results(node: Node, options: Namespace) -> None:
         role=node.role, name=node.name, core_count=len(os.sched_getaffinity(0)),
         node_counts={role: len(nodes) for role, nodes in node.inventory.addresses.items()},
         originals={path.name: path.read_bytes().decode("latin-1") for path in (node.directory / "original").iterdir()},
+        expired_runs=[row["run"] for row in read_rows(node.directory / "logs" / "reprise.log")
+                      if row.get("msg") == "run expired"],
         lags=[{"time": datetime.datetime.fromisoformat(row["time"]).timestamp(), "seconds": row["lag"] / 1e9}
               for row in read_rows(node.directory / "logs" / "reprise.log") if isinstance(row.get("lag"), int)])
     options.results.mkdir(parents=True, exist_ok=True)
