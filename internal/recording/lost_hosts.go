@@ -165,6 +165,9 @@ func (c *Catalog) formatLostHosts(ctx context.Context, filter *Filter) string {
 	for _, known := range leases {
 		descriptions = append(descriptions, fmt.Sprintf("%s (%s)", known.Host, describeWindow(&known)))
 	}
+	if filter.HostPattern != "" {
+		return strings.Join(descriptions, ", ")
+	}
 	return joinFirstHosts(descriptions)
 }
 

@@ -70,6 +70,24 @@ func TestWindowLastsFromTheOldestUnsavedStartUntilTheHostIsRetired(t *testing.T)
 	})
 }
 
+func TestRenewalThatWaitedInAPausedStoreDoesNotShortenTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, pauseTime := OpenTable(lockDirectory(t)), time.Now()
+		table.advanceTime()
+		time.Sleep(time.Hour)
+		renewLease(t, table, Renewal{ID: "1", Host: "first"})
+		table.advanceTime()
+		renewLease(t, table, Renewal{ID: "2", Host: "second"})
+		for tick := range SilenceTimeout/tickInterval + 1 {
+			time.Sleep(tickInterval)
+			if table.advanceTime(); tick == 0 {
+				renewLease(t, table, Renewal{ID: "3", Host: "later"})
+			}
+		}
+		requireHostsAt(t, table, pauseTime.Add(time.Second), "first", "second")
+	})
+}
+
 func TestWindowLastsUntilTheBacklogHasArrived(t *testing.T) {
 	table, startTime := OpenTable(lockDirectory(t)), time.Now()
 	renewLease(t, table, Renewal{ID: "1", Host: "sending", UnsavedAge: time.Hour})

@@ -40,6 +40,9 @@ type Table struct {
 	// changeCount counts the changes that must be on the disk before a renewal is confirmed.
 	changeCount, savedCount uint64
 	isDirty                 bool
+	// tickTime is that of the latest advanceTime. After a pause of the store, pauseTime is the last one before it,
+	// until the renewals that have waited meanwhile are applied.
+	tickTime, pauseTime time.Time
 	// unsavedCounts has, by key, the changeCount after the latest change of a lease, until that is saved.
 	unsavedCounts map[string]uint64
 
@@ -177,7 +180,7 @@ func (t *Table) applyRenewal(owner string, renewal Renewal) (changeCount uint64,
 		return 0, storerpc.CodeConflict.Errorf("another agent holds the lease %q in generation %d", key, known.Generation)
 	}
 	if !isKnown || renewal.compareVersion(&known.Renewal) > 0 {
-		renewed := Lease{Renewal: renewal, Owner: owner, RenewalTime: now}
+		renewed := Lease{Renewal: renewal, Owner: owner, RenewalTime: t.getEarliestSendTime()}
 		if !isKnown || renewal.Generation != known.Generation || renewal.IsClosed != known.IsClosed ||
 			!known.EndTime.IsZero() || known.HasWindow() && !renewed.HasWindow() {
 			t.changeCount++
@@ -186,6 +189,18 @@ func (t *Table) applyRenewal(owner string, renewal Renewal) (changeCount uint64,
 		t.set.Leases[key], t.isDirty = renewed, true
 	}
 	return t.unsavedCounts[key], nil
+}
+
+// getEarliestSendTime returns when a renewal that arrives now may have been sent. Its host may have been lost since.
+func (t *Table) getEarliestSendTime() time.Time {
+	if t.wasPaused() {
+		return cmp.Or(t.pauseTime, t.tickTime).Round(0)
+	}
+	return cmp.Or(t.pauseTime, time.Now()).Round(0)
+}
+
+func (t *Table) wasPaused() bool {
+	return !t.tickTime.IsZero() && time.Since(t.tickTime) > 2*tickInterval
 }
 
 // retireLeases ends each lease that has had no later renewal, and returns the number of changes to save.
@@ -235,7 +250,13 @@ func (t *Table) selectLeases(minDelay time.Duration, keys []string) Set {
 func (t *Table) advanceTime() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now := time.Now().Round(0)
+	if t.wasPaused() {
+		t.pauseTime = cmp.Or(t.pauseTime, t.tickTime)
+	} else {
+		t.pauseTime = time.Time{}
+	}
+	t.tickTime = time.Now()
+	now := t.tickTime.Round(0)
 	oldestTime := now.Add(-Lifetime)
 	if t.set.KnownSince.Before(oldestTime) {
 		t.set.KnownSince = oldestTime
