@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/base/retry"
-	"reprise/internal/base/stall"
 	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
@@ -172,7 +171,7 @@ func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, n
 	timeout := max(c.timeout, c.results[name].timeout)
 	c.mutex.Unlock()
 	for range roundTripCount {
-		ctx, cancel := stall.WithTimeout(ctx, timeout)
+		ctx, cancel := stores.WithStoreTimeout(ctx, name, timeout)
 		startTime, before := time.Now(), ring.GetMonotonicTime()
 		status, err := stores.GetStatus(ctx, name)
 		sample := readClocks()

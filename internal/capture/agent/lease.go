@@ -24,7 +24,6 @@ import (
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
-	"reprise/internal/base/stall"
 	"reprise/internal/capture/segment"
 	"reprise/internal/storage/lease"
 	"reprise/internal/storage/quorum"
@@ -222,9 +221,8 @@ func (a *Agent) renewLease(ctx context.Context) {
 	var cancelPrevious context.CancelFunc = func() {}
 	defer func() { cancelPrevious() }()
 	for delay := time.Duration(0); ctx.Err() == nil; {
-		cancelPrevious() // the request to the slowest store has had until now
-		roundTrip := time.Duration(a.clocks.quorumRoundTrip.Load())
-		attempt, cancel := stall.WithTimeout(ctx, lease.SilenceTimeout/2+roundTrip)
+		cancelPrevious()                           // the request to the slowest store has had until now
+		attempt, cancel := context.WithCancel(ctx) // each request has a timeout that allows for a slow link
 		cancelPrevious = cancel
 		sendTime, renewal := time.Now(), a.lease.getNextRenewal()
 		switch err := a.options.Stores.RenewLease(attempt, renewal); {

@@ -67,6 +67,7 @@ type stream struct {
 	chain               *segment.ChainEncoder // of the writer's stream, or nil
 	largeLength         uint64                // the length before the latest segment that was too large to chain
 	registered          map[event.ScriptID]bool
+	failover            failoverTimer
 	linker
 	spooler
 }
@@ -360,7 +361,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 	switch {
 	case err != nil:
 		s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
-	case s.writer.NeedsFailover(): // the stream of a refusal keeps its name, as it does with the next agent
+	case s.failover.isDue(s.writer.NeedsFailover(), time.Now()): // the stream of a refusal keeps its name, as it does with the next agent
 		s.logger.Warn("a group of stores is down or full; continuing in a new stream in another", "run", s.run)
 		s.writer.Close()
 	default:
@@ -389,6 +390,7 @@ func (s *stream) finishUpload(saved *upload) {
 	default:
 		s.spool.removeFile(saved.file)
 	}
+	s.failover = failoverTimer{}
 	for _, onFinished := range saved.onFinished {
 		onFinished(!saved.isDamaged)
 	}

@@ -45,6 +45,17 @@ func (c *Client) SetStoreDown(storeName string, isDown bool) {
 	}
 }
 
+// WithStoreTimeout returns the context for a call to a store of GetStoreNames. Its timeout does not pass while the call
+// waits behind an upload that makes progress.
+func (c *Client) WithStoreTimeout(
+	ctx context.Context, storeName string, timeout time.Duration,
+) (context.Context, context.CancelFunc) {
+	if member, err := c.findMember(storeName); err == nil {
+		return storerpc.WithTimeout(ctx, member.connection, timeout)
+	}
+	return stall.WithTimeout(ctx, timeout)
+}
+
 // NeedsFailover reports whether the writer waits for a group that is down or full, while a new stream would get another.
 func (w *StreamWriter) NeedsFailover() bool {
 	w.mutex.Lock()
