@@ -50,7 +50,8 @@ func TestRemovalOfAnImportByItsIDLeavesTheStoredRun(t *testing.T) {
 	cluster, path := testcluster.Start(t), filepath.Join(t.TempDir(), "export.reprise")
 	cluster.RequireSuccess("record", "--required", "--run", "run", "true")
 	cluster.RequireSuccess("export", "run", "-o", path)
-	imported := testcluster.DecodeJSONLines[struct{ Recording string }](t, cluster.RequireSuccess("import", path, "--json"))
+	output := cluster.RequireSuccess("import", path, "--json")
+	imported := testcluster.DecodeJSONLines[struct{ Recording string }](t, output)
 	if result := cluster.RunCommand("rm", imported[0].Recording[:12]); !strings.Contains(result.Stderr, "removed only") {
 		t.Errorf("rm gives %+v, expected a notice that the stores keep the run", result)
 	}

@@ -32,7 +32,7 @@ type codeLoss struct {
 	absence string
 }
 
-// findUnreadableCode returns the blobs of scans that only an absent group of run can have, so that the rest can be read.
+// findUnreadableCode returns the blobs of scans that only an absent group of run can have. The rest can be read.
 func (c *Catalog) findUnreadableCode(ctx context.Context, run *quorum.Run, scans []*streamScan) codeLoss {
 	if len(run.AbsentGroups) == 0 {
 		return codeLoss{}

@@ -54,8 +54,8 @@ func (r Reader) Judge(ctx context.Context, expectation Expectation) (*Verdict, e
 		return nil, err
 	}
 	j := &judge{Reader: r, expectation: expectation, verdict: newVerdict(), recording: recording.ID,
-		snapshots: snapshots, confirmed: findConfirmedAccesses(snapshots), gapCounts: map[string]int{}, replayCounts: map[string]int{},
-		completeOutputs: map[string]string{}, memberNames: map[string][]string{}}
+		confirmed: findConfirmedAccesses(snapshots), gapCounts: map[string]int{}, replayCounts: map[string]int{},
+		completeOutputs: map[string]string{}, memberNames: map[string][]string{}, snapshots: snapshots}
 	if j.stealLogs, err = readStealLogs(r.Directory); err != nil {
 		return nil, err
 	}

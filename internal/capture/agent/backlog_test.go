@@ -11,7 +11,7 @@ import (
 	"reprise/internal/model/event"
 )
 
-// waitUntilStreamsAreClosed requires fewer goroutines than waitingCount, of which each has two or more while it is open.
+// waitUntilStreamsAreClosed requires fewer goroutines than waitingCount, of which each open one has two or more.
 func (h *harness) waitUntilStreamsAreClosed(waitingCount int) {
 	h.t.Helper()
 	testcluster.WaitUntil(h.t, "the waiting runs have no goroutines", func() bool {

@@ -196,5 +196,5 @@ func TestStreamsLeaveAFullGroup(t *testing.T) {
 	isUnsaved := func(saved <-chan struct{}) bool { return !isClosed(saved) }
 	testcluster.WaitUntil(t, "some upload is saved", func() bool { return slices.ContainsFunc(confirmations, isClosed) })
 	probeStores()
-	testcluster.WaitUntil(t, "all uploads are saved", func() bool { return !slices.ContainsFunc(confirmations, isUnsaved) })
+	testcluster.WaitUntil(t, "all are saved", func() bool { return !slices.ContainsFunc(confirmations, isUnsaved) })
 }

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// maxPendingRefusalCount bounds the refusals that streams and parked runs have. Further files wait until those are saved.
+	// maxPendingRefusalCount bounds the refusals that streams and parked runs have. Further files wait.
 	maxPendingRefusalCount = 1024
 	// maxRefusalFileCount is how many files one scan lists. Further ones wait until those are saved.
 	maxRefusalFileCount = 1 << 16

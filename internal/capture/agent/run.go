@@ -115,7 +115,7 @@ func (a *Agent) newRun(name, admissionsName string) *run {
 		r.wasReset.Store(true) // before the stream confirms another registration
 		a.submitTask(func() { r.hasUnlistedScripts = true })
 	}
-	// Its origin is separate: after a reset it names a stream of scripts that move to other streams, and expire on their own.
+	// Its origin is separate: after a reset it names a stream of scripts that move to others, and expire on their own.
 	r.admissions = a.startStream(r, &stream{onReset: onReset, isAdmissions: true, firstName: admissionsName})
 	r.events = a.startStream(r, &stream{onReset: onReset, admissions: r.admissions})
 	return r
@@ -141,7 +141,7 @@ func (a *Agent) resendSpoolFile(file *spoolFile) {
 }
 
 func (a *Agent) newRecoveredUpload(file *spoolFile) *upload {
-	writeTime := time.Now().Add(-max(time.Since(file.writeTime), 0))                    // the host's clock may have been ahead
+	writeTime := time.Now().Add(-max(time.Since(file.writeTime), 0))                    // the clock may have been ahead
 	return &upload{file: file, onFinished: []func(bool){a.lease.addUnsaved(writeTime)}} // no store may know its scripts
 }
 

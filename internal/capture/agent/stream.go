@@ -361,7 +361,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 	switch {
 	case err != nil:
 		s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
-	case s.failover.isDue(s.writer.NeedsFailover(), time.Now()): // the stream of a refusal keeps its name, as it does with the next agent
+	case s.failover.isDue(s.writer.NeedsFailover(), time.Now()): // a refusal's stream keeps its name
 		s.logger.Warn("a group of stores is down or full; continuing in a new stream in another", "run", s.run)
 		s.writer.Close()
 	default:

@@ -77,7 +77,7 @@ func TestSearchesWaitBrieflyForAFrozenGroup(t *testing.T) {
 			requireSuccess(t, err)
 			startTime := time.Now()
 			if search(t.Context(), strict.AllowAbsentGroups()) || time.Since(startTime) > timeout/2 {
-				t.Errorf("the search of %s has ended after %v, expected a failure within %v", name, time.Since(startTime), timeout/2)
+				t.Errorf("the search of %s took %v, expected a failure within %v", name, time.Since(startTime), timeout/2)
 			}
 			time.Sleep(timeout)
 		})

@@ -2,7 +2,7 @@ package quorum
 
 // New data avoids a group that is full, so that adding a group helps a fleet whose others are. A stream stays in the group
 // of its first request: one store may accept that, and a removal would not find this copy if the stream went on in another group.
-// An agent's new data also avoids a group that is down, and it leaves a stream that waits for either kind for a new one.
+// An agent's new data also avoids a group that is down. It replaces a stream that waits for a full or down group.
 
 import (
 	"context"
@@ -56,7 +56,7 @@ func (c *Client) WithStoreTimeout(
 	return stall.WithTimeout(ctx, timeout)
 }
 
-// NeedsFailover reports whether the writer waits for a group that is down or full, while a new stream would get another.
+// NeedsFailover reports whether the writer waits for a group that is down or full, and a new stream would get another.
 func (w *StreamWriter) NeedsFailover() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
