@@ -76,3 +76,20 @@ func TestStoreWithADamagedListDoesNotAnswer(t *testing.T) {
 		return status.GroupError == "" && len(status.SavedGroups.Groups) == 2
 	})
 }
+
+func TestFilesThatNameAGroupDifferentlyAgreeOnTheGroupOfARun(t *testing.T) {
+	t.Parallel()
+	cluster := storetest.StartGroups(t, 2, nil)
+	cluster.WaitUntil("the list is saved", func() bool { return len(cluster.GetStatus(0).SavedGroups.Groups) == 2 })
+	cluster.WaitUntilReplicated()
+	renamed := quorum.Group{Name: "renamed", Stores: cluster.Groups[1].Stores}
+	first, second := newClientOfGroups(cluster, cluster.Groups...), newClientOfGroups(cluster, cluster.Groups[0], renamed)
+	for _, run := range strings.Split("abcdefghijklmnopqrstuvwxyz", "") {
+		getRun(t, first, run)
+		getRun(t, second, run)
+		expected := first.SelectStoresOfRun(first.GetStoreNames(), run)
+		if actual := second.SelectStoresOfRun(second.GetStoreNames(), run); !slices.Equal(actual, expected) {
+			t.Fatalf("run %q belongs to %q, expected %q", run, actual, expected)
+		}
+	}
+}

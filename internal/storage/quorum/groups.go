@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -51,6 +52,8 @@ type group struct {
 	// preferred has, for each third of the object names, the index of the member that answered the
 	// latest read. They start out different, so one reader gets the bandwidth of all three stores.
 	preferred [GroupSize]atomic.Int32
+	// saved is the definition of the saved lists, or nil. Its name places data, since files may name a group differently.
+	saved atomic.Pointer[Group]
 	// isConfigured keeps the addresses of the client's file, which may lead through a tunnel.
 	isConfigured bool
 	definition   atomic.Pointer[Group] // its Stores are in the order of members
@@ -201,6 +204,8 @@ func (s *groupSet) learnGroups(definitions []Group) (groups []*group) {
 			learned.updateAddresses(definition)
 		}
 		if definition.Revision > 0 {
+			known := storerpc.GroupList{Groups: []Group{*cmp.Or(learned.saved.Load(), &definition)}}
+			learned.saved.Store(&known.Merge(storerpc.GroupList{Groups: []Group{definition}}).Groups[0])
 			insertGroup(&s.existing, learned)
 		}
 		if definition.IsActive {
@@ -329,7 +334,8 @@ func selectGroupAmong(groups []*group, key object.Key) *group {
 	var selected *group
 	var highestScore uint64
 	for _, group := range groups {
-		digest := sha256.Sum256([]byte(group.name + "\x00" + key.Run + "\x00" + key.Name))
+		name := cmp.Or(group.saved.Load(), group.definition.Load()).Name
+		digest := sha256.Sum256([]byte(name + "\x00" + key.Run + "\x00" + key.Name))
 		if score := binary.BigEndian.Uint64(digest[:]); score >= highestScore {
 			selected, highestScore = group, score
 		}
