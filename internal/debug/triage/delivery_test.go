@@ -106,3 +106,17 @@ func TestUnreadableFailureIsReportedWithoutItsMessage(t *testing.T) {
 	}
 	requireMessages(t, f.describeRun("run", nil), "error: x")
 }
+
+func TestStoreWhoseClockIsAheadReportsByTheClocksOfAll(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	storeTime := time.Now().Add(-2 * newGroupAge)
+	failure := Failure{Group: "0123456789", Run: "run", ScriptID: "0a", Time: storeTime}
+	require.NoError(t, saveFailures(t.Context(), f.Client, []Failure{failure}))
+	reporter := newTestReporter(f.webhookURL)
+	require.NoError(t, f.reportGroup(reporter, failure.Group))
+	f.requireReportedRuns("")
+	reporter.clock.storeTime, reporter.clock.fetchTime = storeTime, time.Now().Add(time.Hour)
+	require.NoError(t, f.reportGroup(reporter, failure.Group))
+	f.requireReportedRuns("run")
+}

@@ -123,12 +123,12 @@ func fetchHistory(ctx context.Context, client *quorum.Client, group string) (his
 
 // openGroup notes a failure that is the first of its group or the first since that was resolved, or that its report
 // may need.
-func openGroup(ctx context.Context, client *quorum.Client, failure *Failure) error {
+func openGroup(ctx context.Context, client *quorum.Client, failure *Failure, now time.Time) error {
 	known, err := fetchHistory(ctx, client, failure.Group)
 	if err != nil {
 		return err
 	}
-	times, now := []time.Time{failure.Time}, time.Now()
+	times := []time.Time{failure.Time}
 	// A failure whose host was cut off, or has a slow clock, is reported by the time at which the stores received it.
 	if now.Sub(failure.Time) > newGroupAge/2 && failure.Time.After(known.resolvedTime) && known.needsOpening(now) {
 		if isRecent, err := hasRecentSegment(ctx, client, failure.Run); err != nil {
@@ -160,7 +160,8 @@ func hasRecentSegment(ctx context.Context, client *quorum.Client, runName string
 
 // ResolveGroup acknowledges all failures that a group has had so far. A later one reopens it.
 func ResolveGroup(ctx context.Context, client *quorum.Client, group *Group) error {
-	// The clock of the last failure's host may be ahead.
-	resolvedTime := slices.MaxFunc([]time.Time{time.Now(), group.LastTime}, time.Time.Compare)
+	// The time of the last failure may be slightly ahead.
+	now, _ := fetchStoreTimes(ctx, client)
+	resolvedTime := slices.MaxFunc([]time.Time{now, group.LastTime}, time.Time.Compare)
 	return client.PutRecord(ctx, recording.FailureGroupPrefix+group.ID, getRecordName(resolvedKind, resolvedTime), nil)
 }

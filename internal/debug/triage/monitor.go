@@ -115,8 +115,9 @@ func (m *Monitor) Wait() { m.tasks.Wait() }
 // ObserveRun is the retention.Options.ObserveRun of a store. It does not wait for the work that it starts.
 func (m *Monitor) ObserveRun(ctx context.Context, run *quorum.Run, isResponsible bool) (isFinished bool) {
 	current := &look{run: run, isResponsible: isResponsible}
+	now := m.options.Reporter.clock.fetchCurrentTime(ctx, m.options.Catalog.GetOptions().Client)
 	if recording.IsFailureGroup(run.Name) {
-		return m.observeGroup(current)
+		return m.observeGroup(current, now)
 	}
 	current.status, current.input = recording.DescribeRun(run), recording.HashRun(run)
 	var needsScan bool
@@ -129,7 +130,7 @@ func (m *Monitor) ObserveRun(ctx context.Context, run *quorum.Run, isResponsible
 	defer m.mutex.Unlock()
 	m.sweepWatches()
 	// A run that has a job already is recent, whatever its host's clock says.
-	current.isBacklog = current.status.IsSealed && time.Since(current.status.EndTime) > newGroupAge &&
+	current.isBacklog = current.status.IsSealed && now.Sub(current.status.EndTime) > newGroupAge &&
 		!m.watches[watchKey{run.Name, jobScan}].isOfRecentRun() && !m.watches[watchKey{run.Name, jobSearch}].isOfRecentRun()
 	isFinished = !needsScan
 	if needsScan && isResponsible {
@@ -145,12 +146,12 @@ func (m *Monitor) ObserveRun(ctx context.Context, run *quorum.Run, isResponsible
 }
 
 // observeGroup lets every store deliver a report that the responsible one has not.
-func (m *Monitor) observeGroup(current *look) (isFinished bool) {
+func (m *Monitor) observeGroup(current *look, now time.Time) (isFinished bool) {
 	known, key := parseHistory(current.run), watchKey{current.run.Name, jobReport}
 	current.input = hashRecordNames(current.run)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.options.Reporter.needsAttempt(&known) {
+	if !m.options.Reporter.needsAttempt(&known, now) {
 		delete(m.watches, key)
 		return true
 	}

@@ -44,12 +44,15 @@ func (f *Failure) getSubject() string {
 // saveFailures opens each group before it saves the failure, so that a crash between the two loses no report.
 func saveFailures(ctx context.Context, client *quorum.Client, failures []Failure) error {
 	slices.SortFunc(failures, func(a, b Failure) int { return a.Time.Compare(b.Time) })
+	var now time.Time
 	for _, failure := range failures {
 		if failure.isProvisional {
 			continue
+		} else if now.IsZero() {
+			_, now = fetchStoreTimes(ctx, client)
 		}
-		if now := time.Now().UTC(); failure.Time.After(now) { // or resolving its group would hide later failures
-			failure.Time = now
+		if failure.Time.After(now) { // or resolving its group would hide later failures
+			failure.Time = now.UTC()
 		}
 		subject := failure.getSubject()
 		if failure.isPending {
@@ -57,7 +60,7 @@ func saveFailures(ctx context.Context, client *quorum.Client, failures []Failure
 		}
 		encoded, err := json.Marshal(failureRecord{failure, masking.ListCustomPatternHashes(), failure.segmentCount})
 		if err == nil {
-			err = openGroup(ctx, client, &failure)
+			err = openGroup(ctx, client, &failure, now)
 		}
 		if err == nil {
 			name := fmt.Sprintf("%s%s/%s/%.8x", recording.FailurePrefix, subject, failure.Group, sha256.Sum256(encoded))

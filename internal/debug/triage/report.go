@@ -63,6 +63,7 @@ type Reporter struct {
 	errors          prometheus.Counter
 	// resumeTime is the end of the latest Retry-After, in Unix nanoseconds.
 	resumeTime atomic.Int64
+	clock      storeClock
 }
 
 // delivery is what one store keeps between its attempts at a report.
@@ -93,8 +94,8 @@ func NewReporter(logger *slog.Logger, registerer prometheus.Registerer, webhookU
 }
 
 // needsAttempt reports whether this store can do anything for the report of a group.
-func (r *Reporter) needsAttempt(known *history) bool {
-	return known.needsReport(time.Now()) && (r.webhookURL != "" || !known.isLogged)
+func (r *Reporter) needsAttempt(known *history, now time.Time) bool {
+	return known.needsReport(now) && (r.webhookURL != "" || !known.isLogged)
 }
 
 // reportGroup logs and counts a group unless another store has, and delivers its report. It returns nil also if all
@@ -102,11 +103,12 @@ func (r *Reporter) needsAttempt(known *history) bool {
 func (r *Reporter) reportGroup(
 	ctx context.Context, client *quorum.Client, group string, isResponsible bool, state *delivery,
 ) error {
+	now := r.clock.fetchCurrentTime(ctx, client)
 	known, err := fetchHistory(ctx, client, group)
-	if err != nil || !r.needsAttempt(&known) {
+	if err != nil || !r.needsAttempt(&known, now) {
 		return err
 	}
-	failure, err := fetchOpeningFailure(ctx, client, group, known.openings)
+	failure, err := fetchOpeningFailure(ctx, client, group, known.openings, now)
 	if failure == nil {
 		return err
 	}
@@ -120,7 +122,7 @@ func (r *Reporter) reportGroup(
 	}
 	defer r.posts.Release(1)
 	resolvedTime := known.resolvedTime
-	if known, err = fetchHistory(ctx, client, group); err != nil || !r.needsAttempt(&known) ||
+	if known, err = fetchHistory(ctx, client, group); err != nil || !r.needsAttempt(&known, now) ||
 		!known.resolvedTime.Equal(resolvedTime) {
 		return err
 	}
@@ -162,7 +164,7 @@ func (r *Reporter) acquirePost(ctx context.Context, storeNames []string, needsTu
 // fetchOpeningFailure returns the failure of the first opening that still has one, or nil if the group has none left.
 // If it may have one that cannot be read, the result has only the group, the run and the time.
 func fetchOpeningFailure(
-	ctx context.Context, client *quorum.Client, group string, openings []opening,
+	ctx context.Context, client *quorum.Client, group string, openings []opening, now time.Time,
 ) (*Failure, error) {
 	var awaited *opening
 	for index, opened := range openings {
@@ -179,7 +181,7 @@ func fetchOpeningFailure(
 		}
 	}
 	switch {
-	case awaited != nil && time.Since(awaited.time).Abs() < 2*maxReportDelay:
+	case awaited != nil && now.Sub(awaited.time).Abs() < 2*maxReportDelay:
 		return nil, fmt.Errorf("the failure of run %q is not saved yet", awaited.run)
 	case awaited != nil:
 		return &Failure{Group: group, Run: awaited.run, ScriptID: awaited.scriptID, Time: awaited.time, IsUnread: true}, nil
