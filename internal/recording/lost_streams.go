@@ -78,7 +78,8 @@ func getCheckpointTag(listed quorum.Object) string {
 
 // selectOfLostStreams returns the objects of a run without streams that are needed if its lost streams return.
 func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]quorum.Object, error) {
-	if !c.hasSeveralGroups() {
+	// One group loses no streams without the rest, but a restore saves the pins and marks before them.
+	if !c.hasSeveralGroups() && !slices.ContainsFunc(run.ListObjects(), isPinOrMark) {
 		return nil, nil
 	}
 	if restored, err := c.client.GetRestoredCoverage(ctx, run); err != nil || !restored.IsEmpty() {
@@ -130,10 +131,8 @@ func (c *Catalog) HasLostStreams(ctx context.Context, run *quorum.Run) (bool, er
 }
 
 // areMembersLost reports whether each run of the combination alias that has no streams has lost them without a removal.
+// That includes a run that a restore has yet to reach.
 func (c *Catalog) areMembersLost(ctx context.Context, alias *Summary) (bool, error) {
-	if !c.hasSeveralGroups() {
-		return false, nil
-	}
 	runs, err := c.getRuns(ctx, alias.Runs)
 	if err != nil {
 		return false, err

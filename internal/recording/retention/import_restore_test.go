@@ -1,16 +1,20 @@
 package retention
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/recording"
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/restore"
 	"reprise/internal/storage/store"
@@ -165,4 +169,83 @@ func TestRestoreOfOneGroupRevivesNoExpiredRunThatWasCombinedOrHeld(t *testing.T)
 	_, err := f.importBackups(f.client, directory)
 	requireNoError(t, err)
 	f.requireRuns()
+}
+
+// importObjects saves those objects of a run that satisfy isSelected, as a restore that is then interrupted does.
+func (f *fixture) importObjects(directory, run string, isSelected func(object.Key) bool) {
+	backup, err := store.OpenBackup(directory)
+	requireNoError(f.t, err)
+	defer backup.Close()
+	objects, err := backup.ListObjects(run)
+	requireNoError(f.t, err)
+	for _, info := range objects {
+		if isSelected(info.Key) {
+			requireNoError(f.t, f.client.ImportObject(f.ctx, backup.Manifest.GroupName, info.Key, backup.ReadEntries))
+		}
+	}
+}
+
+func TestStoresKeepWhatARestoreHasSavedBeforeTheStreams(t *testing.T) {
+	f := startFixture(t)
+	for _, name := range []string{"pinned", "marked", "push-a", "push-b"} {
+		f.saveScript(name, "job", 0, 0)
+	}
+	requireNoError(t, f.newCatalog().PinRun(f.ctx, "pinned"))
+	requireNoError(t, f.newCatalog().MarkFailed(f.ctx, "marked"))
+	f.runMaintenance()
+	f.combineRuns("incident", "push-*")
+	directory := f.writeGroupBackup(0)[0]
+	f.eraseStores(quorum.GroupSize)
+	f.importObjects(directory, "incident", func(object.Key) bool { return true })
+	f.importObjects(directory, "pinned", storerpc.IsPinOrMark)
+	f.importObjects(directory, "marked", storerpc.IsPinOrMark)
+	for _, run := range []string{"pinned", "push-a"} {
+		f.importObjects(directory, run, func(key object.Key) bool { return key.Kind == object.KindLink })
+	}
+	f.runMaintenance()
+	f.advanceClocks(100 * time.Hour)
+	f.runMaintenance()
+	f.runMaintenance()
+	_, err := f.importBackups(f.client, directory)
+	requireNoError(t, err)
+	f.requireCode("incident")
+	f.expireRuns()
+	f.expireRuns()
+	f.requireRuns("marked", "pinned")
+	f.requireCode("pinned")
+}
+
+func TestRestoreOmitsTheWitnessOfAStreamThatHadExpired(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	f.saveScript("cron", "job", 0, 0)
+	run, err := f.client.GetRun(f.ctx, "cron")
+	requireNoError(t, err)
+	requireNoError(t, f.client.SaveStreamMarkers(f.ctx, run.Streams, func(string) bool { return false }))
+	f.saveScript("cron", "later", 1, 0)
+	requireNoError(t, f.client.RemoveObjects(f.ctx, run.ListObjects()))
+	directories := []string{f.writeGroupBackup(0)[0], f.writeGroupBackup(1)[0]}
+	f.eraseStores(2 * quorum.GroupSize)
+	_, err = f.importBackups(f.client, directories...)
+	requireNoError(t, err)
+	processes := f.openRecording(f.newCatalog(), "cron").ListProcesses()
+	requireEqual(t, "number of processes", len(processes), 1)
+}
+
+func TestBackupOfAnUnfinishedUploadIsRestored(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("job", "job", 1, 0)
+	ctx, cancel := context.WithCancel(f.ctx)
+	interruptUpload := func() (io.ReadCloser, error) {
+		cancel()
+		return nil, ctx.Err()
+	}
+	if f.client.SaveBlobs(ctx, "job", "upload", []quorum.Blob{{Hash: quorum.Hash{1}, Open: interruptUpload}}) == nil {
+		t.Fatal("the upload succeeded, expected only its link")
+	}
+	f.WaitUntilReplicated()
+	directory := f.writeGroupBackup(0)[0]
+	f.eraseStores(quorum.GroupSize)
+	_, err := f.importBackups(f.client, directory)
+	requireNoError(t, err)
+	f.requireCode("job")
 }

@@ -78,7 +78,13 @@ func (c *Client) writeStream(
 	defer writer.Close()
 	var length uint64
 	waitUntilSaved := func() error {
-		ctx, cancel := stall.WithTimeout(ctx, c.timeout)
+		// Many streams may share a slow link.
+		ctx, cancel := stall.WithTransferTimeout(ctx, c.timeout, func() (size uint64) {
+			for _, member := range writer.group.members {
+				size += member.connection.GetProgress()
+			}
+			return size
+		})
 		defer cancel()
 		return writer.WaitUntilSaved(ctx, length)
 	}

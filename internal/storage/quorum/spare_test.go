@@ -93,3 +93,21 @@ func TestSpareTakesWindowsWhileAStoreIsDownOrFrozen(t *testing.T) {
 		})
 	}
 }
+
+func TestStoreWithACopyOfAPeerFetchesItsOwnWindows(t *testing.T) {
+	f := newArchiveFixture(t)
+	ranges := saveWindows(t, f.client)
+	f.WaitUntilReplicated()
+	f.saveRun("later") // its archiving commits the cursors
+	f.WaitUntilReplicated()
+	f.WaitUntil("the first store has archived the later run", func() bool {
+		return len(f.findFiles(0, "objects-*")) <= windowCount
+	})
+	f.StopStore(0)
+	f.RestoreStore(1, f.CopyStore(0))
+	f.StartStore(0)
+	f.StartStore(1)
+	f.WaitUntilCaughtUp()
+	f.StopStore(2)
+	requireWindows(t, f.Cluster, ranges)
+}

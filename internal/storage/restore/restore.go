@@ -15,12 +15,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
+	"reprise/internal/storage/storerpc"
 )
 
 const (
@@ -137,6 +139,34 @@ type source struct {
 	backup *store.BackupReader
 }
 
+// getStreamName returns the stream that a link or a witness may belong to, or else "".
+func (s source) getStreamName() string {
+	if s.Kind == object.KindLink {
+		return quorum.Object{Info: s.Info}.GetLabel()
+	} else if storerpc.IsWitness(s.Key) {
+		return strings.TrimPrefix(s.Name, storerpc.WitnessPrefix)
+	}
+	return ""
+}
+
+func (b Backups) isRemoved(info object.Info) bool {
+	return slices.ContainsFunc(b, func(backup *store.BackupReader) bool { return backup.IsRemoved(info) })
+}
+
+// isUnfinishedLink reports whether the upload of a link's blobs was still going on, so that no segment refers to it.
+// OpenBackups has checked that no file is missing.
+func (b Backups) isUnfinishedLink(link source) (isUnfinished bool) {
+	_ = link.backup.ReadEntries(link.Key, func(entry object.Entry, _ object.Position) error { // its import reports errors
+		hashes, _ := object.DecodeHashes(entry.Data)
+		isUnfinished = slices.ContainsFunc(hashes, func(hash object.Hash) bool {
+			hasBlob := func(backup *store.BackupReader) bool { return backup.HasObject(object.GetBlobKey(hash)) }
+			return !slices.ContainsFunc(b, hasBlob)
+		})
+		return nil
+	})
+	return isUnfinished
+}
+
 // objectName identifies an object in any generation.
 type objectName struct {
 	kind object.Kind
@@ -166,27 +196,42 @@ func (b Backups) listSources(
 	for _, info := range removed {
 		hasTombstone[info.Key] = true
 	}
-	for _, next := range all {
-		isRemovedIn := func(backup *store.BackupReader) bool { return backup.IsRemoved(next.Info) }
-		if name := (objectName{next.Kind, next.Name}); hasTombstone[next.Key] || slices.ContainsFunc(b, isRemovedIn) {
-			isRemoved = isRemoved || next.Kind == object.KindStream
-		} else if next.Kind != object.KindExpiry && next.Size > latest[name].Size {
+	addSource := func(next source) {
+		if name := (objectName{next.Kind, next.Name}); next.Kind != object.KindExpiry && next.Size > latest[name].Size {
 			latest[name] = next
+		}
+	}
+	for _, next := range all {
+		if hasTombstone[next.Key] || b.isRemoved(next.Info) {
+			isRemoved = isRemoved || next.Kind == object.KindStream
+		} else {
+			addSource(next)
+		}
+	}
+	// A link or a witness goes with its stream. The stores may have removed the link of an interrupted restore, and a
+	// backup may have been taken between the removal of a stream and that of its witness.
+	for _, next := range all {
+		stream := object.Info{Key: object.Key{Run: run, Kind: object.KindStream, Name: next.getStreamName()}}
+		if _, hasStream := latest[objectName{stream.Kind, stream.Name}]; hasStream && !b.isRemoved(next.Info) {
+			addSource(next)
+		} else if !hasStream && stream.Name != "" && b.isRemoved(stream) {
+			delete(latest, objectName{next.Kind, next.Name})
 		}
 	}
 	all = all[:0]
 	for _, next := range latest {
-		all, isRemoved = append(all, next), isRemoved && next.Kind != object.KindStream
+		if next.Kind != object.KindLink || !b.isUnfinishedLink(next) {
+			all, isRemoved = append(all, next), isRemoved && next.Kind != object.KindStream
+		}
 	}
 	return all, isRemoved, err
 }
 
-// getPhase orders the objects of a run. The stores wait for the stream of a link, but remove anything else from a run
-// without streams, and a seal takes a stream without its link for a loss. No restored start is old enough to expire
-// before its pin follows.
+// getPhase orders the objects of a run. The stores wait for the stream of a link, a pin or a mark, but remove anything
+// else from a run without streams. A seal takes a stream without its link for a loss, and one without its pin expires.
 func getPhase(next source, isStream map[string]bool) int {
 	switch {
-	case next.Kind == object.KindLink && isStream[quorum.Object{Info: next.Info}.GetLabel()]:
+	case next.Kind == object.KindLink && isStream[next.getStreamName()], storerpc.IsPinOrMark(next.Key):
 		return 0
 	case next.Kind == object.KindStream:
 		return 1

@@ -37,6 +37,8 @@ type archiveState struct {
 	Incarnations []changeCursor `json:"incarnations"`
 	// PeerCursors say up to where each peer's changes are here. They hold for as long as the disk has OpenObjects.
 	PeerCursors [2]changeCursor `json:"peer_cursors"`
+	// StoreName has written PeerCursors. They have passed the objects of which it is the spare, unlike a peer with a copy.
+	StoreName string `json:"store_name,omitempty"`
 	// OpenObjects has the fingerprint, size and length of each open object but the blobs.
 	OpenObjects []byte `json:"open_objects"`
 	// OpenBlobs has the hashes of the blobs that are open or missing.
@@ -76,6 +78,7 @@ func (r *repository) saveIndex() error {
 	state.Incarnations = append(slices.Clone(r.pastIncarnations), changeCursor{Incarnation: r.incarnation, Sequence: r.changes.lastSequence})
 	r.mutex.Unlock()
 	state.PeerCursors, state.OpenObjects, state.OpenBlobs = cursors, openObjects, slices.Concat(openBlobs, state.OpenBlobs)
+	state.StoreName = r.options.Name
 	encoded, _ := json.Marshal(state) // cannot fail for this type
 	emptyBundles := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Bundles)), func(id uint64) bool { return state.Bundles[id].ObjectCount > 0 })
 	a.mutex.Unlock()
@@ -259,7 +262,7 @@ func (r *repository) resumeFromState() {
 		_, end := r.findByFingerprint(fingerprint)
 		isWhole = end.Size >= size || r.isRemoved(object.KindStream, fingerprint, length)
 	}
-	if isWhole {
+	if isWhole && cmp.Or(state.StoreName, r.options.Name) == r.options.Name {
 		r.peerCursors = state.PeerCursors
 	}
 	if state.OpenObjects, state.OpenBlobs = nil, nil; !isWhole {
