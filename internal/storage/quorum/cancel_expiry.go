@@ -29,7 +29,8 @@ import (
 // copiedKinds are the kinds that a run needs, in the order in which they are copied.
 var copiedKinds = []object.Kind{object.KindLink, object.KindRecord, object.KindStream}
 
-// copyIntents returns the entries of the run's intents, except those of an expiry that has removed them all.
+// copyIntents returns the entries of the run's intents that no other removal has taken, except those of an expiry
+// that has removed them all.
 func (c *Client) copyIntents(ctx context.Context, run *Run) (required []object.Removal, err error) {
 	for _, intent := range run.selectObjects(object.KindExpiry) {
 		data, err := c.readData(ctx, intent.Key)
@@ -41,22 +42,38 @@ func (c *Client) copyIntents(ctx context.Context, run *Run) (required []object.R
 			return nil, err
 		}
 		originalName, isCopy := strings.CutSuffix(intent.Name, storerpc.IntentCopySuffix)
-		switch count := run.countPresent(entries, getLastGeneration(intent), 0); {
+		present := run.selectPresent(entries, getLastGeneration(intent), 0)
+		switch count := len(present); {
 		case count == 0 && !isCopy:
 			if isSaved, err := c.confirmRemoval(ctx, data); !isSaved {
 				return nil, cmp.Or(err, fmt.Errorf("run %q: %w, and no store that answers has its tombstone", run.Name, ErrExpiring))
 			}
 			continue
 		case count < len(entries):
-			return nil, newPartialExpiryError(run.Name)
+			if count == 0 || !c.isPartlyExpiredSinceRemoval(ctx, intent, data, entries, present) {
+				return nil, newPartialExpiryError(run.Name)
+			}
 		}
 		key := object.Key{Run: run.Name, Kind: object.KindExpiry, Name: originalName + storerpc.IntentCopySuffix}
 		if err := c.putEntry(ctx, intent.group, key, data); err != nil {
 			return nil, err
 		}
-		required = append(required, entries...)
+		required = append(required, present...)
 	}
 	return required, nil
+}
+
+// isPartlyExpiredSinceRemoval reports whether intent is that of an rm that has removed nothing, and other tombstones
+// have taken those of its entries that are not present, as when repetitions expire after an rm was killed.
+// A store that had the one tombstone of that rm would have removed them all.
+func (c *Client) isPartlyExpiredSinceRemoval(
+	ctx context.Context, intent Object, data []byte, entries, present []object.Removal,
+) bool {
+	if !strings.Contains(intent.Name, removalIntentTag) || len(entries) > maxRemovalCount/2 {
+		return false
+	}
+	removed := c.collectRemovals(ctx, data, entries)
+	return countCovered(removed, present) == 0 && countCovered(removed, entries) == len(entries)-len(present)
 }
 
 func newPartialExpiryError(run string) error {

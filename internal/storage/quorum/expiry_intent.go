@@ -28,6 +28,11 @@ func getLastGeneration(intents ...Object) (lastGeneration uint64) {
 // countPresent returns how many entries of an intent with the given lastGeneration
 // the run has in full, in minGeneration or later.
 func (r *Run) countPresent(entries []object.Removal, lastGeneration, minGeneration uint64) int {
+	return len(r.selectPresent(entries, lastGeneration, minGeneration))
+}
+
+// selectPresent returns the entries that countPresent counts.
+func (r *Run) selectPresent(entries []object.Removal, lastGeneration, minGeneration uint64) []object.Removal {
 	present := object.Removals{}
 	for _, listed := range r.objects {
 		if listed.Generation < minGeneration {
@@ -37,7 +42,9 @@ func (r *Run) countPresent(entries []object.Removal, lastGeneration, minGenerati
 			present.Add(object.NewRemoval(listed.Info))
 		}
 	}
-	return countCovered(present, entries)
+	return slices.DeleteFunc(slices.Clone(entries), func(entry object.Removal) bool {
+		return !present.Covers(entry.Fingerprint, uint64(entry.Length))
+	})
 }
 
 func countCovered(removals object.Removals, entries []object.Removal) (count int) {
@@ -57,6 +64,15 @@ func (c *Client) confirmRemoval(ctx context.Context, data []byte) (isSaved bool,
 	if err != nil {
 		return false, err
 	}
+	if countCovered(c.collectRemovals(ctx, data, entries), entries) < len(entries) {
+		return false, nil
+	}
+	err = c.saveTombstone(ctx, c.getGroups(), data, object.Key{})
+	return err == nil, err
+}
+
+// collectRemovals returns those of entries, which are encoded in data, that some store has removed.
+func (c *Client) collectRemovals(ctx context.Context, data []byte, entries []object.Removal) object.Removals {
 	removed := object.Removals{}
 	for _, group := range c.getGroups() {
 		for _, member := range group.members {
@@ -66,12 +82,11 @@ func (c *Client) confirmRemoval(ctx context.Context, data []byte) (isSaved bool,
 				removed.Add(removal)
 			}
 			if countCovered(removed, entries) == len(entries) {
-				err := c.saveTombstone(ctx, c.getGroups(), data, object.Key{})
-				return err == nil, err
+				return removed
 			}
 		}
 	}
-	return false, nil
+	return removed
 }
 
 // selectFinishedIntents returns those of intents for which confirmRemoval succeeds. It returns no
