@@ -12,8 +12,13 @@ import (
 	"reprise/internal/storage/store/storetest"
 )
 
-// startFullStores returns a cluster whose first two stores are full, and lack the tail of a stream of run "run".
+// startFullStores returns a cluster whose first two stores are full, and have no room for the tail of a stream of run
+// "run", even to catch up.
 func startFullStores(t *testing.T) (*storetest.Cluster, *quorum.Client) {
+	return startFullStoresWithSize(t, 16000)
+}
+
+func startFullStoresWithSize(t *testing.T, storedSize int) (*storetest.Cluster, *quorum.Client) {
 	t.Parallel()
 	cluster := storetest.StartGroups(t, 1, func(index int, options *store.Options) {
 		if index < 2 {
@@ -21,7 +26,7 @@ func startFullStores(t *testing.T) (*storetest.Cluster, *quorum.Client) {
 		}
 	})
 	client := cluster.NewClient(pki.RoleAdmin)
-	_, end := saveSegments(t, client, "run", "stream", quorum.Position{}, generateSegments(1, 10000))
+	_, end := saveSegments(t, client, "run", "stream", quorum.Position{}, generateSegments(1, storedSize))
 	cluster.WaitUntilReplicated()
 	writer, err := client.OpenStream("run", "stream", end)
 	requireSuccess(t, err)
@@ -36,6 +41,15 @@ func restartFullStores(cluster *storetest.Cluster) {
 	for index := range 2 {
 		cluster.StopStore(index)
 		cluster.StartStore(index)
+	}
+}
+
+func TestFullStoresCatchUpWithASmallTailAndTolerateAFailure(t *testing.T) {
+	cluster, client := startFullStoresWithSize(t, 10000)
+	restartFullStores(cluster)
+	cluster.WaitUntilCaughtUp()
+	if cluster.StopStore(2); !getRun(t, client, "run").IsVerified {
+		t.Error("the listing of two full stores is not verified")
 	}
 }
 
@@ -67,7 +81,7 @@ func TestFullStoreThatCannotCatchUpFreesOnlyUnlinkedBlobs(t *testing.T) {
 	})
 	client, shared := cluster.NewClient(pki.RoleAdmin), newBlob([]byte("shared"))
 	requireSuccess(t, client.PutRecord(t.Context(), "removed", "record", nil))
-	for _, blob := range []quorum.Blob{shared, newBlob(generateBytes(1, 10000))} {
+	for _, blob := range []quorum.Blob{shared, newBlob(generateBytes(1, 16000))} {
 		requireSuccess(t, client.SaveBlobs(t.Context(), "removed", "owner", []quorum.Blob{blob}))
 		cluster.WaitUntilReplicated()
 	}

@@ -15,9 +15,11 @@ import (
 
 // appendOperation is a validated append.
 type appendOperation struct {
-	key       object.Key
-	from, end object.Position
-	entries   []byte
+	// isCatchingUp says that it is a copy from a peer, which the store needs to be caught up.
+	isCatchingUp bool
+	key          object.Key
+	from, end    object.Position
+	entries      []byte
 	// sourceLength is the number of entries on the peer that the object is pulled from, or 0.
 	sourceLength uint64
 	isReplayed   bool // from the journal, and so exempt from the space reserve and, until the replay ends, from tombstones
@@ -190,7 +192,8 @@ func (r *repository) writeEntries(file *objectFile, operation appendOperation) (
 	if err != nil || operation.end.Size <= file.written.Size {
 		return nil, err
 	}
-	if err := r.checkFreeSpace(getSpaceKind(file.key)); err != nil && !operation.isReplayed {
+	if err := r.checkFreeSpace(getSpaceKind(file.key)); err != nil && !operation.isReplayed &&
+		(!operation.isCatchingUp || !r.mayExceedLimits()) {
 		return nil, err
 	}
 	added := operation.entries[file.written.Size-operation.from.Size:]

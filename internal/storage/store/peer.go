@@ -307,6 +307,7 @@ func (p *peer) pullObject(item *backlogItem, endTransfer func()) error {
 			}
 		}
 		if err == nil {
+			operation.isCatchingUp = !p.isCaughtUp.Load()
 			if operation.sourceLength = item.Length; !response.HasMore && len(response.Payload) <= maxSmallPullSize {
 				endTransfer()
 			}

@@ -83,6 +83,17 @@ func (r *repository) checkFreeSpace(kind object.Kind) error {
 	return r.checkFreeBytes()
 }
 
+// mayExceedLimits reports whether a full store may still copy an object from a peer in order to catch up.
+// The stores of a group refuse different ends of the last saves. Without those none of them would be caught up again
+// after a restart, and the group would tolerate no failure.
+func (r *repository) mayExceedLimits() bool {
+	const maxExcessBytes = 128 << 20
+	quota, storedBytes := r.options.MaxStoredBytes, r.getStoredBytes()+r.quarantine.storedBytes.Load()
+	freeBytes, err := r.disk.GetFreeBytes()
+	return err == nil && freeBytes >= r.options.MinFreeBytes/2 &&
+		(quota == 0 || storedBytes < quota+min(quota/2, maxExcessBytes))
+}
+
 // isBelowHalfCapacity returns storerpc.Status.IsBelowHalfCapacity for storedBytes, which excludes the quarantine.
 func (r *repository) isBelowHalfCapacity(storedBytes uint64) bool {
 	quota := r.options.MaxStoredBytes
