@@ -148,3 +148,21 @@ func TestRemovalSaysThatAHostMayStillHaveScriptsOfTheRun(t *testing.T) {
 		t.Errorf("rm says %q, expected that the run may return", result.Stderr)
 	}
 }
+
+func TestSearchesNameARunWithARefusedScript(t *testing.T) {
+	t.Parallel()
+	home := testcluster.Start(t)
+	home.StopNode(config.AgentName)
+	home.RequireSuccess("record", "--run", "unrecorded", "--", "true")
+	home.StartNodes()
+	path := filepath.Join(t.TempDir(), "state")
+	requireNoError(t, os.WriteFile(path, []byte("vlan-4711\n"), 0o600))
+	home.RunCommand("record", "--required", "--run", "failed", "--",
+		"sh", "-c", `read value <"$0"; echo "error: bad value $value" >&2; exit 1`, path)
+	for _, arguments := range []string{"history --key count --since 1h", "races --since 1h", "why failed"} {
+		testcluster.WaitUntil(t, arguments+" names the run", func() bool {
+			result := home.RunCommand(strings.Fields(arguments)...)
+			return strings.Contains(result.Stdout+result.Stderr, "may be missing in runs such as unrecorded")
+		})
+	}
+}

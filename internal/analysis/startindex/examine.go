@@ -346,7 +346,7 @@ func (e *LocalExaminer) closeLostStarts(ctx context.Context, name string, summar
 	}
 	for _, summary := range summaries {
 		if summary.Outcome == activity.OutcomeOpen {
-			summary.Outcome, summary.HasGap = activity.OutcomeFailed, true
+			summary.Outcome, summary.HasGap, summary.HasLostCalls = activity.OutcomeFailed, true, true
 		}
 		for index := range summary.Uses {
 			use := &summary.Uses[index]

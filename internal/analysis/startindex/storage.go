@@ -29,7 +29,7 @@ const (
 
 	treeDirectory = "starts"
 	// formatVersion changes with the keys, the encodings, or the rules of package summarize.
-	formatVersion  = 10
+	formatVersion  = 11
 	commitInterval = 30 * time.Second
 	// An index with less than minSavedSize of changes stays in memory, since building it again takes no time.
 	minSavedSize, maxChangeSize = 1 << 20, 16 << 20

@@ -62,8 +62,14 @@ func (s *Summarizer) DescribeStart(rootIndex int) activity.Start {
 		start.AccessCount += process.AccessCount
 		isRecorded := process.Recorded || slices.ContainsFunc(s.tree.ListChildren(index), isStep) // such as sudo
 		start.HasGap = start.HasGap || !isRecorded || slices.ContainsFunc(process.Gaps, mayHideCalls)
+		start.HasLostCalls = start.HasLostCalls || slices.ContainsFunc(process.Gaps, isFromFault)
 	}
 	return start
+}
+
+func isFromFault(gap event.Gap) bool {
+	return gap.Kind == event.GapLostTail || gap.Kind == event.GapRefused || gap.Kind == event.GapOverflow ||
+		gap.Kind == event.GapDataLoss
 }
 
 func mayHideCalls(gap event.Gap) bool {

@@ -175,7 +175,7 @@ func (f *Finder) selectStarts(
 			starts, period.Start = append(starts, member.Start), min(period.Start, member.Lifetime.Start)
 		}
 	}
-	f.noteLostHosts(ctx, period)
+	f.noteUnknownActivity(ctx, source, period)
 	return starts, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -260,12 +261,37 @@ func (f *Finder) noteExpiry(ctx context.Context, since activity.Time) {
 	}
 }
 
-// noteLostHosts adds an omission if a host may have started scripts in period that no store knows.
-func (f *Finder) noteLostHosts(ctx context.Context, period activity.Interval) {
+// noteUnknownActivity adds an omission if scripts may have made calls in period that no store has.
+func (f *Finder) noteUnknownActivity(ctx context.Context, source activity.Source, period activity.Interval) {
+	if runs := f.listRunsWithLostCalls(ctx, source, period); len(runs) > 0 {
+		f.addOmissions(activity.Omission("calls of that time may be missing in runs such as " + strings.Join(runs, ", ")))
+	}
 	start, end := period.Start.GetWallTime(), min(period.End, activity.NewTime(time.Now())).GetWallTime()
 	if hosts := f.Catalog.FormatLostHosts(ctx, recording.Interval{Start: start, End: end}); hosts != "" {
 		f.addOmissions(activity.Omission("these hosts may have run unknown scripts: " + hosts))
 	}
+}
+
+// listRunsWithLostCalls returns the latest few of the other runs with a start that a fault may have hidden in period.
+func (f *Finder) listRunsWithLostCalls(
+	ctx context.Context, source activity.Source, period activity.Interval,
+) (runs []string) {
+	// No store knows for how long a script went on after a refusal, or after the last of its saved events.
+	const assumedDuration, maxRunCount, maxRowCount = 10 * time.Minute, 3, 256
+	period.Start = period.Start.Add(-assumedDuration)
+	lookup := activity.Lookup{Term: activity.LostCallsTerm, Interval: period, Limit: maxRowCount}
+	result, err := source.RunQuery(ctx, &activity.Query{Lookups: []activity.Lookup{lookup}, Until: period.End})
+	if err != nil {
+		f.addOmissions(activity.OmissionNoAnswer)
+		return nil
+	}
+	for _, row := range result.Matches[0].Rows {
+		isOwn := f.Own != nil && slices.Contains(f.Own.Runs, row.Target)
+		if !isOwn && len(runs) < maxRunCount && !slices.Contains(runs, row.Target) {
+			runs = append(runs, row.Target)
+		}
+	}
+	return runs
 }
 
 // fetchStarts returns those of ids that source has, in the same order. It adds an omission if one is missing.

@@ -235,7 +235,7 @@ func (f *Finder) OpenHistory(
 		}
 	}
 	f.noteExpiry(ctx, max(query.Start, completeTime))
-	f.noteLostHosts(ctx, activity.Interval{Start: max(query.Start, completeTime), End: query.End})
+	f.noteUnknownActivity(ctx, source, activity.Interval{Start: max(query.Start, completeTime), End: query.End})
 	rangeRows, err := f.listRangeWrites(ctx, source, rows,
 		activity.Interval{Start: max(query.Start, completeTime), End: query.End})
 	if err != nil {
@@ -362,7 +362,7 @@ func (f *Finder) OpenConflicts(ctx context.Context, interval activity.Interval, 
 		return nil, 0, err
 	}
 	f.noteExpiry(ctx, interval.Start)
-	f.noteLostHosts(ctx, interval)
+	f.noteUnknownActivity(ctx, source, interval)
 	matchesAll := func(*activity.Use) bool { return true }
 	rows, err := f.listExactRows(ctx, source, useFilter{Interval: interval, isNeeded: matchesAll},
 		func() ([]activity.Row, error) {

@@ -128,6 +128,7 @@ func (c *codec) codeStart(start *Start) {
 	codeUint(c, &start.Outcome)
 	codeUint(c, &start.AccessCount)
 	c.codeBool(&start.HasGap)
+	c.codeBool(&start.HasLostCalls)
 	c.codeBool(&start.IsCoarse)
 	c.codeBool(&start.IsDuplicate)
 }

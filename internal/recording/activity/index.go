@@ -105,6 +105,10 @@ func listEntries(summary *Summary) map[string]string {
 	if coarse.End != 0 {
 		addRows(coarse, 0, CoarseStartsTerm)
 	}
+	if summary.HasLostCalls {
+		lost := &Use{Kind: KindPeer, Flags: FlagCoarse, Peer: AnyPeer, Target: summary.Run, Interval: summary.Lifetime}
+		addRows(lost, 0, LostCallsTerm)
+	}
 	if summary.ClockOffset != 0 {
 		addRows(lifetime, 0, NewCorrectedTerm(summary.Script))
 	}

@@ -113,6 +113,8 @@ type Start struct {
 	AccessCount uint64
 	// HasGap says that some of its calls are not recorded.
 	HasGap bool
+	// HasLostCalls says that a fault is the reason: it was refused, or has lost events or its end.
+	HasLostCalls bool
 	// IsCoarse says that its events were not decoded. One such start of each group of streams has the uses of all, with
 	// FlagCoarse.
 	IsCoarse bool

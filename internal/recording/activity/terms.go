@@ -97,6 +97,9 @@ func NewCorrectedTerm(script event.ScriptID) Term { return newTerm("i", script.S
 // CoarseStartsTerm lists, for each start that has coarse uses, one that spans them.
 const CoarseStartsTerm Term = "k"
 
+// LostCallsTerm lists, for each start with HasLostCalls, a use whose Target is its run and that spans its lifetime.
+const LostCallsTerm Term = "g"
+
 // longStartsTerm lists the lifetimes that exceed shortLength, which a scan by start time would miss.
 const longStartsTerm Term = "l"
 
