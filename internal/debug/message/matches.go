@@ -5,8 +5,10 @@ import (
 	"context"
 	"regexp"
 	"slices"
+	"syscall"
 
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/masking"
 )
 
@@ -20,8 +22,8 @@ const (
 )
 
 // VisitMatches passes to visit a message for each line of output or of a log of one process that matches one of
-// patterns. That of a line in a Python traceback is the exception. It omits most repetitions of a message with the
-// same text and location. Its memory does not depend on the size of the output.
+// patterns. That of a line in a Python traceback is the exception. Of the messages with the same text and
+// location it passes the first and the last, and rarely others. Its memory does not depend on the size of the output.
 func VisitMatches(
 	ctx context.Context, engine *inspect.Engine, processIndex int, patterns []*regexp.Regexp, visit func(Message),
 ) error {
@@ -30,12 +32,30 @@ func VisitMatches(
 		MaxLineLength: maxMatchedLength, Drain: func(lines []inspect.OutputLine) { matcher.addLines(lines, false) },
 	}
 	err := engine.VisitRecords(ctx, processIndex, func(record *inspect.Record) (bool, error) {
+		if mayBeLogWrite(record) {
+			return true, collector.AddWrite(ctx, record, record.Description.Path)
+		}
 		return true, collectOutput(ctx, &collector, record)
 	})
 	if err == nil {
 		matcher.addLines(collector.Lines, true)
+		matcher.visitRepetitions()
 	}
 	return err
+}
+
+var getLogPathPattern = compileLazily(`(?i)/logs?/|[/._-](log|err|out)([._-][^/]*)?$`)
+
+// mayBeLogWrite reports whether a record writes to a file that is not certain to be a log: one that has such a name, is
+// appended to, or is a standard output that is not the script's.
+func mayBeLogWrite(record *inspect.Record) bool {
+	file := record.Description
+	if record.Access == nil || file == nil || file.Kind != descriptor.KindFile || !record.Access.IsSend() ||
+		record.GetStreamName() != "" || isLogWrite(record) {
+		return false
+	}
+	return file.OpenFlags&syscall.O_APPEND != 0 || record.Access.Entry.Arguments[0] == uint64(syscall.Stdout) ||
+		getLogPathPattern().MatchString(file.Path)
 }
 
 type messageKey struct {
@@ -49,8 +69,9 @@ type lineMatcher struct {
 	// isRunning omits a last line or traceback that later output may complete.
 	isRunning bool
 	// pending has the lines whose message depends on later ones.
-	pending   []inspect.OutputLine
-	isVisited map[messageKey]bool
+	pending []inspect.OutputLine
+	// repetitions has the line of the latest repetition of each visited message, or the zero value.
+	repetitions map[messageKey]inspect.OutputLine
 }
 
 func (m *lineMatcher) isMatch(line inspect.OutputLine) bool {
@@ -95,13 +116,26 @@ func (m *lineMatcher) visitUnit(lines []inspect.OutputLine, lineCount int, isCut
 	} else {
 		found = newMessage(lines[0], findLocation(lines[:min(recentLineCount, len(lines))]))
 	}
-	if m.isVisited == nil || len(m.isVisited) == maxVisitedCount {
-		m.isVisited = map[messageKey]bool{}
+	if m.repetitions == nil || len(m.repetitions) == maxVisitedCount {
+		m.visitRepetitions()
 	}
-	if key := (messageKey{found.Text, found.Location}); !m.isVisited[key] {
-		m.isVisited[key] = true
+	key := messageKey{found.Text, found.Location}
+	if _, isVisited := m.repetitions[key]; isVisited {
+		m.repetitions[key] = found.Line
+	} else {
+		m.repetitions[key] = inspect.OutputLine{}
 		m.visit(found)
 	}
+}
+
+// visitRepetitions visits the latest repetition of each message, and then forgets all messages.
+func (m *lineMatcher) visitRepetitions() {
+	for key, line := range m.repetitions {
+		if line.Payload != nil {
+			m.visit(Message{Text: key.text, Location: key.location, Line: line})
+		}
+	}
+	m.repetitions = map[messageKey]inspect.OutputLine{}
 }
 
 // truncateLines returns a copy of lines with at most maxLineLength bytes of each.

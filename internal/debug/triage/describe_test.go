@@ -12,6 +12,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/model/masking"
+	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
 	"reprise/testbed/require"
@@ -112,4 +113,37 @@ func TestSavedMessageIsMaskedWithLaterPatternsAndScripts(t *testing.T) {
 	if report := f.listReports()[0]; strings.Contains(report.Message+report.Text, "bwk_") {
 		t.Errorf("the report is %+v, expected no secret", report)
 	}
+}
+
+func TestWorkerThatRepeatsItsErrorReopensItsGroup(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	worker := addScript(eventtest.NewLog(), "run", "worker").WritePayload(unix.Stderr, "FATAL: denied\n")
+	stream := recordingtest.NewStream("stream", worker)
+	f.SaveStream("run", stream)
+	first := f.describeRun("run", fatalRules)[0]
+	resolved := getRecordName(resolvedKind, first.Time)
+	require.NoError(t, f.Client.PutRecord(t.Context(), recording.FailureGroupPrefix+first.Group, resolved, nil))
+	if f.describeRun("run", fatalRules); f.listGroups()[0].State != StateResolved {
+		t.Fatal("a second search of the same line has reopened its group")
+	}
+	savedCount := len(worker.Events)
+	worker.WritePayload(unix.Stderr, "FATAL: denied\n").WritePayload(unix.Stderr, "FATAL: denied\n")
+	f.SaveStream("run", stream.AddEvents(worker, savedCount, len(worker.Events), 100))
+	f.describeRun("run", fatalRules)
+	group := f.listGroups()[0]
+	if group.State != StateReopened || group.Count != 1 || group.Failures[0].Access != first.Access ||
+		!matchesFilter(&group.Failures[0], &recording.Filter{Since: first.Time.Add(1)}) {
+		t.Errorf("the group is %+v, expected a reopened one with the first match and a later time", group)
+	}
+}
+
+func TestRulesSearchLogsOfAnyName(t *testing.T) {
+	t.Parallel()
+	f, worker := startFixture(t), addScript(eventtest.NewLog(), "run", "worker")
+	for index, path := range []string{"/srv/log/worker", "/srv/worker.err", "/srv/error_log", "/srv/catalog.db"} {
+		worker.OpenFile(3, path, unix.O_WRONLY).WritePayload(3, "FATAL: "+"abcd"[index:][:1]+"\n").CloseDescriptor(3)
+	}
+	f.saveScripts(worker.OpenFile(3, "/srv/x", unix.O_WRONLY|unix.O_APPEND).WritePayload(3, "FATAL: e\n").ExitProcess(0))
+	requireMessages(t, f.describeRun("run", fatalRules), "FATAL: a", "FATAL: b", "FATAL: c", "FATAL: e")
 }

@@ -29,6 +29,8 @@ type Failure struct {
 	Script   string    `json:"script"`
 	Host     string    `json:"host"`
 	Time     time.Time `json:"time"`
+	// LastTime, unless it is zero, is that of a later line of the start that has matched a Rule in the same group.
+	LastTime time.Time `json:"last_time,omitzero"`
 	// Status is how the script ended, such as "exited with 1".
 	Status   string `json:"status"`
 	Message  string `json:"message"`
@@ -48,6 +50,10 @@ type Failure struct {
 	isProvisional bool
 	// isPending says that its record only stands in for one that a store still has to save.
 	isPending bool
+	// isRecurrence says that it only gives the LastTime of an earlier match, and isRunning that its script goes on.
+	isRecurrence, isRunning bool
+	// lastMatch is the line of LastTime.
+	lastMatch matchID
 	// segmentCount is that of the run when the texts were masked. lacksSegments says that the run has had others since,
 	// and lacksPatterns that this process has further secrets.patterns.
 	segmentCount                 uint64

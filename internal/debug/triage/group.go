@@ -97,8 +97,8 @@ func (l *Lister) addTexts(ctx context.Context, groups []Group) error {
 
 // matchesFilter applies to one start what selected its run, which may have many hosts and days.
 func matchesFilter(failure *Failure, filter *recording.Filter) bool {
-	return !failure.Time.Before(filter.Since) && (filter.Until.IsZero() || !failure.Time.After(filter.Until)) &&
-		filter.MatchesHost(failure.Host)
+	return !failure.getLastTime().Before(filter.Since) &&
+		(filter.Until.IsZero() || !failure.Time.After(filter.Until)) && filter.MatchesHost(failure.Host)
 }
 
 func groupFailures(failures []Failure) (groups []Group) {
@@ -118,6 +118,7 @@ func groupFailures(failures []Failure) (groups []Group) {
 			hosts[failure.Host] = true
 		}
 		last := members[len(members)-1]
+		latest := slices.MaxFunc(members, func(a, b Failure) int { return a.getLastTime().Compare(b.getLastTime()) })
 		groups = append(groups, Group{
 			ID:         id,
 			Script:     last.Script,
@@ -126,7 +127,7 @@ func groupFailures(failures []Failure) (groups []Group) {
 			Count:      len(members),
 			HostCount:  len(hosts),
 			FirstTime:  members[0].Time,
-			LastTime:   last.Time,
+			LastTime:   latest.getLastTime(),
 			Failures:   members,
 		})
 	}

@@ -44,17 +44,21 @@ func ListMatchedLines(
 	return accesses, nil
 }
 
+// getProcessPath omits the name of the script, which depends on the others in its recording.
+func getProcessPath(processName string) string {
+	_, path, _ := strings.Cut(processName, "/")
+	return path
+}
+
 // FindMatchedLine returns the access that wrote the line of f, if f has matched a Rule and processes has that access.
 // If its process failed right after that, as in `job | tee`, it returns the end of the process, which replays can test.
 func (f *Failure) FindMatchedLine(processes []event.Process) (id causal.AccessID, isFound bool) {
 	if f.Access == 0 {
 		return id, false
 	}
-	// The name of a script depends on the others in its recording, and the path of a descendant does not.
-	_, expectedPath, _ := strings.Cut(f.Process, "/")
+	expectedPath := getProcessPath(f.Process)
 	index := slices.IndexFunc(processes, func(process event.Process) bool {
-		_, path, _ := strings.Cut(process.Name, "/")
-		return path == expectedPath && process.Script.ID.String() == cmp.Or(f.StepID, f.ScriptID)
+		return getProcessPath(process.Name) == expectedPath && process.Script.ID.String() == cmp.Or(f.StepID, f.ScriptID)
 	})
 	if index < 0 {
 		return id, false

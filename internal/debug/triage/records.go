@@ -23,6 +23,8 @@ const (
 	// pendingSuffix does so for a record that only stands in until the complete one is saved. It sorts after that one,
 	// which release 0.5.0 therefore prefers.
 	pendingSuffix = "~pending"
+	// recurrenceSuffix does so for a record with the time of a later match.
+	recurrenceSuffix = "~recurrence"
 )
 
 // failureRecord is the stored form of a Failure.
@@ -57,6 +59,8 @@ func saveFailures(ctx context.Context, client *quorum.Client, failures []Failure
 		subject := failure.getSubject()
 		if failure.isPending {
 			subject = failure.ScriptID + pendingSuffix + strings.TrimPrefix(subject, failure.ScriptID)
+		} else if failure.isRecurrence {
+			subject = failure.ScriptID + recurrenceSuffix
 		}
 		encoded, err := json.Marshal(failureRecord{failure, masking.ListCustomPatternHashes(), failure.segmentCount})
 		if err == nil {
@@ -77,10 +81,14 @@ func saveFailures(ctx context.Context, client *quorum.Client, failures []Failure
 // malformed records, whose scripts are then read again.
 func listSavedFailures(run *quorum.Run) (failures []Failure) {
 	patternHashes := masking.ListCustomPatternHashes()
+	var recurrences []Failure
 	for _, stored := range run.Records {
 		var record failureRecord
 		name, isFailure := recording.ParseFailureName(stored.Name)
 		if !isFailure || json.Unmarshal(stored.Data, &record) != nil || !isGroupID(record.Group) {
+			continue
+		} else if name.Suffix == recurrenceSuffix {
+			recurrences = append(recurrences, record.Failure)
 			continue
 		}
 		record.Run, record.segmentCount = run.Name, record.SegmentCount
@@ -89,7 +97,9 @@ func listSavedFailures(run *quorum.Run) (failures []Failure) {
 			slices.ContainsFunc(patternHashes, func(hash uint32) bool { return !slices.Contains(record.PatternHashes, hash) })
 		failures = append(failures, record.Failure)
 	}
-	return removeRepeatedSubjects(failures)
+	failures = removeRepeatedSubjects(failures)
+	addRecurrences(failures, recurrences)
+	return failures
 }
 
 // removeRepeatedSubjects keeps the first failure of each subject.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"regexp"
 	"slices"
 	"sync"
@@ -50,11 +51,14 @@ func (r Rules) isSearched(family recording.ScriptFamily) bool {
 		slices.ContainsFunc(family.Roots, func(root event.Process) bool { return len(r.listPatterns(root.Script.Name)) > 0 })
 }
 
-// describeMatches returns a failure for each group of matching lines of each script that known lacks.
-func (r Rules) describeMatches(ctx context.Context, log event.Log, known []Failure) (added []Failure, _ error) {
+// describeMatches returns a failure for each group of matching lines of each script that known lacks, and the last
+// match of each group of each script.
+func (r Rules) describeMatches(
+	ctx context.Context, log event.Log, known []Failure,
+) (added, latest []Failure, _ error) {
 	engine, err := inspect.NewEngine(ctx, log, display.Formatter{Reveal: true})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	getMaskingEngine := sync.OnceValues(func() (*inspect.Engine, error) {
 		return inspect.NewEngine(ctx, log, display.Formatter{})
@@ -65,7 +69,7 @@ func (r Rules) describeMatches(ctx context.Context, log event.Log, known []Failu
 			groupsByScript[failure.ScriptID] = append(groupsByScript[failure.ScriptID], failure.Group)
 		}
 	}
-	tree := event.NewProcessTree(engine.Processes)
+	tree, latestBySubject := event.NewProcessTree(engine.Processes), map[string]Failure{}
 	for index := range engine.Processes {
 		process, root := &engine.Processes[index], &engine.Processes[tree.GetScriptIndex(index)]
 		patterns, scriptID, stepID := r.listPatterns(root.Script.Name), root.Script.ID.String(), ""
@@ -78,21 +82,27 @@ func (r Rules) describeMatches(ctx context.Context, log event.Log, known []Failu
 		var maskingErr error
 		err := message.VisitMatches(ctx, engine, index, patterns, func(match message.Message) {
 			var masking *inspect.Engine
-			groups := groupsByScript[scriptID]
-			if masking, maskingErr = getMaskingEngine(); maskingErr != nil || len(groups) >= maxMatchCount {
+			if masking, maskingErr = getMaskingEngine(); maskingErr != nil {
 				return
 			}
-			failure := newFailure(root.Script, statusMatched, match.Line.Time)
+			failure, groups := newFailure(root.Script, statusMatched, match.Line.Time), groupsByScript[scriptID]
 			failure.Process, failure.Access, failure.StepID = process.Name, match.Line.LastAccess, stepID
+			failure.isRunning = recording.GetOutcome(root) == recording.OutcomeUnknown
 			if failure.setMessages(masking, root.Script, []message.Message{match}); !slices.Contains(groups, failure.Group) {
+				if len(groups) >= maxMatchCount {
+					return
+				}
 				groupsByScript[scriptID], added = append(groups, failure.Group), append(added, failure)
+			}
+			if subject := failure.getSubject(); !failure.Time.Before(latestBySubject[subject].Time) {
+				latestBySubject[subject] = failure
 			}
 		})
 		if err := cmp.Or(err, maskingErr); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return added, nil
+	return added, slices.Collect(maps.Values(latestBySubject)), nil
 }
 
 // selectStreams returns run with only the streams of the scripts that are searched, and are among any scriptIDs.
@@ -117,23 +127,34 @@ func (r *reader) selectStreams(
 	return &selected, err
 }
 
-// searchRun applies rules to scripts of run, marks it if a line matches, and saves the matches. It reads the other
-// scripts only then, for their secrets. A match that cannot be completed in time is saved as pending, and so reported.
+// searchRun applies rules to scripts of run, and saves the matches.
 func (r *reader) searchRun(ctx context.Context, run *quorum.Run, rules Rules, scriptIDs []string) error {
 	selected, err := r.selectStreams(ctx, run, rules, scriptIDs)
 	if err != nil || len(selected.Streams) == 0 {
 		return err
 	}
-	var added []Failure
+	var added, latest []Failure
+	known := listSavedFailures(run)
 	openPack := func() (*recording.Recording, error) { return r.catalog.OpenStreams(ctx, selected) }
-	if err := r.visitLog(ctx, selected, openPack, func(log event.Log) (err error) {
-		added, err = rules.describeMatches(ctx, log, listSavedFailures(run))
+	err = r.visitLog(ctx, selected, openPack, func(log event.Log) (err error) {
+		added, latest, err = rules.describeMatches(ctx, log, known)
 		r.correctTimes(ctx, log, added)
+		r.correctTimes(ctx, log, latest)
 		return err
-	}); err != nil || len(added) == 0 {
+	})
+	if err == nil && len(added) > 0 {
+		err = r.saveMatches(ctx, run, added, len(selected.Streams) == len(run.Streams))
+	}
+	if err != nil {
 		return err
 	}
-	client, isWhole := r.catalog.GetOptions().Client, len(selected.Streams) == len(run.Streams)
+	return saveRecurrences(ctx, r.catalog.GetOptions().Client, slices.Concat(added, known), latest)
+}
+
+// saveMatches marks run and saves added. Unless isWhole says that they were masked with the secrets of all its scripts,
+// it reads those first. A match that cannot be completed in time is saved as pending, and so reported.
+func (r *reader) saveMatches(ctx context.Context, run *quorum.Run, added []Failure, isWhole bool) (err error) {
+	client := r.catalog.GetOptions().Client
 	pending, masked := slices.Clone(added), make([]*Failure, len(added))
 	for index := range added {
 		added[index].segmentCount, masked[index] = countSegments(run.Streams), &added[index]
