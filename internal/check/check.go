@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -64,6 +63,8 @@ type session struct {
 	queue     *jobQueue
 	// serialReason is a clause that says why there is one worker, or empty.
 	serialReason string
+	// recordedWaiters are the scripts that failed after a wait in the attempt that failed as recorded.
+	recordedWaiters []int
 }
 
 // Check tests whether the edits of options.Sources fix the failure of a recording.
@@ -152,7 +153,8 @@ func (s *session) buildScenario(ctx context.Context, ownProcessCount int) (*scen
 }
 
 func (s *session) exploreEdit(ctx context.Context, edit *scenario.Edit) error {
-	result, err := s.searchVersion(ctx, &version{Edit: edit, label: "explored", hints: s.scenario.Hints, faultsEveryWrite: true})
+	result, err := s.searchFaultGroups(ctx, version{Edit: edit, label: "explored", faultsEveryWrite: true},
+		s.scenario.GroupFaults())
 	if err != nil {
 		return err
 	}
@@ -170,8 +172,8 @@ func (s *session) exploreEdit(ctx context.Context, edit *scenario.Edit) error {
 }
 
 func (s *session) checkEdit(ctx context.Context, edit *scenario.Edit) error {
-	unedited := s.newUneditedVersion()
-	control, err := s.searchVersion(ctx, unedited)
+	groups := s.scenario.GroupFaults()
+	control, err := s.searchFaultGroups(ctx, *s.newUneditedVersion(), groups)
 	switch {
 	case err != nil:
 		return err
@@ -182,11 +184,12 @@ func (s *session) checkEdit(ctx context.Context, edit *scenario.Edit) error {
 		s.addNote("No file was edited. 'reprise source RUN -p SCRIPT -o DIR' writes the code of a script, also of one in another run.")
 		return s.reportFailure(ctx, VerdictStillFails, control)
 	}
-	if search.FindFault(control.failure.Steps) < 0 {
-		s.scenario.Faults = slices.DeleteFunc(s.scenario.Faults, func(fault scenario.Fault) bool { return fault.IsBlocking })
+	edit.SharedResources, s.recordedWaiters = control.version.SharedResources, control.failure.listWaiters()
+	edited := version{Edit: edit, label: "edited", hints: search.ListHints(control.failure.Steps)}
+	result, err := s.searchFaultGroups(ctx, edited, listEditedFaultGroups(groups, control))
+	if err == nil {
+		s.describeEditedFiles(result)
 	}
-	edit.SharedResources = unedited.SharedResources
-	result, err := s.searchVersion(ctx, &version{Edit: edit, label: "edited", hints: search.ListHints(control.failure.Steps)})
 	if err != nil {
 		return err
 	}
@@ -200,13 +203,28 @@ func (s *session) checkEdit(ctx context.Context, edit *scenario.Edit) error {
 		result.doubts = append(result.doubts,
 			"the recorded failure needs no race on a service or file, and the variables of threads are not scheduled")
 	}
-	for _, path := range edit.ChangedPaths {
-		if !slices.Contains(result.readPaths, path) {
-			result.doubts = append(result.doubts, fmt.Sprintf("no script read the edited %s", path))
-		}
+	if !result.isAborted {
+		result.doubts = append(result.doubts, s.listMissingEvidence(result, control.failure)...)
 	}
 	s.reportSuccess(VerdictFixed, result)
 	return nil
+}
+
+// listEditedFaultGroups returns first the group with which the unedited scripts failed. If they needed no fault for
+// that, it omits the faults that the race itself may have caused.
+func listEditedFaultGroups(groups []scenario.FaultGroup, control *searchResult) (selected []scenario.FaultGroup) {
+	isCausedByRace := func(fault scenario.Fault) bool {
+		return fault.IsBlocking && search.FindFault(control.failure.Steps) < 0
+	}
+	for _, group := range groups {
+		hasFailed := len(group) == 0 || &group[0] == &control.version.faults[0]
+		if group = slices.DeleteFunc(slices.Clone(group), isCausedByRace); hasFailed {
+			selected = slices.Insert(selected, 0, group)
+		} else if len(group) > 0 {
+			selected = append(selected, group)
+		}
+	}
+	return selected
 }
 
 func (s *session) isAssumed(assumption attempt.Assumption) bool {
@@ -214,5 +232,5 @@ func (s *session) isAssumed(assumption attempt.Assumption) bool {
 }
 
 func (s *session) newUneditedVersion() *version {
-	return &version{Edit: &scenario.Edit{Scenario: s.scenario.Scenario}, label: "unedited", hints: s.scenario.Hints, isControl: true}
+	return &version{Edit: &scenario.Edit{Scenario: s.scenario.Scenario}, label: "unedited", isControl: true}
 }

@@ -24,6 +24,9 @@ func (s *session) runAttempt(ctx context.Context, code *version, plan search.Pla
 			s.scenario.AdoptKeys(executed.Steps)
 		}
 	}
+	if err == nil {
+		err = s.excuseWaiters(ctx, code, executed)
+	}
 	return executed, err
 }
 
@@ -45,8 +48,8 @@ func (s *session) executeUntilTimed(ctx context.Context, code *version, plan sea
 
 func (s *session) buildSpec(code *version, plan search.Plan) attempt.Spec {
 	spec := attempt.Spec{
-		Scenario: code.Scenario, Plan: plan, Timing: s.runner.timing, WatchedPaths: code.ChangedPaths, MaxPause: s.MaxPause,
-		StageDirectory: s.runner.stageDirectory,
+		Scenario: code.Scenario, Plan: plan, Timing: s.runner.timing, WatchedPaths: code.ListWatchedPaths(),
+		MaxPause: s.MaxPause, StageDirectory: s.runner.stageDirectory,
 	}
 	if cluster := code.cluster; cluster != nil {
 		spec.Run = cluster.formatRunName(s.report.AttemptCount + 1)

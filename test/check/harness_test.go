@@ -39,6 +39,7 @@ type report struct {
 	FailingRun   string   `json:"failing_run"`
 	Scripts      []string `json:"scripts"`
 	Notes        []string `json:"notes"`
+	EditedFiles  []string `json:"edited_files"`
 }
 
 // service has shell commands, in which $0 is the port and $1 the directory of the scripts.

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"reprise/internal/check/isolation"
 )
 
 // listIgnoredPaths returns what git ignores below root, each directory with a final slash. It returns nothing unless
@@ -233,6 +235,40 @@ func (s *Scenario) inferDeployments(source *checkout) error {
 		return source.newAmbiguityError(slices.Concat(source.deployments, unclear))
 	}
 	return nil
+}
+
+// listRemovedPaths returns the recorded code below the first deployment, or beside a file of another one, that source
+// neither has nor ignores. A directory without .git that lacks a script itself has only the edited files.
+func (s *Scenario) listRemovedPaths(ctx context.Context, source *checkout) (removed []string) {
+	isDeployed := map[string]bool{} // by directory
+	for recordedPath := range source.localPaths {
+		isDeployed[filepath.Dir(recordedPath)] = isDeployed[filepath.Dir(recordedPath)] || s.originals[recordedPath] != nil
+	}
+	for _, recordedPath := range slices.Sorted(maps.Keys(s.originals)) {
+		if !isCode(recordedPath, s.originals[recordedPath][0]) || s.isState(recordedPath) ||
+			getInstalledPattern().MatchString(recordedPath) || source.localPaths[recordedPath] != "" {
+			continue
+		}
+		for index, deployed := range source.deployments {
+			localPath := deployment{deployed.local, isolation.ResolvePath(deployed.recorded)}.locateFile(recordedPath)
+			isCovered := deployed.recorded != "/" && (index == 0 || isDeployed[filepath.Dir(recordedPath)])
+			if localPath != "" && isCovered && !source.hasOrIgnores(ctx, localPath) {
+				removed = append(removed, recordedPath)
+				break
+			}
+		}
+	}
+	if _, err := os.Stat(filepath.Join(source.root, ".git")); err != nil && slices.ContainsFunc(removed, s.isCommand) {
+		return nil
+	}
+	return removed
+}
+
+func (c *checkout) hasOrIgnores(ctx context.Context, localPath string) bool {
+	_, fileErr := os.Stat(filepath.Join(c.root, localPath))
+	_, gitErr := os.Stat(filepath.Join(c.root, ".git"))
+	return fileErr == nil ||
+		gitErr == nil && exec.CommandContext(ctx, "git", "-C", c.root, "check-ignore", "-q", "--", localPath).Run() == nil
 }
 
 // resolveRewrites takes the files of source that may stand for each recorded path. It adds the code that lies in a

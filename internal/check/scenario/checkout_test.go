@@ -89,7 +89,7 @@ func TestEveryDeployedDirectoryOfACheckoutIsFound(t *testing.T) {
 				}
 			}
 			contents, actual := map[string][]byte{}, map[string]string{}
-			_, err := recorded.readSource(t.Context(), root, contents)
+			err := recorded.readSource(t.Context(), root, contents, &Edit{})
 			if (err != nil) != (test.expectedError != "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 				t.Fatalf("the error is %v, expected %q", err, test.expectedError)
 			}

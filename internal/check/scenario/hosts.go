@@ -107,6 +107,7 @@ func (b *builder) restoreFiles(ctx context.Context, scripts []*recordedScript) (
 	for _, filePath := range slices.Sorted(maps.Keys(histories)) {
 		history := histories[filePath]
 		slices.SortStableFunc(history, func(first, second *observation) int { return cmp.Compare(first.time, second.time) })
+		b.noteChanges(filePath, history)
 		if !files.isBelowAbsent(filePath) {
 			lacksProgram = !b.restoreFile(files, filePath, history, scripts[0].start) || lacksProgram
 		}
@@ -148,6 +149,9 @@ func (b *builder) restoreFile(files fileSet, filePath string, history []*observa
 	}
 	index := slices.IndexFunc(history, func(observed *observation) bool { return observed.showsContentOf(first) })
 	if first.state != stateExists || index < 0 {
+		if isChanged && first.state != stateAbsent && !isMachineFile {
+			b.undoChanges(files, history)
+		}
 		if first.status.IsRegular() { // an edit may replace a module that was loaded from its cache
 			b.addOriginal(filePath, nil)
 		}

@@ -14,6 +14,9 @@ import (
 // maxFileSize bounds a file that is restored from the recording. A larger one is taken from this machine.
 const maxFileSize = 64 << 20
 
+// creationTolerance allows for the coarse clock of file times.
+const creationTolerance = 50 * time.Millisecond
+
 type fileState uint8
 
 const (
@@ -35,6 +38,10 @@ type observation struct {
 	offset  int64
 	// isChanged says that the call changed the file, so its directory existed.
 	isChanged bool
+	// isRenamed says that it added, removed or replaced the directory entry, and isAppended that it only permits appends.
+	isRenamed, isAppended bool
+	// truncated is the status after an open with O_TRUNC.
+	truncated event.FileStatus
 }
 
 // fileReader collects the observations of one process.
@@ -44,8 +51,6 @@ type fileReader struct {
 }
 
 func (r *fileReader) addAccess(ctx context.Context, completed *access.Access, table *descriptor.Table) error {
-	// File times come from a coarse clock.
-	const creationTolerance = 50 * time.Millisecond
 	entry, description := completed.Entry, completed.Description
 	added := r.addCall(entry, completed.Exit, table, entry.Time)
 	switch {
@@ -78,12 +83,16 @@ func (r *fileReader) addCall(entry, exit *event.Event, table *descriptor.Table, 
 			continue
 		}
 		added = &observation{path: resolved[index], time: time, isChanged: errno == 0 && (named.Effect.IsChange() || entry.IsWritingOpen())}
+		added.isRenamed = errno == 0 && named.Effect.ChangesName()
+		added.isAppended = entry.GetOpenFlags()&(unix.O_APPEND|unix.O_TRUNC) == unix.O_APPEND
 		switch {
 		case errno != 0, named.Effect == event.FileCreate:
 			added.state = stateAbsent
 		case named.Effect != event.FileReplace && entry.GetOpenFlags()&unix.O_TRUNC == 0:
 			added.state = stateExists
 			added.status, _ = exit.GetFileStatus()
+		case named.Effect != event.FileReplace:
+			added.truncated, _ = exit.GetFileStatus()
 		}
 		r.script.observations = append(r.script.observations, added)
 	}

@@ -108,15 +108,11 @@ func (b *builder) readRequests(ctx context.Context) error {
 		}
 		hint := search.Hint{Script: request.script, Signature: search.ComputeSignature(request.sent)}
 		if symptom, isFault := b.findSymptom(request); isFault {
-			if len(b.Faults) == 0 {
-				b.Symptom = symptom
-			}
-			if len(b.Faults) == 0 && !request.isBlocking {
-				hint.Fault = search.FaultApplied
-			}
-			b.Faults = append(b.Faults, Fault{request.script, b.Routes[request.route].Peer, hint.Signature, request.isBlocking})
+			request.Peer = b.Routes[request.route].Peer
+			b.Faults = append(b.Faults,
+				Fault{request.script, hint.Signature, request.Request, symptom, request.isBlocking, len(b.hints)})
 		}
-		b.Hints = append(b.Hints, hint)
+		b.hints = append(b.hints, hint)
 	}
 	return nil
 }

@@ -38,19 +38,9 @@ type Options struct {
 	IsConcurrent func(name string) bool
 }
 
-// Fault is a request whose reply the recording lacks.
-type Fault struct {
-	Script, Peer int
-	Signature    uint64
-	// IsBlocking says that the request may have waited for another script, so that the race itself may have caused the fault.
-	IsBlocking bool
-}
-
 // Scenario is the unedited scripts with what the recording shows of them.
 type Scenario struct {
 	attempt.Scenario
-	// Hints have the recorded order, and the first of the Faults.
-	Hints  []search.Hint
 	Faults []Fault
 	// Endings are the recorded ones, by script.
 	Endings []attempt.Ending
@@ -66,6 +56,11 @@ type Scenario struct {
 	// originals has each version of each recorded file, by its path on this machine.
 	originals map[string][][]byte
 	seeds     map[int]*seed // by route
+	hints     []search.Hint
+	// isChanged has the paths that the scripts changed, and isRenamed those whose directory entry they changed.
+	isChanged, isRenamed map[string]bool
+	// leftoverPaths are the files that start as the recorded scripts left them on this machine.
+	leftoverPaths []string
 }
 
 // builder holds the state of Build.
@@ -84,6 +79,7 @@ type builder struct {
 func Build(ctx context.Context, analyzer *inspect.Analyzer, options Options) (*Scenario, error) {
 	b := &builder{analyzer: analyzer, options: options, routeIndexes: map[uint64]int{}}
 	b.RefusedAddresses, b.Logins, b.originals = map[string]bool{}, map[int][][]byte{}, map[string][][]byte{}
+	b.isChanged, b.isRenamed = map[string]bool{}, map[string]bool{}
 	for _, step := range []func(context.Context) error{
 		b.readScripts, b.addPrivateRoutes, b.addRoutes, b.readRequests, b.addHosts, b.addBackgrounds,
 	} {

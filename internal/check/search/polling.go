@@ -68,12 +68,41 @@ func listLoopKeys(steps []Step, script, minRepetitionCount int) (keys []pollKey)
 	return keys
 }
 
-// HasGivenUp reports whether a script stopped polling, without a further write, only because the scheduler withheld the other
-// scripts for long. Its failure then says nothing about the race.
+// Wait is how a script spent its last accesses.
+type Wait uint8
+
+// The kinds of waits.
+const (
+	WaitNone     Wait = iota
+	WaitForValue      // it repeated only reads
+	WaitForLock       // it repeated a request that would have changed something, or such a request timed out
+)
+
+// HasGivenUp reports whether a script stopped polling only because the scheduler withheld the other scripts for long.
 func HasGivenUp(steps []Step, script int) bool {
+	return FindWait(steps, script) != WaitNone && wasHolderWithheld(steps, script)
+}
+
+// usesOtherData reports whether an access names a key, a row or a file that none of polls does.
+func (s *Step) usesOtherData(polls []*Step) bool {
+	if s.Kind == KindFile {
+		return !slices.ContainsFunc(polls, func(poll *Step) bool { return poll.Path == s.Path })
+	}
+	return slices.ContainsFunc(s.Footprint.Requests, func(request Request) bool {
+		hasSameTarget := func(other Request) bool { return request.HasSameTarget(&other) }
+		return len(request.Operations) > 0 && !slices.ContainsFunc(polls, func(poll *Step) bool {
+			return slices.ContainsFunc(poll.Footprint.Requests, hasSameTarget)
+		})
+	})
+}
+
+// FindWait returns WaitNone unless a script waited reasonably long, and then neither wrote nor read anything else.
+func FindWait(steps []Step, script int) Wait {
+	var polls []*Step
+	var last *Step // the last access before them
 	counter, firstTimes := newPollCounter(), map[pollKey]time.Duration{}
-	var ownTime, otherTime, waitedTime time.Duration
-	pollCount := 0
+	var ownTime, otherTime, waitedTime, pausedTime time.Duration
+	pollCount, hasTimedOut := 0, false
 	for index := range steps {
 		step := &steps[index]
 		key, repetitionCount := counter.addStep(step)
@@ -81,21 +110,45 @@ func HasGivenUp(steps []Step, script int) bool {
 		case step.Script != script && step.Kind == KindTimer:
 			otherTime += max(step.Remaining, 0)
 		case step.Script != script && step.Fault == FaultExpiry: // it may have moved the wall clock past a deadline of the script
-			waitedTime = max(waitedTime, step.Elapsed)
+			waitedTime, pausedTime = max(waitedTime, step.Elapsed), step.Elapsed
 		case step.Script != script:
 		case step.Kind != KindExpiry && step.Fault == FaultExpiry:
-			waitedTime = step.Elapsed
+			waitedTime, hasTimedOut = step.Elapsed, true
+			polls = append(polls, findRequest(steps, index))
 		case step.Kind == KindTimer:
 			ownTime += step.Elapsed
 		case repetitionCount > 0:
 			pollCount, waitedTime = max(pollCount, repetitionCount+1), max(waitedTime, ownTime-firstTimes[key])
-		case step.HasWritten || step.Footprint.MayWrite():
-			pollCount, waitedTime, firstTimes[key] = 0, 0, ownTime
+			polls = append(polls, step)
+		case step.HasWritten || step.Footprint.MayWrite() || len(polls) > 0 && step.isAccess() && step.usesOtherData(polls):
+			pollCount, waitedTime, firstTimes[key], polls, hasTimedOut = 0, 0, ownTime, nil, false
 		default:
 			firstTimes[key] = ownTime
+			if len(polls) == 0 && step.isAccess() {
+				last = step
+			}
 		}
 	}
-	return (pollCount > minGiveUpCount || waitedTime >= minGiveUpTime) && waitedTime >= otherTime && wasHolderWithheld(steps, script)
+	isLockTry := func(poll *Step) bool { return poll != nil && !poll.IsPlainRead }
+	triesLock := hasTimedOut || slices.ContainsFunc(polls, isLockTry) || len(polls) == 0 && isLockTry(last)
+	switch {
+	case waitedTime < otherTime:
+		return WaitNone
+	case triesLock && (pollCount > minGiveUpCount || waitedTime >= minGiveUpTime):
+		return WaitForLock
+	case pollCount > minGiveUpCount, waitedTime >= pausedTime && pausedTime > 0:
+		return WaitForValue
+	default:
+		return WaitNone
+	}
+}
+
+// findRequest returns the step at index or, if that is a timer, the access that it ends.
+func findRequest(steps []Step, index int) *Step {
+	for !steps[index].isAccess() && steps[index].Cause != NoCause {
+		index = steps[index].Cause
+	}
+	return &steps[index]
 }
 
 // wasHolderWithheld reports whether a script that had made an access, or whose first one was held, went on after the last poll
