@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,5 +60,51 @@ func TestEditOfACachedModuleIsNotIgnored(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The script uses a cache beside its source as Python 2 does.
+func TestEditBehindAnAdjacentCacheIsNotIgnored(t *testing.T) {
+	t.Parallel()
+	const script = `import os, sys
+path = sys.argv[1] + "/settings.py"
+try:
+    text = open(path + "c").read()
+except FileNotFoundError:
+    text = open(path).read()
+    try: os.unlink(path + "c")
+    except OSError: pass
+os.write(os.open("/dev/null", os.O_WRONLY), text.split()[0].encode())`
+	directory := t.TempDir()
+	writeFile(t, directory+"/settings.py", "12")
+	writeFile(t, directory+"/settings.pyc", "12")
+	log, _ := shimtest.Record(t, python, "-IS", "-c", script, directory)
+	requireStatusOfEdits(t, log, directory, "settings.py", "12 # a comment", "4094")
+}
+
+func TestEditBelowALinkedWorkingDirectoryIsNotIgnored(t *testing.T) {
+	t.Parallel()
+	const script = "import os\nos.write(os.open('/dev/null', os.O_WRONLY), b'vlan 12')\n"
+	directory := t.TempDir()
+	requireNoError(t, errors.Join(os.MkdirAll(directory+"/releases/5/bin", 0o700),
+		os.Symlink("releases/5", directory+"/current")))
+	writeFile(t, directory+"/current/bin/push.py", script)
+	log, _ := shimtest.Record(t, "sh", "-c", `cd "$0/current/bin" && exec `+python+` -IS push.py`, directory)
+	requireStatusOfEdits(t, log, directory+"/current", "bin/push.py", script+"# a comment",
+		strings.Replace(script, "12", "99", 1))
+}
+
+// requireStatusOfEdits serves directory with each of two contents of the file name.
+func requireStatusOfEdits(t *testing.T, log *shimtest.Log, directory, name, equalContent, otherContent string) {
+	t.Helper()
+	for content, expected := range map[string]replay.Status{
+		equalContent: replay.StatusReproduced, otherContent: replay.StatusDiverged,
+	} {
+		checkout := t.TempDir()
+		requireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(checkout, name)), 0o700))
+		writeFile(t, filepath.Join(checkout, name), content)
+		sources, err := edit.ParseSources([]string{directory + "=" + checkout}, nil)
+		requireNoError(t, err)
+		startReplay(t, log, replay.Options{Sources: sources}).requireStatus(t, expected)
 	}
 }

@@ -92,7 +92,9 @@ func (o *scriptOutput) terminateLines(finished *process, time int64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	finished.hasFinishedOutput, o.finishTime = true, max(o.finishTime, time)
-	if !o.options.TerminatesLines || slices.ContainsFunc(o.processes, func(live *process) bool { return !live.hasFinishedOutput && live.summary.AccessCount > 0 }) {
+	mayWrite := func(live *process) bool { return !live.hasFinishedOutput && live.summary.AccessCount > 0 }
+	// The script of a step may complete its last line.
+	if !o.options.TerminatesLines || finished.summary.Script.IsStep() || slices.ContainsFunc(o.processes, mayWrite) {
 		return
 	}
 	o.queueRelayedOutput(math.MaxInt64)

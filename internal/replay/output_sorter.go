@@ -61,9 +61,12 @@ func (c *sortedChunk) getAccessID() causal.AccessID {
 	return causal.AccessID{Process: int(c.process), Number: uint64(c.access)}
 }
 
+// MergesOutput reports whether the output of several scripts or steps goes to one destination.
+func (o *Options) MergesOutput() bool { return o.TerminatesLines || o.JoinsSteps }
+
 // SortsOutput reports whether the output of several scripts goes to one destination, in the order of its recorded times.
 func (o *Options) SortsOutput() bool {
-	return (o.KeepsTimeOrder && o.TerminatesLines || o.KeepsOutputOrder) && o.WriteOutput != nil
+	return (o.KeepsTimeOrder && o.MergesOutput() || o.KeepsOutputOrder) && o.WriteOutput != nil
 }
 
 // newOutputSorter returns nil unless options.SortsOutput.

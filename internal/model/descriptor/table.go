@@ -84,6 +84,19 @@ func NewTable(processIndex int, script *event.Script) *Table {
 	return table
 }
 
+// RemoveOutputs makes ordinary files of the standard output streams that satisfy isRemoved, except for the null device.
+// It must directly follow NewTable.
+func (t *Table) RemoveOutputs(isRemoved func(Stream) bool) {
+	t.outputs = slices.DeleteFunc(t.outputs, func(output *Description) bool { return isRemoved(output.Stream) })
+	for _, description := range t.All() {
+		if stream := description.GetOutput(); stream == NoStream || !isRemoved(stream) || description.Path == os.DevNull {
+			continue
+		} else if description.outputOfStdin = NoStream; description.Stream != Stdin {
+			description.Stream = NoStream
+		}
+	}
+}
+
 // Fork returns the table of a child. Call it at the Entry of the fork.
 func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 	return t.copySelected(childIndex, childPID, map[*handle]*handle{})

@@ -17,9 +17,18 @@ import (
 
 // isStaleBytecode reports whether path is Python's cache of a served file.
 func (p *Process) isStaleBytecode(path string) bool {
+	if isAdjacentBytecode(path) {
+		return p.findFile(target{path: path[:len(path)-1]}).source != nil
+	}
 	return slices.ContainsFunc(event.ListModulePaths(path), func(sourcePath string) bool {
 		return p.examinedStems[strings.TrimSuffix(sourcePath, ".py")] || p.findFile(target{path: sourcePath}).source != nil
 	})
+}
+
+// isAdjacentBytecode reports whether path has the form of a cache of Python 2, which lies beside its source.
+func isAdjacentBytecode(path string) bool {
+	extension := filepath.Ext(path)
+	return (extension == ".pyc" || extension == ".pyo") && event.ListModulePaths(path) == nil
 }
 
 // temporaryBytecodePattern matches the file that Python renames to its cache. The number is the address of an object.
@@ -30,7 +39,8 @@ var temporaryBytecodePattern = regexp.MustCompile(`\.pyc\.\d+$`)
 func (p *Process) isReplacedBytecodeCall(call *event.Event, target target) bool {
 	isWrite := isWritable(call, target) || call.Call == unix.SYS_RENAME || call.Call == unix.SYS_UNLINK
 	isTemporary := isWrite && temporaryBytecodePattern.MatchString(target.path) && event.ListModulePaths(target.path) != nil
-	return (isTemporary || p.isStaleBytecode(target.path)) && isBytecodeCall(call)
+	isReplacement := call.Call == unix.SYS_UNLINK && isAdjacentBytecode(target.path) // Python 2 has no temporary file
+	return (isTemporary || p.isStaleBytecode(target.path)) && (isBytecodeCall(call) || isReplacement)
 }
 
 // noteExaminedFile takes a served file whose status was read. Python caches a module with any extension.
@@ -66,7 +76,9 @@ func (p *Process) emulateBytecodeCall(call *event.Event, target target) (answer 
 		p.copiedCaches[path] = true
 		return Answer{}, false
 	case p.isReplacedBytecodeCall(call, target):
-		p.bytecodeDirectory = filepath.Dir(path)
+		if !isAdjacentBytecode(path) {
+			p.bytecodeDirectory = filepath.Dir(path)
+		}
 		return newFailure(unix.ENOENT), true
 	case path != "" && path == p.bytecodeDirectory && IsStatusCall(call) && call.Call != unix.SYS_STATX:
 		return newStatusAnswer(unix.S_IFDIR|0o755, 0), true

@@ -53,6 +53,8 @@ type Process struct {
 	links         map[string]string
 	uneditedPaths map[string]bool
 	statuses      map[statusKey]recordedStatus
+	// linkedDirectories are the keys of links that were working directories.
+	linkedDirectories []string
 	// callTime is the recorded time of the call that is being applied or checked. Later renames of other scripts do not concern it.
 	callTime int64
 	// appliedAccesses are those between ApplyNameChange and their Exit.

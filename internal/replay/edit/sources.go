@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -106,7 +107,7 @@ func (p *Process) findLocalPath(path string) (string, *mapping) {
 		for _, recordedPath := range mapping.recordedPaths {
 			rest, isInside := cutDirectory(path, recordedPath)
 			if !isInside && len(p.links) > 0 && !p.uneditedPaths[path] {
-				rest, isInside = cutDirectory(p.resolveLinks(path), p.resolveLinks(recordedPath))
+				rest, isInside = p.cutLinkedDirectory(path, recordedPath)
 			}
 			if !isInside {
 				continue
@@ -119,8 +120,30 @@ func (p *Process) findLocalPath(path string) (string, *mapping) {
 	return "", nil
 }
 
-// RememberLink notes the target of a symbolic link that a recorded input has read.
+// cutLinkedDirectory is cutDirectory through the known links, also that of a working directory below directory.
+func (p *Process) cutLinkedDirectory(path, directory string) (rest string, isInside bool) {
+	path = p.resolveLinks(path)
+	if rest, isInside = cutDirectory(path, p.resolveLinks(directory)); isInside {
+		return rest, true
+	}
+	for _, link := range p.linkedDirectories {
+		if prefix, isBelow := cutDirectory(link, directory); isBelow {
+			if rest, isInside = cutDirectory(path, p.resolveLinks(link)); isInside {
+				return prefix + rest, true
+			}
+		}
+	}
+	return "", false
+}
+
+// RememberLink notes the target of a symbolic link that a recorded input has read, or that getcwd has resolved.
 func (p *Process) RememberLink(input *event.Event, table *descriptor.Table) {
+	if input.Call == unix.SYS_GETCWD && input.GetErrno() == 0 {
+		resolved, _, _ := strings.Cut(string(input.Buffers.Find(event.RoleStruct)), "\x00")
+		if named := table.ResolvePath(unix.AT_FDCWD, "."); filepath.IsAbs(resolved) && p.resolveLinks(named) != resolved {
+			p.links[named], p.linkedDirectories = resolved, append(slices.Clip(p.linkedDirectories), named)
+		}
+	}
 	if input.Call != unix.SYS_READLINK && input.Call != unix.SYS_READLINKAT || input.GetErrno() != 0 {
 		return
 	}

@@ -55,7 +55,7 @@ type outputWriter struct {
 }
 
 func (w *outputWriter) prepare(owner *committer) {
-	if w.committer = owner; w.options.Replay.TerminatesLines && w.options.Replay.WriteOutput != nil {
+	if w.committer = owner; w.options.Replay.MergesOutput() && w.options.Replay.WriteOutput != nil {
 		w.merged = &replay.OutputQueue{WriteOutput: w.options.Replay.WriteOutput}
 		w.clocks = infer.NewHostClocks(w.options.Replay.Log)
 		w.merged.SetOrder(&w.options.Replay)
@@ -88,7 +88,8 @@ func (w *outputWriter) readNextChunk(script *committedScript) (isRead bool, _ er
 // terminateLine follows the last chunk so far, and reports whether it has added a line feed.
 func (w *outputWriter) terminateLine(script *committedScript) bool {
 	stream := slices.Index(script.isLineOpen[:], true)
-	if w.merged == nil || stream < 0 || !script.isFinal || slices.ContainsFunc(script.members, func(index int) bool {
+	isTerminated := w.options.Replay.TerminatesLines && !w.summaries[script.members[0]].Script.IsStep()
+	if !isTerminated || stream < 0 || !script.isFinal || slices.ContainsFunc(script.members, func(index int) bool {
 		return w.processes[index].verified.State != replay.StateEnded && w.summaries[index].AccessCount > 0
 	}) {
 		return false

@@ -13,18 +13,13 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
+	"reprise/internal/replay"
 )
-
-type streamKey struct {
-	scriptIndex int
-	stream      descriptor.Stream
-}
 
 func listScripts(processes []event.Process, selected []int) []int {
 	var scripts []int
@@ -36,43 +31,11 @@ func listScripts(processes []event.Process, selected []int) []int {
 	return scripts
 }
 
-// routeSteps returns where the standard streams of each selected step lead, if its caller is selected too: to a stream
-// of that caller, or to descriptor.NoStream for a pipe or a file of the caller's choice.
-func routeSteps(processes []event.Process, selected []int) map[streamKey]streamKey {
-	scripts, routes := map[event.ScriptID]int{}, map[streamKey]streamKey{}
-	for _, index := range listScripts(processes, selected) {
-		scripts[processes[index].Key.Script] = index
-	}
-	streams := map[int]descriptor.Stream{unix.Stdout: descriptor.Stdout, unix.Stderr: descriptor.Stderr}
-	for _, index := range scripts {
-		step := processes[index].Script
-		if !step.IsStep() {
-			continue
-		}
-		// A caller starts first, so no route is circular.
-		if caller, isSelected := scripts[step.Caller]; isSelected &&
-			processes[caller].Script.StartTime.Before(step.StartTime) {
-			for _, number := range []int{unix.Stdout, unix.Stderr} {
-				target := streams[step.FindCallerStream(processes[caller].Script, number)]
-				routes[streamKey{index, streams[number]}] = streamKey{caller, target}
-			}
-		}
-	}
-	return routes
-}
-
-func followRoutes(routes map[streamKey]streamKey, key streamKey) streamKey {
-	for next, isRouted := routes[key]; isRouted; next, isRouted = routes[key] {
-		key = next
-	}
-	return key
-}
-
 // OutputFiles holds the exact output of each script, in NAME.stdout and NAME.stderr. That includes what its
 // steps wrote to the same streams.
 type OutputFiles struct {
-	files  map[streamKey]*os.File
-	routes map[streamKey]streamKey
+	files  map[replay.StreamKey]*os.File
+	routes replay.StepRoutes
 }
 
 // CreateOutputFiles creates the files, which only their owner may read, and the directory.
@@ -85,17 +48,17 @@ func CreateOutputFiles(directory string, processes []event.Process, selected []i
 		return nil, fmt.Errorf("open the output directory: %w", err)
 	}
 	defer root.Close()
-	files := &OutputFiles{map[streamKey]*os.File{}, routeSteps(processes, selected)}
+	files := &OutputFiles{map[replay.StreamKey]*os.File{}, replay.RouteSteps(processes, selected)}
 	for _, index := range listScripts(processes, selected) {
 		for stream, suffix := range map[descriptor.Stream]string{descriptor.Stdout: ".stdout", descriptor.Stderr: ".stderr"} {
-			if _, isRouted := files.routes[streamKey{index, stream}]; isRouted {
+			if _, isRouted := files.routes[replay.StreamKey{ScriptIndex: index, Stream: stream}]; isRouted {
 				continue
 			}
 			file, err := root.OpenFile(filepath.Base(processes[index].Name)+suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 			if err != nil {
 				return nil, errors.Join(fmt.Errorf("create an output file: %w", err), files.Close())
 			}
-			files.files[streamKey{index, stream}] = file
+			files.files[replay.StreamKey{ScriptIndex: index, Stream: stream}] = file
 		}
 	}
 	return files, nil
@@ -103,8 +66,8 @@ func CreateOutputFiles(directory string, processes []event.Process, selected []i
 
 // WriteOutput is a replay.Options.WriteOutput.
 func (f *OutputFiles) WriteOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
-	key := followRoutes(f.routes, streamKey{scriptIndex, stream})
-	if key.stream == descriptor.NoStream {
+	key := f.routes.FindDestination(replay.StreamKey{ScriptIndex: scriptIndex, Stream: stream})
+	if key.Stream == descriptor.NoStream {
 		return nil
 	}
 	_, err := f.files[key].Write(content)
@@ -128,19 +91,19 @@ type Console struct {
 	formatter *display.Formatter
 	isTagged  bool
 	isExact   map[descriptor.Stream]bool
-	routes    map[streamKey]streamKey
+	routes    replay.StepRoutes
 
 	mutex        sync.Mutex
-	partialLines map[streamKey][]byte
+	partialLines map[replay.StreamKey][]byte
 }
 
 // NewConsole returns a console. The caller ends with Flush.
 func NewConsole(stdout, stderr io.Writer, processes []event.Process, selected []int, formatter *display.Formatter) *Console {
-	routes := routeSteps(processes, selected)
+	routes := replay.RouteSteps(processes, selected)
 	const streamsPerStep = 2
 	console := &Console{
 		outputs:   map[descriptor.Stream]io.Writer{descriptor.Stdout: stdout, descriptor.Stderr: stderr},
-		processes: processes, formatter: formatter, partialLines: map[streamKey][]byte{}, routes: routes,
+		processes: processes, formatter: formatter, partialLines: map[replay.StreamKey][]byte{}, routes: routes,
 		isTagged: len(listScripts(processes, selected))-len(routes)/streamsPerStep > 1,
 	}
 	console.isExact = map[descriptor.Stream]bool{descriptor.Stdout: console.acceptsExactBytes(stdout), descriptor.Stderr: console.acceptsExactBytes(stderr)}
@@ -169,12 +132,13 @@ func (c *Console) acceptsExactBytes(output io.Writer) bool {
 func (c *Console) WriteOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	key, end := followRoutes(c.routes, streamKey{scriptIndex, stream}), bytes.LastIndexByte(content, '\n')+1
-	if key.stream == descriptor.NoStream {
+	key := c.routes.FindDestination(replay.StreamKey{ScriptIndex: scriptIndex, Stream: stream})
+	end := bytes.LastIndexByte(content, '\n') + 1
+	if key.Stream == descriptor.NoStream {
 		return nil
 	}
-	if c.isExact[key.stream] {
-		_, err := c.outputs[key.stream].Write(content)
+	if c.isExact[key.Stream] {
+		_, err := c.outputs[key.Stream].Write(content)
 		return err
 	}
 	if end > 0 {
@@ -187,11 +151,11 @@ func (c *Console) WriteOutput(scriptIndex int, stream descriptor.Stream, content
 	return nil
 }
 
-func (c *Console) writeLines(key streamKey, content []byte) error {
+func (c *Console) writeLines(key replay.StreamKey, content []byte) error {
 	var text strings.Builder
 	for line := range bytes.Lines(content) {
 		if c.isTagged {
-			text.WriteString("[" + display.Escape(c.processes[key.scriptIndex].Name) + "] ")
+			text.WriteString("[" + display.Escape(c.processes[key.ScriptIndex].Name) + "] ")
 		}
 		columns := strings.Split(string(c.formatter.MaskBytes(bytes.TrimRight(line, "\r\n"))), "\t")
 		for index, column := range columns {
@@ -199,14 +163,14 @@ func (c *Console) writeLines(key streamKey, content []byte) error {
 		}
 		text.WriteString(strings.Join(columns, "\t") + "\n")
 	}
-	_, err := io.WriteString(c.outputs[key.stream], text.String())
+	_, err := io.WriteString(c.outputs[key.Stream], text.String())
 	return err
 }
 
 // Flush writes the lines that have no terminator.
 func (c *Console) Flush() (err error) {
-	for _, key := range slices.SortedFunc(maps.Keys(c.partialLines), func(first, second streamKey) int {
-		return cmp.Or(cmp.Compare(first.scriptIndex, second.scriptIndex), cmp.Compare(first.stream, second.stream))
+	for _, key := range slices.SortedFunc(maps.Keys(c.partialLines), func(first, second replay.StreamKey) int {
+		return cmp.Or(cmp.Compare(first.ScriptIndex, second.ScriptIndex), cmp.Compare(first.Stream, second.Stream))
 	}) {
 		err = errors.Join(err, c.writeLines(key, c.partialLines[key]))
 	}

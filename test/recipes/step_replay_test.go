@@ -1,0 +1,56 @@
+package recipes
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/testbed/driver"
+)
+
+// The script and its step take turns through a setuid program, which is not recorded. So no edge orders their writes.
+func TestOutputOfABackgroundStepKeepsItsOrder(t *testing.T) {
+	home, recorded := recordAsRoot(t, `cd /opt; mkfifo -m 666 first second; install -m 4755 -o bin /bin/sh sh
+		setpriv --reuid daemon sh -c 'for turn in 1 2 3 4 5; do
+			./sh -c "read line <first"; echo step $turn; ./sh -c "echo >second"; done' &
+		for turn in 1 2 3 4 5; do echo main $turn; ./sh -c 'echo >first; read line <second'; done; wait`)
+	for _, flag := range []string{"--run-ahead", "--run-ahead=false"} {
+		directory := t.TempDir()
+		home.RequireSuccess("replay", "case", flag, "--output-directory", directory)
+		saved, err := os.ReadFile(filepath.Join(directory, "main.stdout"))
+		shown := home.RequireSuccess("replay", "case", flag)
+		if err != nil || shown != recorded.Stdout || string(saved) != recorded.Stdout {
+			t.Errorf("with %s the replay shows %q and saves %q (%v), expected %q", flag, shown, saved, err, recorded.Stdout)
+		}
+	}
+}
+
+func TestStepsOfADividedScriptKeepTheirPositions(t *testing.T) {
+	home, recorded := recordAsRoot(t, `exec perl -e 'open my $null, ">", "/dev/null"; $| = 1; for my $turn (1 .. 3) {
+		print "before $turn\n"; system "sudo", "-u", "daemon", "echo", "step", $turn; print "after $turn\n";
+		syswrite $null, "x" for 1 .. 130000 }'`)
+	home.RequireSuccess("checkpoint", "case", "--interval", "50000")
+	if shown := home.RequireSuccess("replay", "case"); shown != recorded.Stdout {
+		t.Errorf("the replay shows %q, expected %q", shown, recorded.Stdout)
+	}
+	if shown := home.RequireSuccess("replay", "case", "--from", "now"); strings.Contains(shown, "step 1") {
+		t.Errorf("from the last checkpoint the replay shows %q, expected no earlier step", shown)
+	}
+}
+
+func TestEditOfWhatAScriptReadsFromAStepDiverges(t *testing.T) {
+	home, _ := recordAsRoot(t, `echo 'echo vlan=12; echo log >&2' >/opt/helper.sh
+		setting=$(sudo -u daemon sh /opt/helper.sh); echo "$setting" >/opt/device`)
+	path := filepath.Join(t.TempDir(), "helper.sh")
+	for content, expected := range map[string]int{
+		"echo vlan=12; echo other >&2": driver.ExitReproduced, "echo vlan=99; echo log >&2": driver.ExitDiverged,
+	} {
+		if err := os.WriteFile(path, []byte(content+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if result := home.RunCommand("replay", "case", "--source", "/opt/helper.sh="+path); result.ExitStatus != expected {
+			t.Errorf("%q gives %+v, expected the exit status %d", content, result, expected)
+		}
+	}
+}
