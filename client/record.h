@@ -254,9 +254,14 @@ bool create_view(const struct call *call, const struct stat *status, const char 
 
 // record_exclusion.c
 long map_exclusion(int ring_descriptor);
+bool run_automaton(const struct automaton_state *states, uint16_t state_count, int query,
+                   const char *string, uint64_t rest);
 bool is_exec_excluded(const char *path, uint64_t argv);
 void check_piped_script(struct record_thread *thread, const struct call *call);
 void check_opened_script(struct record_thread *thread, const struct call *call);
+
+// record_labels.c
+bool changes_label(int program);
 
 // record_seccomp.c
 extern uint32_t denials, persistent_denials; // shim.Capabilities; an exec keeps only the latter

@@ -61,8 +61,8 @@ static bool consume_symbol(const struct automaton_state *states, uint64_t *set, 
 }
 
 // rest is 0, or the address of further strings. The script's pointers may be invalid.
-static OUT_OF_LINE bool run_automaton(const struct automaton_state *states, uint16_t state_count,
-                                      int query, const char *string, uint64_t rest) {
+OUT_OF_LINE bool run_automaton(const struct automaton_state *states, uint16_t state_count,
+                               int query, const char *string, uint64_t rest) {
   size_t word_count = state_count / 64 + 1;
   uint64_t set[word_count];
   enter_state(states, memset(set, 0, sizeof set), states->next);

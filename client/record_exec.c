@@ -136,6 +136,7 @@ static bool can_launch(void) {
 
 // Returns a descriptor of the program that path leads to, NOT_RECORDABLE, or the error of execve.
 static long open_program(const char *path, struct exec_plan *plan) {
+  bool has_transition = false; // which the first file decides, also if it is a script
   for (int depth = 0; depth <= MAX_INTERPRETER_DEPTH; depth++) {
     struct stat status;
     struct program program;
@@ -152,6 +153,7 @@ static long open_program(const char *path, struct exec_plan *plan) {
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
     if (descriptor < 0 && descriptor != -EACCES)
       return report_gap(plan, descriptor);
+    has_transition |= !depth && descriptor >= 0 && changes_label(descriptor);
     long size = INVOKE(SYS_pread64, descriptor, line, MAX_LINE_SIZE, 0);
     line[size < 0 ? 0 : size] = 0;
     int obstacle = descriptor < 0           ? OBSTACLE_PRIVILEGES
@@ -165,7 +167,9 @@ static long open_program(const char *path, struct exec_plan *plan) {
       if (obstacle && !depth && has_suffix(path, SUDO_SUFFIX) && can_launch())
         plan->launcher_flag = CHILD_FLAG;
     }
-    if (!obstacle && !(*program.interpreter && is_exec_denied(program.interpreter, plan)))
+    if (!obstacle && has_transition)
+      report_gap(plan, -CHANGED_SECURITY_LABEL);
+    else if (!obstacle && !(*program.interpreter && is_exec_denied(program.interpreter, plan)))
       return descriptor;
     plan->is_carrier = false;
     INVOKE(SYS_close, descriptor);

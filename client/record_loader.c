@@ -173,8 +173,8 @@ static int parse_digit(char digit) { return digit <= '9' ? digit - '0' : digit -
 
 // Returns the end of the paths in text, which the program may overwrite.
 static const char *copy_own_paths(const char *text) {
-  static char buffer[sizeof ring->path + sizeof ring->site_table_path + sizeof ring->scanner_path +
-                     sizeof ring->launcher.path];
+  static char buffer[2 * sizeof ring->path + sizeof ring->site_table_path +
+                     sizeof ring->scanner_path + sizeof ring->launcher.path];
   char *cursor = buffer;
   for (int index = 0; index < PATH_COUNT; index++) {
     size_t size = shim_parameters.path_sizes[index];

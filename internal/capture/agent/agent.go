@@ -272,6 +272,8 @@ func (a *Agent) Run(stopRequest context.Context) {
 		a.renewLease(ctx)
 	})
 	a.goroutines.Go(func() { a.resendReleasedFiles(ctx) })
+	profiles := a.publishProfiles("")
+	a.goroutines.Go(func() { a.watchProfiles(ctx, profiles) })
 	a.goroutines.Go(func() { a.acceptConnections(ctx, a.listener) })
 	a.goroutines.Go(func() { a.serveSteps(ctx) })
 	go a.watchExclusions(ctx)                 // the shutdown does not wait for a read of the configuration, which may hang

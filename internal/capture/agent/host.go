@@ -56,7 +56,7 @@ func syncAncestors(path string) error {
 // ownFilePatterns match the rings, the spool, and what the agent keeps beside its socket. Temporary files start with a dot.
 var ownFilePatterns = []string{
 	"*" + ringSuffix, "*" + registrationSuffix, "*" + sizeSuffix, "*" + stateSuffix, "*" + unsavedSuffix,
-	ring.GroupDirectoryPrefix + "*",
+	ring.GroupDirectoryPrefix + "*", ring.ProfilesName,
 	sites.TablePattern, "*" + segmentsSuffix, "*" + blobSuffix, "*" + damagedSuffix,
 	"*.sock", "*.scan", "*.refusals", "agent", "agent.*", ".*", "lost+found",
 }

@@ -30,6 +30,9 @@ const (
 	excludedPipeListEnd  = ExcludedPipeOffset + 4*MaxExcludedPipeCount
 )
 
+// ProfilesName is the file in the ring directory with the AutomatonStates for the programs with an AppArmor profile.
+const ProfilesName = "apparmor.automaton"
+
 // AutomatonState is a state of a nondeterministic automaton. Entering it also enters Alternative. A symbol from First to Last
 // leads to Next; if that range is empty, entering the state does. State 0 is never entered: its Next is the initial state,
 // and its Alternative the accepting one.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"unsafe"
 
@@ -38,6 +39,7 @@ type Parameters struct {
 	// PathSizes are the lengths of the paths that precede the program's. The shim takes no path from the ring, which a
 	// process that has dropped its privileges can still write.
 	PathSizes [PathCount]uint16
+	_         [8 - PathCount]uint16
 	// LauncherInode and LauncherModificationTime are those of ring.Launcher.
 	LauncherInode            uint64
 	LauncherModificationTime int64
@@ -49,17 +51,23 @@ const (
 	PathSiteTable
 	PathScanner
 	PathLauncher
+	PathProfiles // empty on a host without AppArmor
 	PathCount
 )
 
 // formatVariable returns the last environment variable of a script's first shim. No other process has the ring yet.
 func formatVariable(parameters Parameters, header *ring.Header, programPath string) string {
+	getPath := func(field []byte) string { return unix.ByteSliceToString(field[:len(field)-1]) }
 	var paths string
-	for index, field := range [PathCount][]byte{
-		PathRing: header.Path[:], PathSiteTable: header.SiteTablePath[:], PathScanner: header.ScannerPath[:],
-		PathLauncher: header.Launcher.Path[:],
+	profilesPath := filepath.Join(filepath.Dir(getPath(header.Path[:])), ring.ProfilesName)
+	if _, err := os.Stat(profilesPath); err != nil {
+		profilesPath = ""
+	}
+	for index, path := range [PathCount]string{
+		PathRing: getPath(header.Path[:]), PathSiteTable: getPath(header.SiteTablePath[:]),
+		PathScanner: getPath(header.ScannerPath[:]), PathLauncher: getPath(header.Launcher.Path[:]),
+		PathProfiles: profilesPath,
 	} {
-		path := unix.ByteSliceToString(field[:len(field)-1])
 		paths, parameters.PathSizes[index] = paths+path, uint16(len(path))
 	}
 	parameters.LauncherInode = header.Launcher.Inode

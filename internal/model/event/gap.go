@@ -167,6 +167,9 @@ const SourcedExcludedScript = 4096
 // ReadExcludedPipe is SourcedExcludedScript for a read of a pipe that may carry the text of an excluded script.
 const ReadExcludedPipe = 4097
 
+// ChangedSecurityLabel is an argument of CallUnrecordedExec: the program gets an AppArmor profile or an SELinux domain.
+const ChangedSecurityLabel = 4098
+
 func classifyInput(e *Event) (GapKind, string) {
 	switch {
 	case e.Call == CallPreempt && e.Arguments[0] == 0:
@@ -180,6 +183,8 @@ func classifyInput(e *Event) (GapKind, string) {
 	case e.Call == CallUnrecordedExec && e.Arguments[0] == ReadExcludedPipe:
 		return GapUnsupportedCall, "the process read a pipe that may carry a script that recording.exclude lists, " +
 			"and runs unrecorded from here on"
+	case e.Call == CallUnrecordedExec && e.Arguments[0] == ChangedSecurityLabel:
+		return GapUnsupportedCall, "the next program runs unrecorded, so that it gets its AppArmor profile or SELinux domain"
 	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
 		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[0]))
 	case e.Call == unix.SYS_IO_URING_SETUP && !isPassiveRing(e), e.Call == unix.SYS_IO_SETUP:
@@ -288,7 +293,7 @@ func IsGapApproximated(e *Event) bool {
 		return !lacksMappedContent(e) && !isReservedMapping(e)
 	case CallUnrecordedExec: // the program is a hidden component, as a setuid one is
 		return e.Arguments[0] == uint64(unix.EACCES) || e.Arguments[0] == SourcedExcludedScript ||
-			e.Arguments[0] == ReadExcludedPipe
+			e.Arguments[0] == ReadExcludedPipe || e.Arguments[0] == ChangedSecurityLabel
 	default:
 		return isProbed(e)
 	}

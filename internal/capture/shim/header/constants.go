@@ -215,6 +215,8 @@ var constants = []constant{
 	{"PATH_SITE_TABLE", shim.PathSiteTable},
 	{"PATH_SCANNER", shim.PathScanner},
 	{"PATH_LAUNCHER", shim.PathLauncher},
+	{"PATH_PROFILES", shim.PathProfiles},
+	{"CHANGED_SECURITY_LABEL", event.ChangedSecurityLabel},
 	{"PATH_COUNT", shim.PathCount},
 	{"STEP_PID_COUNT", ring.StepPIDCount},
 	{"SOURCED_EXCLUDED_SCRIPT", event.SourcedExcludedScript},
