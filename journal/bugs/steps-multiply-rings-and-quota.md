@@ -8,3 +8,6 @@
 - **Measured:** under a real control group of version 1 with 256 MiB and a paused agent, 12 steps or 12 scripts charged 201 MB to the group before, and at most 16 MiB after. Version 2 was not available.
 - **Cost:** a ring whose share is below 8 MiB gets 8 MiB from the agent's memory, which now also happens under a large limit with many scripts.
 - **Tests:** `TestRingsShareTheBudgetOfTheirMemoryLimit`, `TestStepsUseTheQuotaOfTheirScript`.
+
+A second test found that 100 sleeping scripts under the agent's own limit of 512 MiB left no ring large enough for a read of 4 MiB, since the unused budget was divided among all.
+A ring that is half full now gets half of it first, and pacing holds its script until the agent's next pass. Test: `TestRingThatFillsGetsTheUnusedBudget`.

@@ -72,3 +72,11 @@ for offset in (%d, %d): ctypes.memmove(start + offset, b"/opt/launcher\0", 14)'
 		t.Errorf("the script prints %q, and has the processes\n%s\nexpected its step", output, listing)
 	}
 }
+
+// Release 0.5.0 follows no link to a ring, and must resume it after a downgrade.
+func TestRingOfAnOrdinaryUserIsAPlainFile(t *testing.T) {
+	_, recorded := recordAsRoot(t, `runuser -u daemon -- sh -c '`+printRingScript+`'`)
+	if !strings.HasSuffix(recorded.Stdout, ".ring\n") || strings.Contains(recorded.Stdout, ring.GroupDirectoryPrefix) {
+		t.Errorf("the ring is %q, expected one in the ring directory itself", recorded.Stdout)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/user"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,4 +58,19 @@ func hasOwnUserNamespace(pid uint32) bool {
 	own, ownError := os.ReadFile("/proc/self/uid_map")
 	other, otherError := os.ReadFile(fmt.Sprintf("/proc/%d/uid_map", pid))
 	return ownError == nil && otherError == nil && !slices.Equal(own, other)
+}
+
+// listForeignGroups returns the groups of client that its account lacks in /etc/passwd and /etc/group. Any process of
+// that user can regain the others with newgrp. A ring without such groups is a plain file, which 0.5.0 requires.
+func listForeignGroups(client credentials) []uint32 {
+	if client.UID == 0 || int(client.UID) == os.Geteuid() {
+		return nil
+	}
+	var ownGroups []string
+	if account, err := user.LookupId(fmt.Sprint(client.UID)); err == nil {
+		ownGroups, _ = account.GroupIds() // or else all are foreign
+	}
+	return slices.DeleteFunc(append([]uint32{client.GID}, client.Groups...), func(gid uint32) bool {
+		return slices.Contains(ownGroups, fmt.Sprint(gid))
+	})
 }

@@ -33,6 +33,7 @@ func (a *Agent) getFreeMemory(r *run) int64 {
 
 // divideChunks returns a limit for each script. Their sum is within budget, half of which is divided equally.
 // The other half goes to the scripts whose getCount exceeds their share, and what is left of it to all.
+// Those whose rings are half full first get half of that rest, so that a payload fits while its script is paced.
 func divideChunks(budget int, scripts []*script, getCount func(*script) int) (limits []int) {
 	scriptCount := max(len(scripts), 1)
 	share, unassigned := budget/2/scriptCount, budget/2
@@ -40,6 +41,16 @@ func divideChunks(budget int, scripts []*script, getCount func(*script) int) (li
 	for index, s := range scripts {
 		limits[index] = max(share, getCount(s))
 		unassigned -= limits[index] - share
+	}
+	var pressedIndexes []int
+	for index, s := range scripts {
+		if s.reader.GetUsedChunkCount() > max(s.chunkLimit, minChunkLimit)/2 {
+			pressedIndexes = append(pressedIndexes, index)
+		}
+	}
+	extraCount := max(unassigned, 0) / 2 / max(len(pressedIndexes), 1)
+	for _, index := range pressedIndexes {
+		limits[index], unassigned = limits[index]+extraCount, unassigned-extraCount
 	}
 	for index := range limits {
 		limits[index] += unassigned / scriptCount

@@ -152,7 +152,7 @@ func createScript(directory string, description *event.Script, owner peer, siteS
 	parameters.ScanTimeout = cmp.Or(scanTimeout, parameters.ScanTimeout)
 	parameters.HasHiddenFiles = hasOtherSystemFiles(owner.pid)
 	s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, InitPID: description.InitPID,
-		UID: owner.UID, Groups: append([]uint32{owner.GID}, owner.Groups...)}, parameters)
+		UID: owner.UID, Groups: listForeignGroups(owner.credentials)}, parameters)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ var DefaultParameters = Parameters{
 type Owner struct {
 	PID, UID uint32
 	InitPID  uint32 // see ChunkHeader
-	// Groups are its primary and supplementary groups. A process of UID that lacks one of them cannot open the ring.
+	// A process of UID that lacks one of Groups cannot open the ring.
 	Groups []uint32
 }
 

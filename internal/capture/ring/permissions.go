@@ -96,7 +96,7 @@ func createDirectoryForGroup(path string, gid uint32) error {
 // createFile makes path a symbolic link to the new file if owner needs its groups to open that.
 func createFile(path string, owner Owner) (*os.File, error) {
 	const flags = os.O_RDWR | os.O_CREATE | os.O_EXCL
-	if len(owner.Groups) == 0 || owner.UID == 0 || int(owner.UID) == os.Geteuid() {
+	if len(owner.Groups) == 0 {
 		return os.OpenFile(path, flags, 0o600)
 	}
 	directory, err := createGroupDirectory(filepath.Dir(path), owner.Groups)
