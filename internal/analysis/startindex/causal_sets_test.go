@@ -8,8 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording/activity"
+	"reprise/internal/recording/causes"
 	"reprise/internal/recording/recordingtest"
 )
 
@@ -93,8 +97,9 @@ func TestSelectionThatCannotDecodeALargeRunKeepsMore(t *testing.T) {
 }
 
 func TestMarkHoldsTheWritersOfAllScripts(t *testing.T) {
-	f := newFixture(t, 1).startIndexers(3)
-	writers := f.saveWriters(20)
+	f := newFixture(t, 1)
+	f.largeRunSize = 0
+	writers := f.startIndexers(3).saveWriters(20)
 	for index, key := range writers {
 		f.saveScript("marked", newScript(time.Hour+time.Duration(index)*time.Second, "GET "+key).ExitProcess(0))
 	}
@@ -107,21 +112,26 @@ func TestMarkHoldsTheWritersOfAllScripts(t *testing.T) {
 func TestFailureThatHasReadThousandsOfKeysHoldsTheWriterThatItNames(t *testing.T) {
 	f := newFixture(t, 1).startIndexers(3)
 	f.saveScript("writer", newScript(0, "SET uplink 1").ExitProcess(0))
+	for index := range 40 { // which a selection by the peer prefers
+		f.saveScript(fmt.Sprint("later", index), newScript(time.Minute, "SET other 1").ExitProcess(0))
+	}
 	f.waitForIndex()
 	audit := newScript(time.Hour, append([]string{"GET uplink"}, listRandomReads(activity.MaxUseCount+100)...)...)
-	f.saveScript("failed", audit.SendPayload(2, "the value of uplink is wrong\n").ExitProcess(1))
-	f.requireHeldRuns("writer")
+	audit.Script.Descriptors = []event.Inherited{{Descriptor: unix.Stderr, Mode: unix.S_IFIFO, Path: "pipe:[1]"}}
+	f.saveScript("failed", audit.WritePayload(unix.Stderr, "the value of uplink is wrong\n").ExitProcess(1))
+	if f.waitForHolds(); !slices.Contains(f.listHeldRuns(), "writer") {
+		t.Errorf("the held runs are %q, expected the writer among them", f.listHeldRuns())
+	}
 }
 
 func TestScriptsOfTheFailedRunDisplaceNoWriter(t *testing.T) {
-	f := newFixture(t, 1).startIndexers(3)
-	writers := f.saveWriters(1)
+	f := newFixture(t, 1)
+	f.largeRunSize = 0
+	writers := f.startIndexers(3).saveWriters(1)
 	commands := []string{"GET " + writers[0]}
-	for index := range 8 {
+	for index := range causes.MaxMemberCount + 6 {
 		commands = append(commands, fmt.Sprint("GET shared", index))
-		for range 12 {
-			f.saveScript("failed", newScript(time.Hour, fmt.Sprint("SET shared", index, " 1")).ExitProcess(0))
-		}
+		f.saveScript("failed", newScript(time.Hour, fmt.Sprint("SET shared", index, " 1")).ExitProcess(0))
 	}
 	f.waitForIndex()
 	f.saveScript("failed", newScript(time.Hour, commands...).ExitProcess(1))

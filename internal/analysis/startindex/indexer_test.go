@@ -37,8 +37,10 @@ type fixture struct {
 	*recordingtest.Cluster
 	t         *testing.T
 	retention time.Duration
-	indexers  []atomic.Pointer[Indexer]
-	disks     []*storetest.MemoryDisk
+	// largeRunSize applies from the next start of the indexers. 0 is that of the product.
+	largeRunSize uint64
+	indexers     []atomic.Pointer[Indexer]
+	disks        []*storetest.MemoryDisk
 	// decodedCount counts the summaries that the examiners have made.
 	decodedCount atomic.Int64
 	// crashingRun, if it is set, names a run whose events end the examiner.
@@ -53,6 +55,7 @@ type fixture struct {
 func newFixture(t *testing.T, groupCount int) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, retention: 72 * time.Hour, indexers: make([]atomic.Pointer[Indexer], groupCount*quorum.GroupSize)}
+	f.largeRunSize = largeRunSize
 	f.Cluster = recordingtest.NewCluster(t, storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
 		options.ServeLeases = func(string, storerpc.Method, []byte) ([]byte, error) {
 			set := lease.Set{KnownSince: eventtest.StartTime}
@@ -105,7 +108,7 @@ const largeRunSize, largeCommandCount = 8 << 10, 1000
 
 func (f *fixture) newCatalog() *recording.Catalog {
 	return recording.NewCatalog(recording.Options{Client: f.Client, CacheDirectory: f.t.TempDir(), Retention: f.retention,
-		LargeRunSize: largeRunSize})
+		LargeRunSize: f.largeRunSize})
 }
 
 // startIndexers starts those of the first storeCount stores.
