@@ -171,7 +171,7 @@ func (s *outputSorter) selectScript() *sortedScript {
 				return nil
 			}
 			if !slices.ContainsFunc(s.hosts, func(host *sortedHost) bool {
-				return host != script.owner && s.mayFollow(script, host.queued, 0, usesIndex)
+				return host != script.owner && s.findCause(script, host.queued, 0, usesIndex) != nil
 			}) {
 				return script
 			}
@@ -180,7 +180,18 @@ func (s *outputSorter) selectScript() *sortedScript {
 			}
 		}
 	}
-	return firstArrived // an inferred edge contradicts the times
+	return s.followCauses(firstArrived) // an inferred edge contradicts the times
+}
+
+// followCauses goes back from script, which may be nil, to one whose first chunk follows no other by an edge. That
+// chunk may overtake an older one of its host, within the clock error. Each step leads to an earlier arrival.
+func (s *outputSorter) followCauses(script *sortedScript) *sortedScript {
+	for index := 0; script != nil && index < len(s.hosts); index++ {
+		if cause := s.findCause(script, s.hosts[index].queued, 0, true); cause != nil {
+			script, index = cause, -1
+		}
+	}
+	return script
 }
 
 // awaitsHost reports whether a script of host may still deliver a chunk that precedes the first of s.
@@ -194,26 +205,32 @@ func (s *sortedScript) awaitsHost(host *sortedHost) bool {
 	return s.isAfter(earliest)
 }
 
-// mayFollow reports whether gates may order the first chunk of later after a chunk in the subtree of scripts at heapIndex.
-func (s *outputSorter) mayFollow(later *sortedScript, scripts timeHeap[*sortedScript], heapIndex int, usesIndex bool) bool {
+// findCause returns another script in the subtree of scripts at heapIndex with a chunk that gates may order before the
+// first of later, or nil.
+func (s *outputSorter) findCause(
+	later *sortedScript, scripts timeHeap[*sortedScript], heapIndex int, usesIndex bool,
+) *sortedScript {
 	if heapIndex >= len(scripts) || scripts[heapIndex].isAfter(later.instant) {
-		return false
+		return nil
 	}
 	script, limit := scripts[heapIndex].value, &later.chunks[0]
 	for index := range min(len(script.chunks), maxExaminedCount) {
 		chunk := &script.chunks[index]
-		if chunk.arrival > limit.arrival || newInstant(script.owner.clock, chunk.time).isAfter(later.instant) {
+		if chunk.arrival >= limit.arrival || newInstant(script.owner.clock, chunk.time).isAfter(later.instant) {
 			break
 		}
 		if !usesIndex || s.options.IsOrdered == nil || min(chunk.access, limit.access) == 0 {
-			return true
+			return script
 		}
 		isFirstOfProcess := !slices.ContainsFunc(script.chunks[:index], func(earlier sortedChunk) bool { return earlier.process == chunk.process })
 		if isFirstOfProcess && s.options.IsOrdered(chunk.getAccessID(), limit.getAccessID()) {
-			return true
+			return script
 		}
 	}
-	return s.mayFollow(later, scripts, 2*heapIndex+1, usesIndex) || s.mayFollow(later, scripts, 2*heapIndex+2, usesIndex)
+	if cause := s.findCause(later, scripts, 2*heapIndex+1, usesIndex); cause != nil {
+		return cause
+	}
+	return s.findCause(later, scripts, 2*heapIndex+2, usesIndex)
 }
 
 func (s *outputSorter) spillContent(chunk *sortedChunk, content []byte) (err error) {

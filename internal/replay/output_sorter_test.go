@@ -3,6 +3,7 @@ package replay
 import (
 	"errors"
 	"math"
+	"strings"
 	"testing"
 
 	"reprise/internal/analysis/causal"
@@ -65,6 +66,22 @@ func TestSorterKeepsEdgesWithinTheClockError(t *testing.T) {
 	err := errors.Join(sorter.addText(1, 1020, "b"), sorter.addText(2, 1000, "c"), sorter.addText(0, 1010, "a"), sorter.writeRemaining())
 	if err != nil || string(written) != "abc" {
 		t.Errorf("the output is %q with the error %v, expected abc", written, err)
+	}
+}
+
+// Edges lead from script 0 to 1 and from 2 to 3. The second is a wrong guess, so that the oldest chunk of each host has
+// a cause.
+func TestSorterBreaksNoEdgeWhereAGuessContradictsTheTimes(t *testing.T) {
+	var written []byte
+	sorter := newTestSorter(&written, "first", "second", "second", "first")
+	sorter.options.IsOrdered = func(before, after causal.AccessID) bool {
+		return before.Process%2 == 0 && after.Process == before.Process+1
+	}
+	err := errors.Join(sorter.addText(0, 1010, "a"), sorter.addText(1, 1020, "b"), sorter.addText(2, 1030, "c"),
+		sorter.addText(3, 1000, "d"), sorter.writeRemaining())
+	if text := string(written); err != nil || strings.Index(text, "a") > strings.Index(text, "b") ||
+		strings.Index(text, "c") > strings.Index(text, "d") || len(text) != 4 {
+		t.Errorf("the output is %q with the error %v, expected a before b and c before d", written, err)
 	}
 }
 
