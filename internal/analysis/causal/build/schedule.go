@@ -39,7 +39,9 @@ type schedule struct {
 	firstTimes map[event.ProcessKey]int64
 	// readings has what each reference clock read at the start of the current step, and previousReadings at that of the previous one.
 	readings, previousReadings map[string]int64
-	stepCount, emptyStepCount  int
+	// laterReadings and previousLaterReadings are results of listLaterReadings, or nil if the step has needed none.
+	laterReadings, previousLaterReadings map[string]int64
+	stepCount, emptyStepCount            int
 	// stepDuration is that of the current step, and previousDuration that of the previous one.
 	stepDuration, previousDuration int64
 	// margin and previousMargin are how far the scan reads past their ends.
@@ -201,6 +203,10 @@ func (p *PeriodBuilder) startProcesses(ctx context.Context) (distance uint64, er
 	}
 	distance = noDistance
 	s, processes := &p.schedule, p.log.Log.ListProcesses()
+	s.laterReadings = nil
+	if len(s.hosts) == 0 && !p.isShort {
+		p.startFirstHost()
+	}
 	for index := range processes {
 		process := &processes[index]
 		if p.log.GetNumber(index) >= 0 || process.EventCount == 0 {
@@ -227,6 +233,44 @@ func (p *PeriodBuilder) startProcesses(ctx context.Context) (distance uint64, er
 	return distance, nil
 }
 
+// startFirstHost starts the first step with the earliest event on the common clock. The processes are listed by their
+// wall clocks, so the first of them may be the last to start, and one step would then have all that precedes it.
+func (p *PeriodBuilder) startFirstHost() {
+	processes := p.log.Log.ListProcesses()
+	first, firstTime := -1, int64(0)
+	for index := range processes {
+		eventTime := p.getFirstTime(index, processes[index].Key)
+		if processes[index].Parent != event.NoParent || processes[index].EventCount == 0 || eventTime == 0 {
+			continue
+		}
+		if first < 0 || p.isMuchEarlier(processes[index].Script.BootID, eventTime, processes[first].Script.BootID,
+			firstTime) {
+			first, firstTime = index, eventTime
+		}
+	}
+	if first >= 0 {
+		_, _ = p.findHost(processes[first].Script.BootID, firstTime) // the first host is always accepted
+	}
+}
+
+// isMuchEarlier compares the times of two hosts by their first samples of a common reference. A difference of less than
+// a margin does not count, so that the first step seldom depends on which host has saved its events first.
+func (p *PeriodBuilder) isMuchEarlier(bootID string, eventTime int64, otherBootID string, otherTime int64) bool {
+	if bootID != otherBootID {
+		readings := map[string]int64{}
+		for _, sample := range slices.Backward(p.log.ListClockSamples(otherBootID)) {
+			readings[sample.Reference] = otherTime + sample.Offset
+		}
+		delete(readings, wallClockReference)
+		isRelated := false
+		if otherTime, isRelated = findBoundary(p.log.ListClockSamples(bootID), readings,
+			func() map[string]int64 { return nil }); !isRelated {
+			return false
+		}
+	}
+	return eventTime < otherTime-int64(p.limits.Margin)
+}
+
 // findHost returns a followed host, or one that would be if it had an event before its horizon.
 func (p *PeriodBuilder) findHost(bootID string, firstTime int64) (*followedHost, error) {
 	s, samples := &p.schedule, p.log.ListClockSamples(bootID)
@@ -239,11 +283,21 @@ func (p *PeriodBuilder) findHost(bootID string, firstTime int64) (*followedHost,
 		s.readings = s.findReadings(&p.log)
 		return host, nil
 	}
-	boundary, isRelated := findBoundary(samples, s.previousReadings)
+	listLater := func() map[string]int64 { return s.listLaterReadings(&p.log) }
+	boundary, isRelated := findBoundary(samples, s.previousReadings, func() map[string]int64 {
+		previous := s.previousLaterReadings
+		if previous == nil && s.stepCount > 0 { // the previous step did not know of such a host
+			previous = maps.Clone(listLater())
+			for reference := range previous {
+				previous[reference] -= s.previousDuration
+			}
+		}
+		return previous
+	})
 	if isRelated && firstTime < boundary+s.previousDuration+s.previousMargin {
 		return nil, growing.ErrChanged
 	}
-	if boundary, isRelated = findBoundary(samples, s.readings); isRelated {
+	if boundary, isRelated = findBoundary(samples, s.readings, listLater); isRelated {
 		host.boundary = boundary
 	} else if s.stepCount > 0 { // such a host belongs to the first step
 		return nil, growing.ErrChanged
@@ -251,11 +305,31 @@ func (p *PeriodBuilder) findHost(bootID string, firstTime int64) (*followedHost,
 	return host, nil
 }
 
-// findBoundary returns the time of a host at which the references had the readings.
-func findBoundary(samples []event.ClockSample, readings map[string]int64) (boundary int64, isRelated bool) {
-	for _, sample := range samples {
-		if reading, isKnown := readings[sample.Reference]; isKnown && sample.Reference != wallClockReference {
-			return reading - sample.Offset, true
+// listLaterReadings extrapolates what each reference that a followed host ever measures read at the start of the step.
+func (s *schedule) listLaterReadings(log event.Log) map[string]int64 {
+	if s.laterReadings == nil {
+		s.laterReadings = map[string]int64{}
+		for _, bootID := range slices.Backward(slices.Sorted(maps.Keys(s.hosts))) {
+			for _, sample := range slices.Backward(log.ListClockSamples(bootID)) {
+				s.laterReadings[sample.Reference] = s.hosts[bootID].boundary + sample.Offset
+			}
+		}
+	}
+	return s.laterReadings
+}
+
+// findBoundary returns the time of a host at which the references had the readings. If the host has measured none of
+// those, as after a restart of the stores, it takes the result of listLater. The wall clock comes last, since it can
+// put a host into another period than its peers.
+func findBoundary(
+	samples []event.ClockSample, readings map[string]int64, listLater func() map[string]int64,
+) (boundary int64, isRelated bool) {
+	for _, listReadings := range []func() map[string]int64{func() map[string]int64 { return readings }, listLater} {
+		known := listReadings()
+		for _, sample := range samples {
+			if reading, isKnown := known[sample.Reference]; isKnown && sample.Reference != wallClockReference {
+				return reading - sample.Offset, true
+			}
 		}
 	}
 	if reading, isKnown := readings[wallClockReference]; isKnown && len(samples) > 0 {
@@ -304,7 +378,7 @@ func (p *PeriodBuilder) finishStep(boundaries map[string]int64) error {
 	if s.periodDuration += s.stepDuration; boundaries != nil {
 		s.periodDuration = 0
 	}
-	s.previousDuration, s.previousMargin = s.stepDuration, s.margin
+	s.previousDuration, s.previousMargin, s.previousLaterReadings = s.stepDuration, s.margin, s.laterReadings
 	s.stepDuration, s.margin = p.adaptStep()
 	s.previousReadings, s.readings, s.stepCount, s.markCount = s.readings, s.findReadings(&p.log), s.stepCount+1, 0
 	return nil
