@@ -27,7 +27,7 @@ const (
 // dividedWorkload selects the scripts of a dividedRun.
 type dividedWorkload struct {
 	// commands are drawn uniformly by each client. KEY, VALUE and ELEMENT are replaced. Values are unique, and elements
-	// recur.
+	// recur. ROUND is a key that changes every 10 ms, and PAST the one of a second ago.
 	commands []string
 	// isSQL encodes the commands for PostgreSQL. isCoupled makes the keys of Redis need one search.
 	isSQL, isCoupled bool
@@ -177,6 +177,7 @@ func (r *dividedRun) sendRequest(c storeClient) {
 	}
 	r.valueCount++
 	words := strings.Fields(strings.NewReplacer("KEY", fmt.Sprint(r.random.IntN(2)), "VALUE", fmt.Sprint(1e6+r.valueCount),
+		"ROUND", fmt.Sprint(100+int(r.now/(10*time.Millisecond))), "PAST", fmt.Sprint(int(r.now/(10*time.Millisecond))),
 		"ELEMENT", fmt.Sprint("element", r.valueCount%61)).Replace(c.commands[r.random.IntN(len(c.commands))]))
 	var delays [2]time.Duration
 	if r.delayDivisor > 0 && r.random.IntN(r.delayDivisor) == 0 {
@@ -297,8 +298,7 @@ func (r *dividedRun) startPair() {
 		clientAddress, message := fmt.Sprint(clientHost, ":", 50000+round), fmt.Sprint("round ", round)
 		steps := []func(){
 			newStep(server, func(p *eventtest.Process) {
-				p.AcceptConnection(listener, connection, serverAddress,
-					clientAddress)
+				p.AcceptConnection(listener, connection, serverAddress, clientAddress)
 			}),
 			newStep(server, func(p *eventtest.Process) { p.ReceiveDatagram(datagramSocket, datagramSource, message) }),
 		}

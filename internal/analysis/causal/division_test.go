@@ -3,6 +3,7 @@ package causal_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -26,6 +27,7 @@ const maxClockError = 35 * time.Millisecond
 func listDividedWorkloads() map[string]dividedWorkload {
 	registers, counters := []string{"GET KEY", "GET KEY", "SET KEY VALUE"}, []string{"GET KEY", "INCR KEY"}
 	queues := []string{"RPUSH KEY ELEMENT", "LPOP KEY"}
+	lateReads := []string{"SET ROUND VALUE", "GET PAST"}
 	blocking := []string{"RPUSH KEY ELEMENT", "BLPOP 0 2", "RPUSH 0 ELEMENT", "LPOP 1"}
 	return map[string]dividedWorkload{
 		"registers":              {commands: registers},
@@ -34,6 +36,8 @@ func listDividedWorkloads() map[string]dividedWorkload {
 		"slow coupled registers": {commands: registers, isCoupled: true, delayDivisor: 100},
 		"rows":                   {commands: registers, isSQL: true},
 		"slow rows":              {commands: registers, isSQL: true, delayDivisor: 100},
+		"late reads":             {commands: lateReads},
+		"late reads of rows":     {commands: lateReads, isSQL: true},
 		"counters":               {commands: counters},
 		"slow counters":          {commands: counters, delayDivisor: 100},
 		"counters in rows":       {commands: counters, isSQL: true},
@@ -63,10 +67,10 @@ func newEnforcedOrder(t *testing.T, c *checker, index *causal.Index, useInferred
 	}
 	for _, current := range events {
 		clock, gates := slices.Clone(clocks[current.process]), &gatePlan.Gates[current.process]
-		for ; len(*gates) > 0 && uint64((*gates)[0].Access) == current.number && (*gates)[0].Phase == current.phase; *gates =
-			(*gates)[1:] {
-			for process, count := range order[vertex{int((*gates)[0].Process), uint64((*gates)[0].EnteredAccess),
-				causal.PhaseEntry}] {
+		for len(*gates) > 0 && uint64((*gates)[0].Access) == current.number && (*gates)[0].Phase == current.phase {
+			awaited := vertex{int((*gates)[0].Process), uint64((*gates)[0].EnteredAccess), causal.PhaseEntry}
+			*gates = (*gates)[1:]
+			for process, count := range order[awaited] {
 				clock[process] = max(clock[process], count)
 			}
 		}
@@ -82,8 +86,8 @@ func (o enforcedOrder) isOrdered(from causal.AccessID, to vertex) bool {
 
 // divisionReport counts the violations by kind, and keeps the first edge of each.
 type divisionReport struct {
-	// holdsSends requires a gate at the send of each edge that has one in the whole run. With threads it may be at the
-	// reply.
+	// holdsSends requires a gate at the send of each edge that has one in the whole run. With threads or late reads it
+	// may be at the reply.
 	holdsSends bool
 	counts     map[string]int
 	examples   map[string]*causal.Edge
@@ -128,9 +132,14 @@ func (r *divisionReport) checkWholeEdges(t *testing.T, divided *checker, index *
 		if to.phase == effectPhase {
 			gate = divided.replies[to]
 		}
+		// Evidence that comes after the period of both sends can hold only the reply of a request that the other overlapped.
+		fromPeriod, _ := index.LocateEntry(edge.From)
+		toPeriod, _ := index.LocateEntry(edge.To)
+		mayHoldReply := !r.holdsSends || fromPeriod <= toPeriod && to.phase == effectPhase && !edge.IsTimeOrdered &&
+			hasLateEdge(divided, index, edge, toPeriod)
 		if !order.isOrdered(edge.From, gate) {
 			r.addViolation(edge.Confidence.String()+" edges that are not enforced", edge)
-		} else if r.holdsSends && edge.GateAccess == edge.To.Number &&
+		} else if !mayHoldReply && edge.GateAccess == edge.To.Number &&
 			!order.isOrdered(edge.From, vertex{edge.To.Process, edge.To.Number, causal.PhaseExit}) {
 			r.addViolation("edges that no longer hold their send", edge)
 		}
@@ -138,6 +147,19 @@ func (r *divisionReport) checkWholeEdges(t *testing.T, divided *checker, index *
 			r.addViolation(edge.Confidence.String()+" edges that are reversed", edge)
 		}
 	}
+}
+
+// hasLateEdge reports whether a period after toPeriod lists an edge to the target of edge.
+func hasLateEdge(c *checker, index *causal.Index, edge *causal.Edge, toPeriod int) (isLate bool) {
+	if err := index.VisitEdgesTo(edge.To.Process, edge.To.Number, edge.To.Number,
+		causal.EdgeFilter{FirstPeriod: toPeriod + 1},
+		func(*causal.Edge, uint32) (bool, error) {
+			isLate = true
+			return false, nil
+		}); err != nil {
+		c.t.Fatal(err)
+	}
+	return isLate
 }
 
 // checkAcyclic requires that the edges which are listed as enforced form no cycle.
@@ -178,8 +200,9 @@ func compareDivision(t *testing.T, load dividedWorkload, seed uint64, isRecorded
 	if index.CountPeriods() < 4 {
 		t.Errorf("the run has %d periods, expected at least 4", index.CountPeriods())
 	}
-	report, divided := divisionReport{!load.hasThreads, map[string]int{}, map[string]*causal.Edge{}},
-		newChecker(t, run.Log, index)
+	holdsSends := !load.hasThreads && !slices.Contains(load.commands, "GET PAST")
+	report, divided := divisionReport{holdsSends, map[string]int{}, map[string]*causal.Edge{}}, newChecker(t, run.Log,
+		index)
 	whole := listEdges(t, openIndex(t, run.Log, infer.Config{}))
 	if isRecordedOnly {
 		whole = slices.DeleteFunc(whole, func(edge causal.Edge) bool { return edge.IsInferred() })
@@ -311,8 +334,58 @@ func TestChildWhoseFirstAccessIsLostFollowsItsFork(t *testing.T) {
 	fork := parent.GetLastAccess()
 	parent.WaitChild(child).ExitProcess(0)
 	gatePlan, err := plan.BuildPlan(t.Context(), openIndex(t, log, infer.Config{}), []int{0, 1}, false)
-	if expected := (plan.Gate{Access: 2, EnteredAccess: uint32(fork)}); err != nil || !slices.Contains(gatePlan.Gates[1],
-		expected) {
+	expected := plan.Gate{Access: 2, EnteredAccess: uint32(fork)}
+	if err != nil || !slices.Contains(gatePlan.Gates[1], expected) {
 		t.Errorf("the plan is %+v with error %v, expected the gate %+v", gatePlan, err, expected)
+	}
+}
+
+// The stores restart before the second host joins. Its wall clock is behind by more than the time since then.
+func TestLateHostIsPlacedByTheRestartedStores(t *testing.T) {
+	const restartTime, joinTime, wallClockLag = 3 * time.Second, 4 * time.Second, 2 * time.Second
+	log := eventtest.NewLog()
+	first := log.AddScript("first", "10.0.0.1").ListenSocket(3, "10.0.0.1:7000")
+	for now := time.Second; now < joinTime; now += 10 * time.Millisecond {
+		first.SetTime(now).WritePayload(1, "tick")
+	}
+	second := log.AddScript("second", "10.0.0.2").ConnectSocket(4, "10.0.0.2:50000", "10.0.0.1:7000")
+	first.AcceptConnection(3, 4, "10.0.0.1:7000", "10.0.0.2:50000").SendPayload(4, "turn")
+	second.ReceivePayload(4, "turn").ExitProcess(0)
+	first.SetTime(2 * joinTime).ExitProcess(0)
+	for now := int64(time.Millisecond); now < int64(2*joinTime); now += int64(50 * time.Millisecond) {
+		sample := event.ClockSample{Monotonic: now, Realtime: eventtest.StartTime.UnixNano() + now, Reference: "old"}
+		if now > int64(restartTime) {
+			sample.Reference = "new"
+		}
+		log.AddClockSample("10.0.0.1", sample)
+	}
+	late := skewedLog{log, map[string][]event.ClockSample{"10.0.0.1": log.ListClockSamples("10.0.0.1")}}
+	for _, sample := range log.ListClockSamples("10.0.0.1") {
+		if sample.Realtime -= int64(wallClockLag); sample.Monotonic >= int64(joinTime) {
+			late.samples["10.0.0.2"] = append(late.samples["10.0.0.2"], sample)
+		}
+	}
+	index := openIndexWithOptions(t, late, causal.Options{Periods: dividedPeriods})
+	actual, expected := listEdges(t, index), listEdges(t, openIndex(t, late, infer.Config{}))
+	if index.CountPeriods() < 4 || len(expected) == 0 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("%d periods have the edges %+v, expected %+v", index.CountPeriods(), actual, expected)
+	}
+}
+
+// Processes are listed by their wall clocks, so the first may be the last to start.
+func TestFirstPeriodStartsWithTheEarliestScript(t *testing.T) {
+	const duration = 4 * time.Second
+	log := eventtest.NewLog()
+	late := log.AddScript("late", "10.0.0.1").ExitProcess(0)
+	for index := range late.Events {
+		late.Events[index].Time += int64(duration)
+	}
+	early := log.AddScript("early", "10.0.0.2")
+	for now := 100 * time.Millisecond; now < duration; now += 10 * time.Millisecond {
+		early.SetTime(now).WritePayload(1, "tick")
+	}
+	early.ExitProcess(0)
+	if count := openIndexWithOptions(t, log, causal.Options{Periods: dividedPeriods}).CountPeriods(); count < 8 {
+		t.Errorf("the run has %d periods, expected one for every %v of %v", count, dividedPeriods.Step, duration)
 	}
 }

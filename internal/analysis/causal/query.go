@@ -115,7 +115,7 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 			source := &block.edges[offset]
 			if uint64(source.ToAccess) < firstAccess || uint64(source.ToAccess) > lastAccess || filter.IsRecordedOnly && source.Header.GetConfidence() != infer.Recorded ||
 				!isSelectedIndex(isSelectedLabel, source.Label) || !isSelectedIndex(sources, source.FromProcess) ||
-				source.Header.GetBasis().IsHidden() {
+				i.isHiddenEdge(source, block) {
 				continue
 			}
 			if cycle := i.expandEdge(block, offset, &edge); cycle != nil {
@@ -130,6 +130,16 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 	}
 	_, err = sorter.releaseEdges(math.MaxUint64)
 	return err
+}
+
+// isHiddenEdge reports whether an edge of block is not listed, because it is provisional or a later period has
+// withdrawn it.
+func (i *Index) isHiddenEdge(edge *indexfile.StoredEdge, block *decodedEdgeBlock) bool {
+	header := edge.Header
+	isGuess := header.GetConfidence() == infer.Guess && header&indexfile.EdgeTimeOrderedFlag == 0 && !header.IsRefuted()
+	ends := indexfile.GuessEnds{From: edge.FromProcess, FromAccess: edge.FromAccess, To: block.first.Process}
+	return header.GetBasis().IsHidden() ||
+		isGuess && header.GetRule().StartsAtWrite() && block.period < i.withdrawingPeriods[ends]
 }
 
 // selectEdgeBlocks returns the indexes of the blocks that VisitEdgesTo reads. It prefetches them and their labels.

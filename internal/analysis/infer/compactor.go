@@ -173,8 +173,7 @@ func (c *Compactor) compactRegion(operations []Operation, region []operationBoun
 func (c *Compactor) keepQueuedElements(operations []Operation) {
 	queued := append(c.remaining[:0], c.bounds...)
 	slices.SortStableFunc(queued, func(first, second operationBounds) int {
-		return cmp.Compare(second.start,
-			first.start)
+		return cmp.Compare(second.start, first.start)
 	})
 	pushes, pops := map[Digest][]operationBounds{}, map[Digest][]operationBounds{}
 	keepPair := func(first, second operationBounds) {
@@ -207,8 +206,7 @@ func (c *Compactor) keepQueuedElements(operations []Operation) {
 				pops[operation.Observed] = append(pops[operation.Observed], bounds)
 			}
 		case operation.Kind == protocol.KindDelete && operation.Field == 0 && operation.getState() == digestAbsent &&
-			bounds.end < NoEnd &&
-			operation.Address == queued[0].address:
+			bounds.end < NoEnd && operation.Address == queued[0].address:
 			deletionTime = bounds.start
 		}
 	}

@@ -23,6 +23,8 @@ type Context struct {
 	GetPlacement func(process uint32, index int64) Placement
 	// GetKeyPast returns what earlier periods have dropped of the key of an operation. It may be nil.
 	GetKeyPast func(operation *Operation) *KeyPast
+	// Frontier is the common time after which the replies of a period say nothing yet. It concerns Orderer.EmitUndecided.
+	Frontier int64
 	// Releases are sorted by Start.
 	Releases []Release
 	// ListRefuted returns the assumptions that the configuration denies for a label. It may be nil, and is called concurrently.

@@ -70,6 +70,10 @@ func (o *Orderer) emitLinearization(order []int32) {
 			lastLock = index
 		}
 	}
+	if o.EmitUndecided != nil && previous >= 0 && !o.Part.isWindow &&
+		o.context.getAddress(&o.operations[0]).Protocol != "" {
+		o.emitUndecided(order)
+	}
 }
 
 // appendGuessed adds index to guessed if the edge from it is a guess. It keeps the last maxScanCount.

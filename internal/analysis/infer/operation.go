@@ -156,6 +156,11 @@ func isBefore(first, second *Operation) bool {
 	return isEarlier(first, first.End, second, second.Start)
 }
 
+// IsSentBeforeReply reports whether the operation certainly started before other ended.
+func (o *Operation) IsSentBeforeReply(other *Operation) bool {
+	return isEarlier(o, o.Start, other, other.End)
+}
+
 // isEarlier compares a time of first with a time of second.
 func isEarlier(first *Operation, firstTime int64, second *Operation, secondTime int64) bool {
 	if firstTime >= secondTime {

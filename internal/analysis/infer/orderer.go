@@ -14,6 +14,8 @@ type Orderer struct {
 	// EmitToken, if set, receives operations for OrderToken: the values that were written,
 	// and the values that were read and that no write explains.
 	EmitToken func(Operation)
+	// EmitUndecided, if set, receives each write that a later period may find to have followed rival, against a guess.
+	EmitUndecided func(write, rival *Operation)
 	// ThreadCount is the number of goroutines that may analyze a large group. 0 means 1.
 	ThreadCount int
 	// Part is the part of a component that the next groups belong to.

@@ -79,6 +79,11 @@ func (r Rule) OrdersTransfers() bool {
 	return r == RuleSendOrder || r == RuleSendDelivery || r == RulePeerOrder
 }
 
+// StartsAtWrite reports whether the rule orders a write before another operation on its footprint.
+func (r Rule) StartsAtWrite() bool {
+	return r == RuleWriteRead || r == RuleWriteWrite || r == RuleChain
+}
+
 // HoldsEntry reports whether an edge between two accesses ends at the Entry of its target, rather than at the Exit.
 func (r Rule) HoldsEntry() bool {
 	return r == RuleForkStart || r == RuleSendOrder || r == RulePeerOrder
@@ -134,7 +139,7 @@ const (
 	BasisSentEarlier          // nothing: the send was entered first, and may have reached the same server
 	BasisRecovered            // nothing: a read of its value ends an unanswered write
 	BasisBarrier              // nothing: the access was entered first, and one of the two is a Contact with IsBarrier
-	BasisProvisional          // nothing: the edge stands in for those that only a later period can find
+	BasisProvisional          // the send of a reply, or 0: the edge stands in for those that only a later period can find
 	BasisBypass               // nothing: the edge stands for a path through a request of an earlier period
 )
 

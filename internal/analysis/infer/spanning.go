@@ -26,11 +26,7 @@ func (p *KeyPreparer) isSpanning(operation *Operation, crossTime int64) bool {
 // lowerCrossTime returns math.MinInt64 for a key that was in use at crossTime, so that it keeps its values, unless
 // those may show an unseen mutation. Otherwise it returns crossTime.
 func lowerCrossTime(operations []Operation, crossTime int64) int64 {
-	isInUse := false
-	for index := 0; index < len(operations) && !isInUse; index++ {
-		isInUse = !operations[index].hasFinding(findingSettled) && operations[index].getEarliestStart() <= crossTime
-	}
-	if !isInUse || !isSelfExplanatory(operations, crossTime) {
+	if !isInUse(operations, crossTime) || !isSelfExplanatory(operations, crossTime) {
 		return crossTime
 	}
 	isEarly := map[Digest]bool{}
@@ -45,6 +41,26 @@ func lowerCrossTime(operations []Operation, crossTime int64) int64 {
 		}
 	}
 	return math.MinInt64
+}
+
+// isInUse reports whether an operation of a key was incomplete at crossTime, or the order of its last writes is open.
+// Compaction leaves a field several settled writes only if they overlap.
+func isInUse(operations []Operation, crossTime int64) bool {
+	var writtenFields []uint64
+	for index := range operations {
+		switch operation := &operations[index]; {
+		case !operation.hasFinding(findingSettled):
+			if operation.getEarliestStart() <= crossTime {
+				return true
+			}
+		case operation.leavesTrace() && operation.hasPlainValues() && !operation.hasFlag(flagUncertain|flagExpires):
+			if slices.Contains(writtenFields, operation.Field) {
+				return true
+			}
+			writtenFields = append(writtenFields, operation.Field)
+		}
+	}
+	return false
 }
 
 // isObservedAfter reports whether an operation that started after startTime observed the content that mutation installed.

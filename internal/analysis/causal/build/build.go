@@ -127,6 +127,10 @@ type worker struct {
 	// spanningPairs are the ends of the emitted edges of spanning requests.
 	spanningPairs    []accessPair
 	provisionalGates []provisionalGate
+	rivals           []provisionalGate
+	decidedWrites    []followedAccess
+	// guesses are the listed edges that a later period may withdraw, with the numbers of the log.
+	guesses []indexfile.GuessEnds
 	// bypassedEdges lead from the period to the effect of an earlier request, or from one to the period.
 	bypassedEdges []infer.Edge
 	_             cpu.CacheLinePad

@@ -43,6 +43,7 @@ func (p *period) compactState() {
 	compactor := p.newHistoryCompactor(p.endTime - margin)
 	compactor.compactShards()
 	p.keepSpanning()
+	p.keepUndecided()
 	compactor.saveConclusions()
 	p.owner.history.paths.dropUnused(&p.owner.history)
 	carrying.Wait()

@@ -124,7 +124,9 @@ func (p *period) locateGate(edge *infer.Edge) periodSide {
 
 // isLateEdge reports whether an edge between accesses of earlier periods was unknown to those, and says more than the times did.
 func (p *period) isLateEdge(edge *infer.Edge, gate periodSide) bool {
-	if isDataEdge(edge) && p.wasSpanning(edge) {
+	if _, isDecided := p.findDecidedWrite(edge); isDecided {
+		return true
+	} else if isDataEdge(edge) && p.wasSpanning(edge) {
 		return !p.owner.history.spanning.isOrdered[p.getAccessPair(edge)]
 	}
 	from, to := p.getFollowed(int(edge.From.Process)), p.getFollowed(int(edge.To.Process))
@@ -144,7 +146,7 @@ func (p *period) isLateEdge(edge *infer.Edge, gate periodSide) bool {
 // period holds the Exit of its send (holds.go) or of its reply. If that lies before the period too, the edge has the
 // gate of a provisional one, and the number of that reply takes the place of its effect.
 func (p *period) placeEdge(w *worker, edge *infer.Edge) (flags indexfile.EdgeHeader, isOwned bool) {
-	if p.isPremature(edge) {
+	if edge.Basis != infer.BasisProvisional && p.isPremature(edge) {
 		if edge.Rule == infer.RuleStaleRead {
 			return 0, false
 		}
@@ -158,17 +160,17 @@ func (p *period) placeEdge(w *worker, edge *infer.Edge) (flags indexfile.EdgeHea
 	if edge.To.Effect == 0 {
 		target = p.locateGate(edge)
 	}
-	if !p.isCut && (source == afterPeriod || target != inPeriod) {
-		if edge.To.Access <= to.nearby.lastAccess {
-			w.nearbyEdges.addEdge(edge)
-		}
+	isPending := !p.isCut && (source == afterPeriod || target != inPeriod)
+	if isPending && edge.To.Access <= to.nearby.lastAccess {
+		w.nearbyEdges.addEdge(edge)
 		return 0, false
+	}
+	if edge.Basis == infer.BasisProvisional && edge.From.Effect == 0 && edge.To.Effect == 0 &&
+		target != beforePeriod && source <= target {
+		p.noteProvisionalGate(w, edge)
 	}
 	if source == afterPeriod || target == afterPeriod {
 		return 0, false
-	}
-	if edge.Basis == infer.BasisProvisional {
-		p.noteProvisionalGate(w, edge, source, target)
 	}
 	if source != target && edge.Rule != infer.RuleStaleRead &&
 		(source == beforePeriod && edge.From.Effect != 0 || target == beforePeriod && edge.To.Effect != 0) {
@@ -182,6 +184,9 @@ func (p *period) placeEdge(w *worker, edge *infer.Edge) (flags indexfile.EdgeHea
 		return 0, false // a wait at the reply is for the edges that the reply shows
 	case target == beforePeriod:
 		hasEarlierReply = p.locateGate(edge) == beforePeriod
+		if _, isDecided := p.findDecidedWrite(edge); isDecided && !edge.Basis.IsHidden() {
+			w.decidedWrites = append(w.decidedWrites, p.getFollowedAccess(&edge.To))
+		}
 		if flags, isOwned = p.placeEdgeToEarlierPeriod(edge, source); !isOwned {
 			return 0, false
 		}
@@ -194,6 +199,7 @@ func (p *period) placeEdge(w *worker, edge *infer.Edge) (flags indexfile.EdgeHea
 	}
 	if !edge.Basis.IsHidden() {
 		p.noteSpanningEdge(w, edge)
+		p.noteGuess(w, edge, flags)
 	}
 	p.owner.history.proofs.tagEdge(edge, p.isLast)
 	from.rebaseNode(&edge.From)
@@ -226,6 +232,8 @@ func (p *period) placeEdgeToEarlierPeriod(edge *infer.Edge, source periodSide) (
 		flags = indexfile.EdgeUnorderedFlag
 	case isGated:
 		edge.To.Effect = cmp.Or(reply-p.extents[edge.To.Process].start.enteredCount, replyAtStart)
+	case edge.Confidence == infer.Guess:
+		return 0, false
 	default:
 		edge.To.Effect = 0 // so that it has no reply
 	}

@@ -22,6 +22,8 @@ type history struct {
 	paths  pathTable
 	// spanning describes the spanning requests of the last period.
 	spanning spanningRequests
+	// undecided is indexed by the send of each write.
+	undecided map[followedAccess]undecidedWrite
 	// conclusions are those of the last period, by the ID of an address.
 	conclusions map[uint64]conclusion
 	// isClonedID has each protocol.Server.ID that some period has shown to be that of several servers.
@@ -257,6 +259,8 @@ func (l *historyLoader) loadKey(target *keyPartition, key *keyHistory, scanned, 
 		}
 		if !l.isLast && (endsLate || isOpen && operation.End == infer.NoEnd) && operation.Start < l.frontier-l.getMaxShift() {
 			operation.DeferEffect()
+			l.spanning = append(l.spanning, *operation)
+		} else if !l.isLast && l.isSlowAtBoundary(operation) {
 			l.spanning = append(l.spanning, *operation)
 		}
 		if operation.IsDistant() && !l.hasDistant[operation.Address].Load() {

@@ -50,7 +50,7 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	state := &inference{builder: b, isRecorded: b.classifyChannels()}
 	state.context = &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps(), GetFootprint: b.labels.getFootprint,
 		GetPlacement: b.getPlacement}
-	state.context.GetKeyPast = b.period.owner.history.getKeyPast
+	state.context.GetKeyPast, state.context.Frontier = b.period.owner.history.getKeyPast, b.period.findFrontier()
 	for index := range b.scans {
 		state.context.Releases, b.scans[index].releases = append(state.context.Releases, b.scans[index].releases...), nil
 	}
@@ -65,6 +65,9 @@ func (b *builder) inferEdges(ctx context.Context) error {
 			}
 			return edges
 		})
+		if !b.period.isLast {
+			w.orderer.EmitUndecided = func(write, rival *infer.Operation) { state.addUndecided(w, write, rival) }
+		}
 		if len(b.metadata.Components) > 1 {
 			w.orderer.EmitToken = func(token infer.Operation) { b.tokens.addOperation(w, &token) }
 		}
@@ -235,8 +238,8 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	// A few components take the longest, so all that needs no tokens runs beside them.
 	err = i.runLargestFirst(ctx, i.listPassTasks(i.newDistantPass(coupled, divisions)), i.listPassTasks(keyPass),
 		i.listPassTasks(componentPass), i.listTransferTasks(), i.listContactTasks())
-	if err := cmp.Or(err, i.runPass(ctx, tokenPass), i.runPass(ctx, opaquePass), i.gateSpanningSends(ctx,
-		isCoupled)); err != nil {
+	err = cmp.Or(err, i.runPass(ctx, tokenPass), i.runPass(ctx, opaquePass), i.gateSpanningSends(ctx, isCoupled))
+	if err != nil {
 		return err
 	}
 	i.period.noteResults(i, isCoupled)

@@ -20,6 +20,7 @@ type mergedIndex struct {
 	rejections []indexfile.Rejection
 	order      indexfile.FlatSlice[indexfile.BlockLocation]
 	amendments []indexfile.Amendment
+	withdrawn  []indexfile.WithdrawnGuess
 	isLocalKey map[string]bool
 	// numbers are the processes that had started by the last period, in the order of the recording.
 	numbers []uint32
@@ -47,6 +48,7 @@ func (m *mergedIndex) beginPeriod(added *period) {
 	}
 	m.processes = append(m.processes, make([]indexfile.ProcessMetadata, len(m.numbers)-len(m.processes))...)
 	m.addAmendments(added)
+	m.withdrawn = append(m.withdrawn, added.listWithdrawnGuesses()...)
 	if m.isLocalKey == nil {
 		m.isLocalKey = map[string]bool{}
 	}
@@ -62,6 +64,7 @@ func (m *mergedIndex) finishPeriod(added *period) {
 			number := added.numbers[id.Process]
 			rejected.Cycle[index] = indexfile.EdgeID{Process: number, Ordinal: id.Ordinal + getNextOrdinal(&m.processes[number])}
 		}
+		rejected.FromAccess += added.extents[rejected.From].start.enteredCount
 		rejected.From = added.numbers[rejected.From]
 		m.rejections = append(m.rejections, rejected)
 	}
@@ -182,6 +185,10 @@ func (m *mergedIndex) buildMetadata(last *period) (root *indexfile.Metadata, err
 			rejected.Cycle[index].Process = getIndex(rejected.Cycle[index].Process)
 		}
 		root.Rejections = append(root.Rejections, rejected)
+	}
+	for _, withdrawn := range all.withdrawn {
+		withdrawn.From, withdrawn.To = getIndex(withdrawn.From), getIndex(withdrawn.To)
+		root.WithdrawnGuesses = append(root.WithdrawnGuesses, withdrawn)
 	}
 	for _, stored := range all.periods {
 		stored.Processes = slices.Clone(stored.Processes)

@@ -23,39 +23,36 @@ type sendGates struct {
 	// firstEntries has, by the number of a process, an access whose Entry waits.
 	firstEntries map[uint32]uint32
 	// replies has, by the send of a request that overlaps the spanning one, the reply whose Exit waits.
-	replies map[followedAccess]uint32
+	replies map[followedAccess]provisionalGate
 }
 
-// provisionalGate is an element of sendGates. reply is 0 for the Entry of target.
+// provisionalGate is an element of sendGates or of undecidedWrite. reply is 0 for the Entry of target.
 type provisionalGate struct {
 	send, target followedAccess
 	reply        uint32
+	// isCertain means that the recorded times have that order.
+	isCertain bool
 }
 
-// noteProvisionalGate takes a provisional edge whose source is not after the period.
-func (p *period) noteProvisionalGate(w *worker, edge *infer.Edge, source, target periodSide) {
-	isGuess := edge.From.Effect != 0 || edge.To.Effect == 0 && !edge.IsTimeOrdered // which another guess may reject
-	if isGuess || !p.isSpanningNode(&edge.From) {
-		return
+// noteProvisionalGate takes a provisional edge between accesses, which the period enforces or a boundary implies.
+func (p *period) noteProvisionalGate(w *worker, edge *infer.Edge) {
+	gate := provisionalGate{p.getFollowedAccess(&edge.From), p.getFollowedAccess(&edge.To), 0, edge.IsTimeOrdered}
+	if edge.Detail != 0 {
+		gate.target.access, gate.reply = uint32(edge.Detail), edge.To.Access
 	}
-	gate, to := provisionalGate{send: p.getFollowedAccess(&edge.From), target: p.getFollowedAccess(&edge.To)},
-		&p.extents[edge.To.Process]
-	switch effect := edge.To.Effect; {
-	case target == inPeriod && (effect == 0 && edge.HoldsEntry() || effect != 0 && source == beforePeriod):
-	case effect > to.effectBase && to.locateReply(effect) != beforePeriod &&
-		to.effects[effect-to.effectBase-1].replyAccess != 0:
-		gate.reply = to.effects[effect-to.effectBase-1].replyAccess
-	default:
-		return
+	switch {
+	case edge.Rule == infer.RuleWriteWrite:
+		w.rivals = append(w.rivals, gate)
+	case p.isSpanningNode(&edge.From) && (gate.reply != 0 || edge.IsTimeOrdered && edge.HoldsEntry()):
+		w.provisionalGates = append(w.provisionalGates, gate)
 	}
-	w.provisionalGates = append(w.provisionalGates, gate)
 }
 
 // listSendGates returns those of the requests that are still spanning.
 func (p *period) listSendGates() map[followedAccess]sendGates {
 	gates := map[followedAccess]sendGates{}
 	for send := range p.isSpanning {
-		own := sendGates{map[uint32]uint32{}, map[followedAccess]uint32{}}
+		own := sendGates{map[uint32]uint32{}, map[followedAccess]provisionalGate{}}
 		maps.Copy(own.firstEntries, p.owner.history.spanning.gates[send].firstEntries)
 		maps.Copy(own.replies, p.owner.history.spanning.gates[send].replies)
 		gates[send] = own
@@ -64,7 +61,9 @@ func (p *period) listSendGates() map[followedAccess]sendGates {
 		for _, gate := range p.workers[index].provisionalGates {
 			own, number := gates[gate.send], gate.target.number
 			if gate.reply != 0 {
-				own.replies[gate.target] = gate.reply
+				gate.reply = max(gate.reply, own.replies[gate.target].reply) // of the requests of a pipeline
+				gate.isCertain = gate.isCertain || own.replies[gate.target].isCertain
+				own.replies[gate.target] = gate
 			} else {
 				own.firstEntries[number] = min(cmp.Or(own.firstEntries[number], gate.target.access), gate.target.access)
 			}
@@ -79,8 +78,11 @@ func (p *period) findEarlierGate(edge *infer.Edge) (reply uint32, isGated bool) 
 	if first, isKnown := gates.firstEntries[target.number]; isKnown && first <= target.access {
 		return 0, true
 	}
-	reply, isGated = gates.replies[target]
-	return reply, isGated
+	// A guess yields to the evidence that may have rejected a provisional edge.
+	if gate, isKnown := gates.replies[target]; isKnown && (gate.isCertain || edge.Confidence > infer.Guess) {
+		return gate.reply, true
+	}
+	return p.findDecidedWrite(edge)
 }
 
 // sendGroup has the spanning operations that may conflict with the same others, by Start.
@@ -132,7 +134,9 @@ func (i *inference) gateSpanningSends(ctx context.Context, isCoupled func(compon
 		for ; operation.End != infer.NoEnd && count < len(group.sends) &&
 			group.sends[count].Start <= operation.End+slack; count++ {
 			if send := &group.sends[count]; send.Process != operation.Process && (send.IsMutation() || operation.IsMutation()) {
-				overlaps[w.index] = append(overlaps[w.index], i.newProvisionalEdge(send, operation.Node, infer.RuleOverlap))
+				if edge, hasReply := i.newReplyEdge(send, operation, infer.RuleOverlap); hasReply {
+					overlaps[w.index] = append(overlaps[w.index], edge)
+				}
 			}
 		}
 	}, &i.loadedKeys)
@@ -146,8 +150,8 @@ func (p *period) groupSpanningSends(hashGroup func(*infer.Operation) uint64) map
 	for _, send := range p.spanningOperations {
 		if hash := hashGroup(&send); !send.IsWaiting() {
 			group := cmp.Or(groups[hash], &sendGroup{})
-			group.sends, group.maxError, groups[hash] = append(group.sends, send), max(group.maxError, int64(send.ClockError)),
-				group
+			group.sends, group.maxError = append(group.sends, send), max(group.maxError, int64(send.ClockError))
+			groups[hash] = group
 		}
 	}
 	for _, group := range groups {
@@ -163,8 +167,21 @@ func (i *inference) newProvisionalEdge(send *infer.Operation, target infer.Node,
 	return infer.Edge{
 		From: infer.Node{Process: send.Process, Access: send.Access}, To: target,
 		Label: i.context.Addresses[send.Address].ChannelID,
-		Rule:  rule, Confidence: infer.Guess, Basis: infer.BasisProvisional, IsTimeOrdered: target.Effect == 0,
+		Rule:  rule, Confidence: infer.Guess, Basis: infer.BasisProvisional, IsTimeOrdered: true,
 	}
+}
+
+// newReplyEdge returns a provisional edge from send to the Exit of the reply of target, with the send of that as its
+// detail. hasReply is false if that is unknown, or precedes the period.
+func (i *inference) newReplyEdge(send, target *infer.Operation, rule infer.Rule) (edge infer.Edge, hasReply bool) {
+	own := &i.period.extents[target.Process]
+	if target.Effect <= own.effectBase {
+		return edge, false
+	}
+	reply := own.effects[target.Effect-own.effectBase-1].replyAccess
+	edge = i.newProvisionalEdge(send, infer.Node{Process: target.Process, Access: reply}, rule)
+	edge.Detail, edge.IsTimeOrdered = uint64(target.Access), send.IsSentBeforeReply(target)
+	return edge, reply != 0 && !own.start.hasExited(reply)
 }
 
 // listLaterEdges links each send to the first later request of each process. It takes the first access of each
@@ -183,8 +200,8 @@ func (i *inference) listLaterEdges(byWorker []map[laterRequests]uint32) (edges [
 	})
 	linkedCounts := map[laterRequests]int{} // without sendCount
 	for _, key := range keys {
-		linked, target := laterRequests{key.group, key.process, 0}, infer.Node{Process: key.process,
-			Access: firstAccesses[key]}
+		linked := laterRequests{key.group, key.process, 0}
+		target := infer.Node{Process: key.process, Access: firstAccesses[key]}
 		for ; linkedCounts[linked] < key.sendCount && len(edges) < maxProvisionalCount; linkedCounts[linked]++ {
 			if send := &key.group.sends[linkedCounts[linked]]; send.Process != key.process {
 				edges = append(edges, i.newProvisionalEdge(send, target, infer.RuleSendOrder))

@@ -262,7 +262,7 @@ func (p *PeriodBuilder) isMuchEarlier(bootID string, eventTime int64, otherBootI
 			readings[sample.Reference] = otherTime + sample.Offset
 		}
 		delete(readings, wallClockReference)
-		isRelated := false
+		var isRelated bool
 		if otherTime, isRelated = findBoundary(p.log.ListClockSamples(bootID), readings,
 			func() map[string]int64 { return nil }); !isRelated {
 			return false

@@ -49,6 +49,13 @@ func addExpectedReads(open *protocol.Request) {
 	}
 }
 
+// isSlowAtBoundary reports whether an answered operation has been in flight for long at the end of the period. It
+// counts as spanning, so that one period decides all guesses about it.
+func (p *period) isSlowAtBoundary(operation *infer.Operation) bool {
+	earliest, latest := p.endTime-p.getMaxShift(), p.endTime+p.getMaxShift()+p.reach
+	return operation.Start < earliest-p.owner.schedule.margin/8 && operation.End > latest && operation.End != infer.NoEnd
+}
+
 // markSpanning takes the spanning operations that the loaders have found.
 func (p *period) markSpanning(loaders []historyLoader) {
 	p.isSpanning = map[followedAccess]bool{}

@@ -35,10 +35,10 @@ func (s *step) getStrength() strength {
 	switch {
 	case s.hasFlag(stepConfigured):
 		return strengthEdge + 2*strength(s.confidence) - 1
-	case s.hasFlag(stepTimeOrdered) && s.confidence < infer.Proven, s.hasFlag(stepProvisional) &&
-		s.confidence == infer.Recorded:
+	case s.hasFlag(stepTimeOrdered) && s.confidence < infer.Proven,
+		s.hasFlag(stepProvisional) && s.confidence == infer.Recorded:
 		return strengthEdge + 2*strength(infer.Likely) + 1
-	case s.hasFlag(stepProvisional) && s.operand != 0 && s.kind == stepWaitEntry && s.node == getEntryKey(s.sourceAccess):
+	case s.hasFlag(stepProvisional) && s.kind == stepWaitExit:
 		return strengthEdge + 2*strength(infer.Guess) + 1 // a later period may name it as the gate of a proof
 	case s.hasFlag(stepProvisional):
 		return strengthEdge + 2*strength(infer.Guess) - 1
@@ -359,7 +359,8 @@ func (s *sweep) rejectEdge(awaited *dependency, cycle []indexfile.EdgeID) {
 		s.moveGate(awaited.edge, 0)
 	}
 	isRecorded := awaited.strength > strengthEdge+2*strength(infer.Proven)
-	s.rejections = append(s.rejections, indexfile.Rejection{Cycle: slices.Clone(cycle), From: awaited.source.process, IsRecorded: isRecorded})
+	s.rejections = append(s.rejections, indexfile.Rejection{Cycle: slices.Clone(cycle), From: awaited.source.process,
+		FromAccess: awaited.sourceAccess, IsRecorded: isRecorded})
 }
 
 func (s *sweep) popWait(isSatisfied bool) waitResult {

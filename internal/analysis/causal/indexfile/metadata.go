@@ -22,6 +22,7 @@ type EdgeID struct {
 type Rejection struct {
 	Cycle      FlatSlice[EdgeID] // starts with the rejected edge
 	From       uint32            // the process in which that edge starts
+	FromAccess uint32
 	IsRecorded bool
 }
 
@@ -104,6 +105,16 @@ type Amendment struct {
 	Findings infer.Findings
 }
 
+// WithdrawnGuess is an edge from a write that Period has found to follow the requests which guesses had put after it.
+// It is no longer listed.
+type WithdrawnGuess struct {
+	GuessEnds
+	Period uint32
+}
+
+// GuessEnds are the source of an edge and the process of its target.
+type GuessEnds struct{ From, FromAccess, To uint32 }
+
 // FindMovedGate returns the StoredGate.Access of an edge.
 func (m *ProcessMetadata) FindMovedGate(ordinal uint32) (accessNumber uint32, isMoved bool) {
 	index, isMoved := slices.BinarySearchFunc(m.MovedGates, ordinal, func(gate StoredGate, ordinal uint32) int { return cmp.Compare(gate.Ordinal, ordinal) })
@@ -126,10 +137,11 @@ type Metadata struct {
 	Components []Component
 	Rejections []Rejection
 	// Order has the blocks of the order logs of all periods, of which there is at least one.
-	Order           FlatSlice[BlockLocation]
-	Periods         []PeriodMetadata
-	WithdrawnProofs WithdrawnProofs
-	Amendments      []Amendment
+	Order            FlatSlice[BlockLocation]
+	Periods          []PeriodMetadata
+	WithdrawnProofs  WithdrawnProofs
+	Amendments       []Amendment
+	WithdrawnGuesses FlatSlice[WithdrawnGuess]
 	// LocalKeys has the keys of the edges of files and kernels, as a []string.
 	LocalKeys BlockLocation
 	Traffic   traffic.Findings
