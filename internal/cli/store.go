@@ -130,6 +130,7 @@ func runStore(command *cobra.Command, name string) error {
 		Groups:           quorum.ConvertGroups(configuration.Groups),
 		MinRetention:     configuration.Store.GetMinRetention(),
 		Retention:        configuration.Store.Retention.Duration,
+		FailureRulesHash: configuration.Store.HashFailureRules(),
 		ClassifyObject:   recording.ClassifyObject,
 	}
 	if options.Identity, err = loadIdentity(configuration, name); err != nil {

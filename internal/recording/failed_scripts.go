@@ -55,6 +55,19 @@ func (l *ScriptLister) ListScripts(ctx context.Context, run *quorum.Run) ([]List
 	return outline.listScripts(), nil
 }
 
+// ListScriptsWithLostTails is ListScripts, except that a script whose host is silent has a lost tail also before the
+// run is sealed.
+func (l *ScriptLister) ListScriptsWithLostTails(ctx context.Context, run *quorum.Run) ([]ListedScript, error) {
+	scripts, err := l.ListScripts(ctx, run)
+	if err != nil || l.scanner.run != run || !run.IsVerified {
+		return scripts, err
+	}
+	ages, err := l.catalog.client.GetListedStreamAges(ctx, run)
+	runs := []runState{{name: run.Name, isVerified: true}}
+	set := scanSet{scans: l.scanner.listScans(), runs: runs, isLive: l.catalog.newLivenessTest(ages.Saved)}
+	return buildManifest(&set).listScripts(), err
+}
+
 func (l *ScriptLister) scanOutline(ctx context.Context, run *quorum.Run) (*Manifest, error) {
 	isListed := make(map[string]bool, len(run.Streams))
 	for _, stream := range run.Streams {

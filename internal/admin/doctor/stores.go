@@ -47,7 +47,7 @@ func CheckStores(ctx context.Context, configuration *config.Config, client *quor
 	if len(answers) == 0 {
 		return findings
 	}
-	findings = slices.Concat(findings, checkSpace(answers), checkRestoredDisks(answers))
+	findings = slices.Concat(findings, checkSpace(answers), checkRestoredDisks(answers), checkFailureRules(answers))
 	return slices.Concat(findings, checkGroupLists(configuration, client.GetGroups(), answers), checkClocks(answers), checkRetention(configuration, answers))
 }
 
@@ -211,6 +211,25 @@ func checkClocks(answers []storeProbe) (findings []Finding) {
 		return []Finding{NewFinding(check, StatusOK, "the stores and this host agree within %v", maxClockDifference)}
 	}
 	return findings
+}
+
+// checkFailureRules compares the stores, since each applies only its own rules, to its share of the runs.
+func checkFailureRules(answers []storeProbe) []Finding {
+	namesByHash := map[string][]string{}
+	for _, answer := range answers {
+		if hash := answer.status.FailureRulesHash; hash != "" {
+			namesByHash[hash] = append(namesByHash[hash], answer.Name)
+		}
+	}
+	var sets []string
+	for _, names := range namesByHash {
+		sets = append(sets, strings.Join(names, ", "))
+	}
+	if slices.Sort(sets); len(sets) <= 1 {
+		return nil
+	}
+	return []Finding{NewFinding("rules", StatusFailed, "store.failure_rules differs between %s, so some runs are not "+
+		"searched: correct the files and restart those stores", strings.Join(sets, " and "))}
 }
 
 func checkRetention(configuration *config.Config, answers []storeProbe) (findings []Finding) {

@@ -94,3 +94,18 @@ func TestLostRunsAreNamed(t *testing.T) {
 		t.Errorf("the findings are %+v, expected one with the count and the name", findings)
 	}
 }
+
+func TestStoresWithDifferentFailureRulesAreNamed(t *testing.T) {
+	withRule := config.Store{FailureRules: []config.FailureRule{{Output: "^FATAL"}}}
+	probes := make([]storeProbe, 4)
+	for index, hash := range []string{withRule.HashFailureRules(), "", withRule.HashFailureRules()} {
+		probes[index].Name, probes[index].status.FailureRulesHash = "abc"[index:][:1], hash
+	}
+	if findings := checkFailureRules(probes); len(findings) != 0 {
+		t.Errorf("findings are %+v, expected none for equal rules and an earlier release", findings)
+	}
+	probes[3].Name, probes[3].status.FailureRulesHash = "d", new(config.Store).HashFailureRules()
+	if findings := checkFailureRules(probes); len(findings) != 1 || !strings.Contains(findings[0].Detail, "a, c and d") {
+		t.Errorf("findings are %+v, expected one that names a, c and d", findings)
+	}
+}

@@ -3,9 +3,12 @@ package triage
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +18,7 @@ import (
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
+	"reprise/testbed/knownissue"
 	"reprise/testbed/require"
 )
 
@@ -146,4 +150,47 @@ func TestRulesSearchLogsOfAnyName(t *testing.T) {
 	}
 	f.saveScripts(worker.OpenFile(3, "/srv/x", unix.O_WRONLY|unix.O_APPEND).WritePayload(3, "FATAL: e\n").ExitProcess(0))
 	requireMessages(t, f.describeRun("run", fatalRules), "FATAL: a", "FATAL: b", "FATAL: c", "FATAL: e")
+}
+
+func TestLostHostIsListedBesideOtherScriptsOfARunThatGoesOn(t *testing.T) {
+	t.Parallel()
+	f, log := startFixture(t), eventtest.NewLog()
+	running, lost := addScript(log, "run", "running"), addScript(log, "run", "lost")
+	f.saveScripts(lost, addScript(log, "run", "failed").ExitProcess(1))
+	f.WaitUntilReplicated()
+	for index := range quorum.GroupSize {
+		f.StopStore(index)
+		f.AgeFiles(index, "objects-*/*", time.Hour)
+		f.StartStore(index)
+	}
+	f.WaitUntilCaughtUp()
+	f.saveScripts(running)
+	run, status := f.getRun("run"), recording.RunStatus{Summary: recording.Summary{HasLostHost: true}}
+	failures, err := newReader(f.catalog).listStoredFailures(t.Context(), t.Context(), &status, run)
+	require.NoError(t, err)
+	isLost := func(failure Failure) bool { return failure.Script == "lost" && failure.Status == statusLostHost }
+	if !slices.ContainsFunc(failures, isLost) {
+		t.Errorf("the failures are %+v, expected the lost host", failures)
+	}
+}
+
+func TestStoreWithoutRulesLeavesItsRunsToAnother(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.saveScripts(addScript(eventtest.NewLog(), "run", "worker").WritePayload(unix.Stderr, "FATAL: x\n").ExitProcess(0))
+	for _, rules := range []Rules{nil, fatalRules} {
+		monitor := NewMonitor(t.Context(), MonitorOptions{
+			Catalog: f.catalog, Reporter: newTestReporter(""), Rules: rules,
+			DescribeRuns: func(ctx context.Context, request Request) ([]error, error) {
+				return DescribeRuns(ctx, f.catalog, rules, request)
+			},
+		})
+		monitor.ObserveRun(t.Context(), f.getRun("run"), rules == nil)
+		monitor.Wait()
+	}
+	var err error
+	if len(listSavedFailures(f.getRun("run"))) == 0 {
+		err = errors.New("no store has searched the run")
+	}
+	knownissue.ExpectFailure(t, "store-without-rules-skips-runs", "no store has searched", err)
 }

@@ -123,6 +123,9 @@ func (t *task) scanScripts() (result taskResult, _ error) {
 	t.continueJob(t.look, jobRead)
 	isReadFailing := t.getWatch(watchKey{t.run.Name, jobRead}).errorCount > 1
 	t.mutex.Unlock()
+	if isReadFailing && t.status.IsSealed {
+		result.delay = maxScanInterval
+	}
 	if t.isBacklog {
 		return result, nil
 	}

@@ -113,7 +113,12 @@ func (r *reader) listStoredFailures(
 	if status.ScriptCount == 1 && len(failures) > 0 && isSettled(status, failures) || len(run.Streams) == 0 {
 		return failures, nil
 	}
-	scripts, err := r.catalog.NewScriptLister().ListScripts(ctx, run)
+	lister := r.catalog.NewScriptLister()
+	listScripts := lister.ListScripts
+	if status.HasLostHost {
+		listScripts = lister.ListScriptsWithLostTails
+	}
+	scripts, err := listScripts(ctx, run)
 	if err != nil {
 		return failures, err
 	}

@@ -135,7 +135,7 @@ func (m *Monitor) ObserveRun(ctx context.Context, run *quorum.Run, isResponsible
 	isFinished = !needsScan
 	if needsScan && isResponsible {
 		isFinished = m.continueJob(current, jobScan)
-	} else {
+	} else if !needsScan {
 		delete(m.watches, watchKey{run.Name, jobScan})
 		delete(m.watches, watchKey{run.Name, jobRead})
 	}

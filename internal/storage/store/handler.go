@@ -283,8 +283,8 @@ func (e *engine) getStatus() storerpc.Status {
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
 		MinRetention: e.options.MinRetention, Growth: e.growth.getGrowth(time.Now(), e.storedBytes, availableBytes),
-		SegmentVersion: segment.TemplatedVersion,
-		DiskError:      diskError, CopyWarning: e.store.copyWarning, DerivedSpace: derivedSpace,
+		SegmentVersion: segment.TemplatedVersion, FailureRulesHash: e.options.FailureRulesHash,
+		DiskError: diskError, CopyWarning: e.store.copyWarning, DerivedSpace: derivedSpace,
 		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(),
 		IsBelowHalfCapacity: e.isBelowHalfCapacity(e.storedBytes),
 	}

@@ -89,6 +89,8 @@ type Options struct {
 	Groups []storerpc.Group
 	// Retention and MinRetention are the settings that the store reports in its status.
 	Retention, MinRetention time.Duration
+	// FailureRulesHash is reported there too.
+	FailureRulesHash string
 	// RevocationPath names a revocation file of package pki, which is read again every second.
 	RevocationPath string
 	// RevocationCachePath names such a file outside Directory, to which the store copies its revocations, so that a restore undoes none.

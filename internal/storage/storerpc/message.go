@@ -153,7 +153,9 @@ type Status struct {
 	Retention time.Duration `json:"retention"`
 	// MinRetention is its store.minimum_retention, or 0 from a release without early expiry.
 	MinRetention time.Duration `json:"minimum_retention,omitempty"`
-	Growth       Growth        `json:"growth,omitzero"`
+	// FailureRulesHash identifies its store.failure_rules. It is empty up to release 0.5.0.
+	FailureRulesHash string `json:"failure_rules_hash,omitempty"`
+	Growth           Growth `json:"growth,omitzero"`
 	// Epoch numbers the periods after which tombstones are forgotten. It is 0 from a store that is empty.
 	Epoch uint64 `json:"epoch"`
 	// Histories name the sequences of epochs whose data the store has copied in full. Epochs compare only within one.
