@@ -83,11 +83,12 @@ func TestAssertionFollowsAnAbsoluteLinkToTheFilesOfTheAttempt(t *testing.T) {
 	f := newFixture(t, service{})
 	f.runShell(t, "", `mkdir -p releases/1 releases/2; echo 0 >releases/1/count
 		for link in current alias; do ln -s "$PWD/releases/1" $link; done; ln -s "$PWD/releases/2" next
+		mkdir alternatives; ln -s "$PWD/releases/1" alternatives/app; ln -s "$PWD/alternatives/app" chain
 		for name in a b; do
 			reprise record --required --run job --name $name -- sh -c \
 				'count=$(cat current/count); echo $((count + 1)) >current/$$; mv current/$$ current/count'
 		done`)
-	for _, link := range []string{"current", "alias"} {
+	for _, link := range []string{"current", "alias", "chain"} {
 		f.requireVerdict(t, "failure_found", "explore", "job", "--concurrent", "*", "--assert",
 			`cd "$REPRISE_ROOT$PWD"; grep -qx 2 `+link+`/count && [ "$(readlink next)" = "$OLDPWD/releases/2" ]`)
 	}

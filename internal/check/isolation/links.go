@@ -32,14 +32,21 @@ func RedirectLinks(stageDirectory, hostName string, usedPaths map[string]bool) e
 	}
 	defer root.Close()
 	isVisited, isUsed := map[string]bool{}, map[string]bool{"/": true}
-	for path := range usedPaths {
+	pendingDirectories := []string{"/"}
+	addUsedPath := func(path string) {
 		for ; !isVisited[path] && !IsKernelPath(path); path = filepath.Dir(path) {
-			isVisited[path], isUsed[resolveInRoot(root, path)] = true, true
+			isVisited[path] = true
+			if resolved := resolveInRoot(root, path); resolved != "" && !isUsed[resolved] {
+				isUsed[resolved], pendingDirectories = true, append(pendingDirectories, resolved)
+			}
 		}
 	}
-	delete(isUsed, "")
+	for path := range usedPaths {
+		addUsedPath(path)
+	}
 	relativeTargets := map[string]string{}
-	for directory := range isUsed {
+	for index := 0; index < len(pendingDirectories); index++ {
+		directory := pendingDirectories[index]
 		entries, _ := os.ReadDir(root.Name() + directory) // most are files
 		for _, entry := range entries {
 			if entry.Type() != fs.ModeSymlink {
@@ -48,9 +55,15 @@ func RedirectLinks(stageDirectory, hostName string, usedPaths map[string]bool) e
 			link := filepath.Join(directory, entry.Name())
 			target, _ := os.Readlink(root.Name() + link) // no script runs any more
 			// A target that is absent here may exist on the machine.
-			if filepath.IsAbs(target) && (isUsed[resolveInRoot(root, link)] || isVisited[filepath.Clean(target)]) {
-				relativeTargets[link] = strings.Repeat("../", strings.Count(link, "/")-1) + "." + target
+			if !isUsed[resolveInRoot(root, link)] && !isVisited[filepath.Clean(target)] {
+				continue
 			}
+			if filepath.IsAbs(target) {
+				relativeTargets[link] = strings.Repeat("../", strings.Count(link, "/")-1) + "." + target
+			} else {
+				target = filepath.Join(directory, target)
+			}
+			addUsedPath(filepath.Clean(target)) // the target may be a link too
 		}
 	}
 	for link, target := range relativeTargets {

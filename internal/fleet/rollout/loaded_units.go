@@ -6,6 +6,7 @@ package rollout
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,7 +60,7 @@ func listUnitNames(directories []string) (names []string) {
 }
 
 // loadUnits returns, by name, the units of directories that systemd can load.
-// Each value of dropIns takes the place of the generated drop-in of the unit with that name.
+// dropIns, as listDropIns returns them, take the place of the generated drop-ins.
 func loadUnits(directories []string, dropIns map[string]string) (map[string]*loadedUnit, error) {
 	stagingDirectory, err := os.MkdirTemp("", "reprise-units-")
 	if err != nil {
@@ -67,13 +68,10 @@ func loadUnits(directories []string, dropIns map[string]string) (map[string]*loa
 	}
 	defer os.RemoveAll(stagingDirectory)
 	stagedDropIns := map[string]string{}
-	for _, path := range findFiles(directories, "*.d/"+generatedName) {
-		name := strings.TrimSuffix(filepath.Base(filepath.Dir(path)), ".d")
-		stagedDropIns[name] = dropIns[name]
+	for _, path := range findFiles(directories, "*.d/*"+generatedSuffix) {
+		stagedDropIns[filepath.Join(filepath.Base(filepath.Dir(path)), filepath.Base(path))] = ""
 	}
-	for name, content := range dropIns {
-		stagedDropIns[name] = content
-	}
+	maps.Copy(stagedDropIns, dropIns)
 	if err := writeDropIns(stagingDirectory, stagedDropIns); err != nil {
 		return nil, err
 	}

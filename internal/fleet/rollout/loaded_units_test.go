@@ -29,15 +29,18 @@ func writeUnitFiles(t *testing.T, contents map[string]string) []string {
 }
 
 // loadAfterRollout marks the services that match pattern, and loads all units with the generated drop-ins.
-func loadAfterRollout(t *testing.T, directories []string, pattern string) (_ map[string]*loadedUnit, markErr error) {
+// Each of laterDropIns is added after the generator has run.
+func loadAfterRollout(t *testing.T, directories []string, pattern string, laterDropIns map[string]string,
+) (_ map[string]*loadedUnit, markErr error) {
 	t.Helper()
 	_, markErr = MarkServices(directories, directories[0], pattern, false)
 	outputDirectory, dropIns := t.TempDir(), map[string]string{}
 	err := GenerateDropIns(directories, outputDirectory, "/r")
 	for _, path := range findFiles([]string{outputDirectory}, "*/*") {
 		content, readErr := os.ReadFile(path)
-		dropIns[strings.TrimSuffix(filepath.Base(filepath.Dir(path)), ".d")], err = string(content), errors.Join(err, readErr)
+		dropIns[strings.TrimPrefix(path, outputDirectory+"/")], err = string(content), errors.Join(err, readErr)
 	}
+	err = errors.Join(err, writeDropIns(directories[0], laterDropIns))
 	units, loadErr := loadUnits(directories, dropIns)
 	if err = errors.Join(err, loadErr); err != nil {
 		t.Fatal(err)
@@ -57,7 +60,7 @@ func TestServiceRunsTheCommandThatSystemdHadLoaded(t *testing.T) {
 		"lib/a-dash@.service": wrong, "etc/a-@.service.d/site.conf": right, "etc/x.target.wants/a-dash@1.service": "",
 		"lib/poll@.service": wrong, "etc/poll@.service.d/a.conf": right, "lib/poll@1.service.d/a.conf": wrong,
 	})
-	units, err := loadAfterRollout(t, directories, "*")
+	units, err := loadAfterRollout(t, directories, "*", nil)
 	if err != nil {
 		t.Error(err)
 	}
@@ -81,7 +84,7 @@ func TestRolloutClosesNoOrderingCycle(t *testing.T) {
 		"etc/firewall.service":    "[Unit]\nAfter=net-modules.service\nBefore=network.target\n" + command,
 		"etc/net-sync.service":    command,
 	})
-	units, err := loadAfterRollout(t, directories, "net-*")
+	units, err := loadAfterRollout(t, directories, "net-*", nil)
 	for _, name := range []string{"net-routes", "net-link@", "net-early", "net-modules"} {
 		name += serviceSuffix
 		if err == nil || !strings.Contains(err.Error(), name+" is not recorded: it is ordered before") ||
@@ -91,6 +94,31 @@ func TestRolloutClosesNoOrderingCycle(t *testing.T) {
 	}
 	if recorded := units["net-sync.service"]; !slices.Contains(recorded.predecessors, agentName) {
 		t.Errorf("net-sync.service is %+v, expected it after the agent", recorded)
+	}
+}
+
+func TestDropInThatIsAddedWithoutAReloadOverridesTheCommand(t *testing.T) {
+	const later = "[Service]\nExecStart=\nExecStart=/later\n"
+	directories := writeUnitFiles(t, map[string]string{
+		"etc/sync@.service": "[Service]\nExecStart=/job\n", "etc/site.service": "[Service]\n",
+		"etc/site.service.d/10-site.conf": "[Service]\nExecStart=/job\n",
+	})
+	units, err := loadAfterRollout(t, directories, "*",
+		map[string]string{"sync@new.service.d/override.conf": later, "site.service.d/20-later.conf": later})
+	for name, expected := range map[string]string{"sync@": "/r record -- /job", "sync@new": "/later", "site": "/later"} {
+		if loaded := units[name+serviceSuffix]; err != nil || !slices.Equal(loaded.commands, []string{expected}) {
+			t.Errorf("%s is %+v with the error %v, expected the command %s", name, loaded, err, expected)
+		}
+	}
+}
+
+func TestServiceThatAGeneratedMountMayRequireDoesNotWaitForTheAgent(t *testing.T) {
+	units, err := loadAfterRollout(t, writeUnitFiles(t, map[string]string{
+		"etc/unlock.service": "[Unit]\nDefaultDependencies=no\n[Service]\nExecStart=/job\n",
+	}), "unlock", nil)
+	if loaded := units["unlock.service"]; err != nil || slices.Contains(loaded.predecessors, agentName) ||
+		!slices.Equal(loaded.commands, []string{"/r record -- /job"}) {
+		t.Errorf("the service is %+v with the error %v, expected it recorded and without an order", loaded, err)
 	}
 }
 

@@ -142,14 +142,28 @@ func TestDropInsFollowTheEffectiveCommands(t *testing.T) {
 		"net-poll@b": "",
 	}
 	for name, settings := range expected {
-		content, err := os.ReadFile(filepath.Join(outputDirectory, name+".service.d", generatedName))
-		if _, actual, _ := strings.Cut(string(content), "ExecStart=\n"); err != nil || actual != settings {
-			t.Errorf("%s: %q, error %v", name, content, err)
+		content, fileCount := readDropIns(t, outputDirectory, name)
+		if _, actual, _ := strings.Cut(content, "ExecStart=\n"); fileCount == 0 || actual != settings {
+			t.Errorf("%s: %q in %d files", name, content, fileCount)
 		}
 	}
 	if entries, _ := os.ReadDir(outputDirectory); len(entries) != len(expected) {
 		t.Errorf("generated %v", entries)
 	}
+}
+
+// readDropIns concatenates the drop-ins of the service with the stem name.
+func readDropIns(t *testing.T, directory, name string) (content string, fileCount int) {
+	t.Helper()
+	paths := findFiles([]string{directory}, name+".service.d/*")
+	for _, path := range paths {
+		fileContent, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		content += string(fileContent)
+	}
+	return content, len(paths)
 }
 
 func TestDropInStartsTheSameProgramOrIsRefused(t *testing.T) {
@@ -164,7 +178,8 @@ func TestDropInStartsTheSameProgramOrIsRefused(t *testing.T) {
 		{"a.conf", "ExecStart=/sync ; /audit", "has several commands"},
 		{"a.conf", `ExecStart=/bin/sh -c 'a ; b' \;`, `/r record -- /bin/sh -c 'a ; b' \;`},
 		{"a.conf", "ExecStart=/sync \\\r\n --all\r\n", "/r record -- /sync \\\n --all\n"},
-		{"zzzz.conf", "ExecStart=\nExecStart=/sync", `is not recorded: systemd would run ["/sync"]`},
+		{"zzzz.conf", "ExecStart=\nExecStart=/sync", "/r record -- /sync\n"},
+		{"a.conf", "ExecStart=/sync \\\\\nExecStart=/audit", "is not recorded: systemd would run"},
 	} {
 		root, outputDirectory := t.TempDir(), t.TempDir()
 		if err := errors.Join(
@@ -175,8 +190,8 @@ func TestDropInStartsTheSameProgramOrIsRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		err := GenerateDropIns([]string{root}, outputDirectory, "/r")
-		content, _ := os.ReadFile(filepath.Join(outputDirectory, "job.service.d", generatedName))
-		if !strings.Contains(fmt.Sprint(string(content), err), test.expected) || (err == nil) == (len(content) == 0) {
+		content, _ := readDropIns(t, outputDirectory, "job")
+		if !strings.Contains(fmt.Sprint(content, err), test.expected) || (err == nil) == (len(content) == 0) {
 			t.Errorf("%q gives %q and the error %v, expected %q", test.settings, content, err, test.expected)
 		}
 	}
