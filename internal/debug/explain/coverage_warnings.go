@@ -190,7 +190,9 @@ func (s *search) addScripts(ctx context.Context, explanation *Explanation) {
 	failing := s.GetScriptIndex(explanation.Failure.ID.Process)
 	isInvolved, isHalted := map[int]bool{failing: true}, map[int]bool{}
 	for _, step := range explanation.Steps {
-		isInvolved[s.GetScriptIndex(step.ID.Process)] = true
+		if !strings.HasPrefix(step.Note, laterWriteNote) { // it only passed the result on, and the recording has that
+			isInvolved[s.GetScriptIndex(step.ID.Process)] = true
+		}
 	}
 	listedCount, unlistedCount := 0, 0
 	for index := range s.Processes {

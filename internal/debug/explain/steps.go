@@ -49,6 +49,8 @@ func (s *search) addSteps(ctx context.Context, explanation *Explanation) error {
 	return err
 }
 
+const laterWriteNote = "changes it later"
+
 // listLaterWriteSteps shows the last changes of the key between a race and the read that saw its result.
 func (s *search) listLaterWriteSteps(found *finding.Finding) (steps []*graph.Step) {
 	const maxStepCount = 5
@@ -62,7 +64,7 @@ func (s *search) listLaterWriteSteps(found *finding.Finding) (steps []*graph.Ste
 	changes = slices.Compact(changes)
 	omittedCount := max(len(changes)-maxStepCount, 0)
 	for _, change := range changes[omittedCount:] {
-		steps = append(steps, s.NewRequestStep(change, "changes it later"))
+		steps = append(steps, s.NewRequestStep(change, laterWriteNote))
 	}
 	if omittedCount > 0 {
 		steps[0].Note += fmt.Sprintf(", after %d more", omittedCount)
