@@ -105,7 +105,7 @@ type Operation struct {
 	// within a namespace, two keys may be one row, or one key two rows.
 	KeyColumns string
 	// Schema is the PostgreSQL schema in which the session looked for the table first, with a dot, or empty if it is
-	// not known. It does not affect inference.
+	// not known. In HTTP it has the query parameters that may select another object. It does not affect inference.
 	Schema string
 	// Parts has the paths in a document or an array that a relative write sets, each followed by PartTerminator.
 	Parts string

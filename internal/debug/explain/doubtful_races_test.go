@@ -92,3 +92,17 @@ func TestLoopbackOfTwoNamespacesStatesNoRace(t *testing.T) {
 		}
 	}
 }
+
+func TestResourcesThatAParameterMaySelectStateNoRace(t *testing.T) {
+	for query, hasRace := range map[string]bool{
+		"device=east&token=2": true, "device=west&token=1": false, "commit=yes": true,
+	} {
+		log := eventtest.NewLog()
+		a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+		connectDevices(a, 5000)
+		connectDevices(b, 5002)
+		sendHTTP(a, firstDevice, "GET /ports/7?device=east&token=1", `200 {"id":7,"mtu":1500}`)
+		sendHTTP(b, firstDevice, "PATCH /ports/7?"+query+` {"mtu":9000}`, `200 {"id":7,"mtu":9000}`)
+		requireRaceList(t, log, hasRace, !hasRace)
+	}
+}

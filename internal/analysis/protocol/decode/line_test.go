@@ -84,3 +84,26 @@ func FuzzLine(f *testing.F) {
 		checkInvariants(t, capture{options, dialog})
 	})
 }
+
+func TestLockOfALineProtocolIsApartFromTheValue(t *testing.T) {
+	grammar := line.Grammar{Error: "^ERR", Commands: []line.Command{
+		{Request: `^LOCK (?P<key>\S+)`, Kind: "lock", Reply: "^OK"},
+		{Request: `^UNLOCK (?P<key>\S+)`, Kind: "unlock", Reply: "^OK"},
+	}}
+	encoded, err := grammar.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	transfers := parseTransfers(">LOCK a\n", "<ERR\n", ">LOCK a\n", "<OK\n", ">UNLOCK a\n", "<OK\n")
+	requireParts(t, decodeCapture(capture{Options{Protocol: &line.Protocol, Grammar: encoded}, transfers}, keepWhole),
+		" read lock:a exists", " lock lock:a", " unlock lock:a")
+}
+
+func requireParts(t *testing.T, actual string, parts ...string) {
+	t.Helper()
+	for _, part := range parts {
+		if !strings.Contains(actual, part) {
+			t.Errorf("actual:\n%s\nexpected it to contain:\n%s", actual, part)
+		}
+	}
+}

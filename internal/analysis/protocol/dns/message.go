@@ -51,9 +51,12 @@ func parseMessage(content []byte) *dnsmessage.Message {
 		return nil
 	}
 	var err error
-	message.Answers, err = parseSection(parser.AnswerHeader, parser.Answer, parser.SkipAnswer)
-	if err == nil && header.OpCode == opcodeUpdate {
-		message.Authorities, err = parseSection(parser.AuthorityHeader, parser.Authority, parser.SkipAuthority)
+	message.Answers, err = parseSection(&parser, parser.AnswerHeader, parser.Answer)
+	if err == nil && (header.OpCode == opcodeUpdate || header.Response && len(message.Answers) == 0) {
+		message.Authorities, err = parseSection(&parser, parser.AuthorityHeader, parser.Authority)
+		if header.Response { // it has no answer, with or without them
+			return message
+		}
 	}
 	if err != nil && (!header.Truncated || !header.Response) {
 		return nil
@@ -63,7 +66,8 @@ func parseMessage(content []byte) *dnsmessage.Message {
 
 // parseSection gives a record without data, as an update has them, a nil Body.
 func parseSection(
-	parseHeader func() (dnsmessage.ResourceHeader, error), parseRecord func() (dnsmessage.Resource, error), skipRecord func() error,
+	parser *dnsmessage.Parser, parseHeader func() (dnsmessage.ResourceHeader, error),
+	parseRecord func() (dnsmessage.Resource, error),
 ) (records []dnsmessage.Resource, _ error) {
 	for {
 		header, err := parseHeader()
@@ -72,15 +76,40 @@ func parseSection(
 		case errors.Is(err, dnsmessage.ErrSectionDone):
 			return records, nil
 		case err == nil && header.Length == 0:
-			err = skipRecord()
+			_, err = parser.UnknownResource()
 		case err == nil:
-			record, err = parseRecord()
+			savedParser := *parser
+			if record, err = parseRecord(); err != nil {
+				*parser, record.Header = savedParser, header
+				record.Body, err = parseRawBody(parser)
+			}
 		}
 		if err != nil {
 			return nil, err
 		}
 		records = append(records, record)
 	}
+}
+
+// parseRawBody takes a record that package dnsmessage rejects, as it does one with a dot in a label.
+func parseRawBody(parser *dnsmessage.Parser) (dnsmessage.ResourceBody, error) {
+	const serialEndOffset = 20 // four other numbers follow it
+	raw, err := parser.UnknownResource()
+	if raw.Type == dnsmessage.TypeSOA && len(raw.Data) > serialEndOffset {
+		return &dnsmessage.SOAResource{Serial: binary.BigEndian.Uint32(raw.Data[len(raw.Data)-serialEndOffset:])}, err
+	}
+	return &raw, err
+}
+
+// isReferral reports whether response only names the servers to ask (RFC 2308, section 2.2).
+func isReferral(response *dnsmessage.Message) bool {
+	hasAuthority := func(recordType dnsmessage.Type) bool {
+		return slices.ContainsFunc(response.Authorities, func(record dnsmessage.Resource) bool {
+			return record.Header.Type == recordType
+		})
+	}
+	return response.RCode == dnsmessage.RCodeSuccess && !response.Authoritative &&
+		hasAuthority(dnsmessage.TypeNS) && !hasAuthority(dnsmessage.TypeSOA)
 }
 
 func isRequest(message *dnsmessage.Message, opcode dnsmessage.OpCode) bool {
@@ -150,6 +179,8 @@ func formatResponse(message *dnsmessage.Message) string {
 		return cmp.Or(codeNames[message.RCode], "NOERROR")
 	case message.Truncated:
 		return "(truncated)"
+	case isReferral(message):
+		return "referral to " + formatName(message.Authorities[0].Header.Name)
 	default:
 		return cmp.Or(codeNames[message.RCode], formatAnswers(message), "no data")
 	}
@@ -190,7 +221,7 @@ func formatRecord(body dnsmessage.ResourceBody) string {
 	case *dnsmessage.SRVResource:
 		return fmt.Sprintf("%d %d %d %s", record.Priority, record.Weight, record.Port, formatName(record.Target))
 	case *dnsmessage.SOAResource:
-		return fmt.Sprintf("%s serial %d", formatName(record.NS), record.Serial)
+		return strings.TrimPrefix(fmt.Sprintf("%s serial %d", formatName(record.NS), record.Serial), ". ")
 	case *dnsmessage.TXTResource:
 		return fmt.Sprintf("%q", strings.Join(record.TXT, ""))
 	default:

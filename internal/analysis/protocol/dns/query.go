@@ -1,6 +1,8 @@
 package dns
 
 import (
+	"slices"
+
 	"golang.org/x/net/dns/dnsmessage"
 
 	"reprise/internal/analysis/protocol"
@@ -30,7 +32,7 @@ func interpretQuery(query, response *dnsmessage.Message, request *protocol.Reque
 	asked := recordSet{formatName(query.Questions[0].Name), query.Questions[0].Type}
 	var value protocol.Value
 	switch {
-	case response == nil || response.Truncated:
+	case response == nil || response.Truncated || isReferral(response):
 	case response.RCode != dnsmessage.RCodeSuccess && response.RCode != dnsmessage.RCodeNameError:
 		request.Outcome = protocol.OutcomeFailed
 	case asked.recordType == dnsmessage.TypeALL: // a server may return any subset (RFC 8482)
@@ -39,6 +41,9 @@ func interpretQuery(query, response *dnsmessage.Message, request *protocol.Reque
 		value = protocol.NewExistence(false)
 		if answers := formatAnswers(response); answers != "" && response.RCode == dnsmessage.RCodeSuccess {
 			value = protocol.NewValue([]byte(answers))
+			if slices.ContainsFunc(response.Answers, mayHaveCompressedName) {
+				value = protocol.NewExistence(true)
+			}
 		}
 	}
 	request.Operations = append(request.Operations, asked.newOperation(protocol.KindRead, value))
@@ -49,6 +54,12 @@ func interpretQuery(query, response *dnsmessage.Message, request *protocol.Reque
 	for index := range request.Operations {
 		request.Operations[index].MayBeStale = index > 0 || response == nil || !response.Authoritative
 	}
+}
+
+// mayHaveCompressedName reports whether the data of record is raw, and may differ between messages (RFC 3597).
+func mayHaveCompressedName(record dnsmessage.Resource) bool {
+	_, isRaw := record.Body.(*dnsmessage.UnknownResource)
+	return isRaw && (record.Header.Type < dnsmessage.TypeTXT || record.Header.Type == dnsmessage.TypeSRV)
 }
 
 func followAliases(response *dnsmessage.Message, asked recordSet) (reads []protocol.Operation, last recordSet) {

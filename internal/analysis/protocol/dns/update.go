@@ -149,6 +149,7 @@ func listMutations(changed *setTable, zone string) (changes, sideEffects []proto
 		if change.Value.State == protocol.StateAbsent {
 			change.Kind = protocol.KindDelete
 		}
+		change.IsRelative = !state.isComplete // the other records stay
 		switch kind := state.recordType; {
 		case state.name == zone && (kind == dnsmessage.TypeALL || kind == dnsmessage.TypeSOA || kind == dnsmessage.TypeNS):
 			change.IsUncertain, change.Value = true, protocol.Value{} // the server keeps the SOA and an NS (section 3.4.2)

@@ -1,6 +1,7 @@
 package git
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -74,5 +75,20 @@ func removeSideband(reply []byte) (data []byte) {
 			data = append(data, payload[1:]...)
 		}
 		content = content[size:]
+	}
+}
+
+// findError returns the message with which the server has ended reply, in a packet of its own or in the error band.
+func findError(reply []byte) (message string, isFound bool) {
+	const errorBand = 3
+	for {
+		payload, size, _, _ := cutPacket(reply)
+		switch {
+		case size == 0:
+			return "", false
+		case bytes.HasPrefix(payload, []byte(errorPrefix)), bytes.HasPrefix(payload, []byte{errorBand}):
+			return strings.Trim(string(payload), "\x03\n"), true
+		}
+		reply = reply[size:]
 	}
 }

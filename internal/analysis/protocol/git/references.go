@@ -85,6 +85,10 @@ func (r repository) interpretFetch(sent, reply []byte, request *protocol.Request
 	if !slices.Contains(lines, "command=ls-refs") {
 		request.Action = protocol.ActionQuery
 		setSummary(request, "fetch "+string(r), []string{"objects"})
+		if message, isFailed := findError(reply); isFailed {
+			request.Outcome, request.ErrorClass = protocol.OutcomeFailed, protocol.ErrorOther
+			setSummary(request, "fetch "+string(r), []string{message})
+		}
 		return
 	}
 	var prefixes []string
@@ -125,7 +129,7 @@ func classifyRefusal(reason string) (protocol.Rejection, protocol.ErrorClass) {
 	if slices.ContainsFunc(conflicts, func(conflict string) bool { return strings.HasPrefix(reason, conflict) }) {
 		return protocol.RejectionCondition, protocol.ErrorConflict
 	}
-	return protocol.RejectionConstraint, protocol.ErrorConstraint
+	return protocol.RejectionNone, protocol.ErrorOther // a hook or a setting, whose reason is not known to be a reference
 }
 
 // listCommands returns the changes that a push asks for, and their description.
@@ -155,6 +159,9 @@ func (r repository) interpretPush(sent, reply []byte, request *protocol.Request)
 	changes, description := r.listCommands(sent)
 	request.Action = cmp.Or(protocol.DeriveAction(changes), protocol.ActionSession)
 	results, refusedCount := parseReport(reply), 0
+	if len(results) > 0 { // the report precedes the last hooks, and so the end of the reply
+		request.Outcome = protocol.OutcomeAcknowledged
+	}
 	var received []string
 	for _, change := range changes {
 		switch result, isReported := results[string(change.Key)]; {

@@ -140,6 +140,9 @@ func listReads(prefix path, requested, returned []node) (reads []protocol.Operat
 		for _, next := range returned {
 			selected.path = selected.path.cutAtOmittedKey(next.path)
 		}
+		if len(returned) == 0 {
+			selected.path = selected.path.cutAtPossibleList()
+		}
 		if !isReturned[selected.path.String()] {
 			reads = append(reads, selected.path.newSubtree(protocol.KindRead))
 		}

@@ -90,10 +90,25 @@ func (p path) isOperational() bool {
 	return slices.ContainsFunc(p.elements, func(next element) bool { return next.name == "state" })
 }
 
-// isListWithoutKey recognizes a list by its container, as in interfaces/interface. An omitted key is a wildcard.
+// isListWithoutKey recognizes a list by the stem that it shares with its container, as in interfaces/interface and
+// acl-entries/acl-entry. An omitted key is a wildcard.
 func (p path) isListWithoutKey(index int) bool {
 	name := p.elements[index].name
-	return index > 0 && len(p.elements[index].keys) == 0 && (p.elements[index-1].name == name+"s" || p.elements[index-1].name == name+"es")
+	return index > 0 && name != "" && len(p.elements[index].keys) == 0 && len(p.elements[index-1].name) > len(name) &&
+		strings.HasPrefix(p.elements[index-1].name, name[:len(name)-1])
+}
+
+// cutAtPossibleList shortens a path that has matched nothing to the first element after its last key. Without the
+// schema, any from there on may be a list with an omitted key, except in OpenConfig's container of settings.
+func (p path) cutAtPossibleList() path {
+	index := len(p.elements)
+	for index > 0 && len(p.elements[index-1].keys) == 0 {
+		index--
+	}
+	if index < len(p.elements) && p.elements[index].name != "config" {
+		p.elements = p.elements[:index+1]
+	}
+	return p
 }
 
 func (p path) getRoot() path { return path{target: p.target} }

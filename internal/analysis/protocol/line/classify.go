@@ -2,6 +2,7 @@ package line
 
 import (
 	"regexp"
+	"slices"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -26,6 +27,8 @@ func (g *compiledGrammar) classifyRequest(request *protocol.Request) (isKnown bo
 		}
 		if command.kind == protocol.KindWrite {
 			operation.Value = getValue(command.request, match)
+		} else if command.kind == protocol.KindUnlock || command.kind == protocol.KindLock && g.hasUnlock() {
+			operation.Namespace = []byte(protocol.LockNamespace)
 		}
 		request.Operations = append(request.Operations, operation)
 		request.Action = protocol.DeriveAction(request.Operations)
@@ -37,6 +40,11 @@ func (g *compiledGrammar) classifyRequest(request *protocol.Request) (isKnown bo
 	return false
 }
 
+// hasUnlock reports whether locks are apart from the values. Otherwise a lock creates a key, and a deletion ends it.
+func (g *compiledGrammar) hasUnlock() bool {
+	return slices.ContainsFunc(g.commands, func(other compiledCommand) bool { return other.kind == protocol.KindUnlock })
+}
+
 func isMatch(pattern *regexp.Regexp, content []byte) bool {
 	return pattern != nil && pattern.Match(content)
 }
@@ -45,7 +53,8 @@ func isMatch(pattern *regexp.Regexp, content []byte) bool {
 func (g *compiledGrammar) applyReply(success *regexp.Regexp, request *protocol.Request) {
 	reply, operation := g.trimMessage(request.Reply.Bytes), &request.Operations[0]
 	isRead := operation.Kind == protocol.KindRead
-	read := protocol.Operation{Kind: protocol.KindRead, Key: operation.Key, Field: operation.Field}
+	read := protocol.Operation{Kind: protocol.KindRead, Namespace: operation.Namespace, Key: operation.Key,
+		Field: operation.Field}
 	switch match := success.FindSubmatch(reply); {
 	case isMatch(g.absent, reply):
 		if read.Value = protocol.NewExistence(false); !isRead {

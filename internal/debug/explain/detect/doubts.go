@@ -24,6 +24,11 @@ func limitByDoubts(found *finding.Finding) {
 		}) {
 			found.AddAssumption(finding.Unconfirmed, "That name may be two tables, since the search paths differ.")
 		}
+		if slices.ContainsFunc(requests[:index], func(earlier *graph.Request) bool {
+			return earlier.ID.Process != later.ID.Process && later.MayUseOtherResource(earlier)
+		}) {
+			found.AddAssumption(finding.Unconfirmed, "That path may be two resources, since a query parameter differs.")
+		}
 	}
 }
 

@@ -1,5 +1,10 @@
 package graph
 
+import (
+	"net/url"
+	"slices"
+)
+
 // Inference orders the uses of one name, since an extra edge is safe. A stated conflict is not, so this file finds
 // the names that may stand for two objects.
 
@@ -31,6 +36,27 @@ func (r *Request) MayUseOtherTable(other *Request) (hasCommonName bool) {
 		hasCommonName = hasCommonName || isUsed[[2]string{string(own.Namespace)}]
 	}
 	return hasCommonName
+}
+
+// MayUseOtherResource reports whether two HTTP requests give different values to a parameter that may select an object.
+func (r *Request) MayUseOtherResource(other *Request) bool {
+	getSelector := func(request *Request) url.Values {
+		if len(request.Operations) == 0 || request.Operations[0].Schema == "" {
+			return nil
+		}
+		parameters, _ := url.ParseQuery(request.Operations[0].Schema) // the decoder has encoded it
+		return parameters
+	}
+	if r.ChannelID != other.ChannelID || !r.IsHTTP() {
+		return false
+	}
+	otherSelector := getSelector(other)
+	for name, values := range getSelector(r) {
+		if otherSelector.Has(name) && !slices.Equal(values, otherSelector[name]) {
+			return true
+		}
+	}
+	return false
 }
 
 // listTableUses returns operations of the request that include a direct one for each pair of table and schema.
