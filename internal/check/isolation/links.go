@@ -45,8 +45,8 @@ func RedirectLinks(stageDirectory, hostName string, usedPaths map[string]bool) e
 		addUsedPath(path)
 	}
 	relativeTargets := map[string]string{}
-	for index := 0; index < len(pendingDirectories); index++ {
-		directory := pendingDirectories[index]
+	for ; len(pendingDirectories) > 0; pendingDirectories = pendingDirectories[1:] {
+		directory := pendingDirectories[0]
 		entries, _ := os.ReadDir(root.Name() + directory) // most are files
 		for _, entry := range entries {
 			if entry.Type() != fs.ModeSymlink {
