@@ -44,11 +44,14 @@ var (
 // Find returns the message among the last lines of one process.
 func Find(lines []inspect.OutputLine) (found Message, isFound bool) {
 	lines = slices.DeleteFunc(
-		slices.Clone(lines),
+		flattenGroups(lines),
 		func(line inspect.OutputLine) bool { return len(bytes.TrimSpace(line.Payload)) == 0 },
 	)
 	if traceback, isFound := FindTraceback(lines); isFound {
 		line := lines[traceback.Exception]
+		if traceback.Exception+1 < traceback.End && strings.HasSuffix(getText(line), ":") { // its text starts with a newline
+			line.Payload = []byte(getText(line) + " " + getText(lines[traceback.Exception+1]))
+		}
 		return newMessage(line, findPythonLocation(lines[traceback.Start:traceback.Exception])), true
 	}
 	index := selectLine(lines)

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,6 +44,29 @@ Traceback (most recent call last):
   File "/opt/push.py", line 2, in close
 OSError: closed
 `, "TimeoutError: timed out", "push.py:4"},
+	"exception group": {`  + Exception Group Traceback (most recent call last):
+  |   File "/opt/push.py", line 9, in <module>
+  |     asyncio.run(main())
+  | ExceptionGroup: unhandled errors in a TaskGroup (2 sub-exceptions)
+  +-+---------------- 1 ----------------
+    | Traceback (most recent call last):
+    |   File "/opt/push.py", line 4, in push
+    |     raise error
+    | ValueError: the config is empty
+    +---------------- 2 ----------------
+    | OSError: closed
+    +------------------------------------
+`, "ValueError: the config is empty", "push.py:4"},
+	"handled exception": {
+		"Traceback (most recent call last):\n&  File \"/opt/push.py\", line 2, in main\n&OSError: no metrics\nERROR: empty\n",
+		"ERROR: empty",
+		"",
+	},
+	"leading newline": {
+		"Traceback (most recent call last):\n  File \"/opt/push.py\", line 2, in main\nRuntimeError: \n&it has failed\n",
+		"RuntimeError: it has failed",
+		"push.py:2",
+	},
 	"perl": {
 		"out|working\nno such vlan at /opt/audit.pl line 12.\n",
 		"no such vlan at /opt/audit.pl line 12.",
@@ -96,7 +120,8 @@ func FuzzFind(f *testing.F) {
 		f.Add(test.output)
 	}
 	f.Fuzz(func(t *testing.T, output string) {
-		if found, isFound := Find(parseOutput(output)); isFound && !strings.Contains(output, found.Text) {
+		isAbsent := func(word string) bool { return !strings.Contains(output, word) }
+		if found, isFound := Find(parseOutput(output)); isFound && slices.ContainsFunc(strings.Fields(found.Text), isAbsent) {
 			t.Errorf("message %q is not in the output", found.Text)
 		}
 	})

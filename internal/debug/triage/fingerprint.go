@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"net/http"
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -23,7 +25,10 @@ const (
 )
 
 var getPatterns = sync.OnceValue(
-	func() (patterns struct{ token, variable, code, list, missingKey, ansible *regexp.Regexp }) {
+	func() (patterns struct {
+		token, variable, code, list, missingKey, ansible *regexp.Regexp
+		status, otherPrefix, otherSuffix                 *regexp.Regexp
+	}) {
 		patterns.token = regexp.MustCompile(`[\pL\pN_/][\pL\pN_./@+-]*`)
 		// A name with a dot and a capital is that of an exception, and one without is a host or a file.
 		patterns.variable = regexp.MustCompile(
@@ -32,6 +37,11 @@ var getPatterns = sync.OnceValue(
 		patterns.code = regexp.MustCompile(
 			`(?i)\b(?:errno|error|status|code|http|curl)[ :=(]+(\d{1,4})\b(?:[^.\d-]|\.?$)|\b(\d{3}) (?:client|server) error`,
 		)
+		patterns.status = regexp.MustCompile(`\b[345]\d\d\b`)
+		patterns.otherPrefix = regexp.MustCompile(
+			`(?i)(?:[./#-]|\d[:,] ?|\b(?:port|line|vlans?|pid|id|row|job|after|of)[ :=]*\[?)$`,
+		)
+		patterns.otherSuffix = regexp.MustCompile(`^(?:[./:-]\w|, ?\d| ?(?:%|[mµn]?s\b|[kKMG]i?B\b)| [a-z]{3,}s\b)`)
 		patterns.list = regexp.MustCompile(`['"]?\b_\b['"]?(?:[,: ]+['"]?_\b['"]?)*`)
 		patterns.missingKey = regexp.MustCompile(`^(KeyError): .*`)
 		patterns.ansible = regexp.MustCompile(`^(?:fatal|failed): \[([^\]]+)\](?: \(item=([^)]*)\))?`)
@@ -87,10 +97,26 @@ func normalizeMessage(text string, script *event.Script) string {
 	normalized = patterns.list.ReplaceAllString(strings.Join(strings.Fields(normalized), " "), placeholder)
 	// Only now, or the length of a replaced word would decide the end.
 	normalized = display.Truncate(normalized, maxMessageLength)
+	var codes []string
 	for _, match := range patterns.code.FindAllStringSubmatch(text, -1) {
-		normalized += " " + match[1] + match[2]
+		codes = append(codes, match[1]+match[2])
 	}
-	return normalized
+	return strings.Join(slices.Concat([]string{normalized}, codes, listOtherStatuses(text, slices.Concat(codes, parameters))), " ")
+}
+
+// listOtherStatuses returns the numbers in text, other than excluded, that are the HTTP status of a redirection or
+// an error. They count anywhere, unless the word before says what else they are, or the word after is a unit.
+func listOtherStatuses(text string, excluded []string) (statuses []string) {
+	for _, match := range getPatterns().status.FindAllStringSubmatchIndex(text, -1) {
+		number, before, after := text[match[0]:match[1]], text[:match[0]], text[match[1]:]
+		status, _ := strconv.Atoi(number) // the pattern admits only digits
+		if http.StatusText(status) != "" && !slices.Contains(excluded, number) &&
+			!getPatterns().otherPrefix.MatchString(before[max(len(before)-16, 0):]) &&
+			!getPatterns().otherSuffix.MatchString(after) {
+			statuses = append(statuses, number)
+		}
+	}
+	return statuses
 }
 
 // listParameters returns the host and the words of the script's own arguments. Those of a wrapper, such as "timeout",

@@ -26,6 +26,8 @@ func TestMessagesOfOneBugShareAGroup(t *testing.T) {
 		{"timeout after 5.02s on 10.0.0.1:22", "timeout after 30s on 10.0.7.19:830"},
 		{"Fri Jan 8 10:00:01 2027 no reply from sw-17.example.net",
 			"Sat Feb 20 23:10:11 2027 no reply from core.example.org"},
+		{"no reply on port 401 of 10.0.0.1:404 in 500 ms", "no reply on port 7 of 10.0.0.1:22 in 9 ms"},
+		{"401 devices lack vlan 503, see 1.404", "7 devices lack vlan 8, see 1.5"},
 		{"missing vlans: [10, 20]", "missing vlans: [7]"},
 		{"missing: ['sw1', 'sw2']", "missing: ['sw9']"},
 		{"[Errno 2] No such file or directory: '/tmp/tmpabcde'", "[Errno 2] No such file or directory: '/tmp/tmpzyxwv'"},
@@ -50,6 +52,11 @@ func TestMessagesOfOneBugShareAGroup(t *testing.T) {
 func TestDifferentErrorsHaveDifferentGroups(t *testing.T) {
 	for _, pair := range [][2]string{
 		{"HTTP 409", "HTTP 503"},
+		{"unexpected reply <Response [401]>", "unexpected reply <Response [503]>"},
+		{"status_code=401", "status_code=503"},
+		{"HTTP/1.1 401", "HTTP/1.1 503"},
+		{`{"status":401}`, `{"status":503}`},
+		{"PUT /config returned 401.", "PUT /config returned 503."},
 		{"curl: (22) The requested URL returned error: 404", "curl: (22) The requested URL returned error: 500"},
 		{`{"error": "conflict"}`, `{"error": "timeout"}`},
 		{"psycopg2.errors.DeadlockDetected: failed", "psycopg2.errors.UniqueViolation: failed"},
