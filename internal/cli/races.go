@@ -20,7 +20,7 @@ func newRacesCommand() *cobra.Command {
 ranked by their relevance to the failure, each with its most relevant pair of requests and its anomaly, if any.
 
 With --since in place of RUN it searches all runs for starts that used a key at the same time,
-and examines one pair for each key.`,
+and examines up to 16 pairs for each key.`,
 		Example: "  reprise races nightly\n  reprise races nightly --limit 0 --json\n  reprise races --since 1h",
 		GroupID: groupInspect,
 		Args:    cobra.MaximumNArgs(1),

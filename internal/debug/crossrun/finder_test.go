@@ -10,6 +10,7 @@ import (
 
 	"reprise/internal/debug/explain"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/activity"
@@ -98,5 +99,40 @@ func TestHistoryOfAKeyHasTheDeletionOfItsWholeNamespace(t *testing.T) {
 		HistoryQuery{Key: "mode", Interval: activity.Interval{End: activity.MaxTime}})
 	if err != nil || analyzer == nil || len(analyzer.Processes) != 2 {
 		t.Fatalf("the result is %+v and %v, expected the writer and the flusher", analyzer, err)
+	}
+}
+
+func TestHistoryOfAKeyHasTheDeletionOfAllNamespaces(t *testing.T) {
+	log := eventtest.NewLog()
+	finder := importRuns(t, addClient(log, "own", "idle").ExitProcess(0),
+		addClient(log, "writer", "job").SendPayload(3, "*3\r\n$3\r\nSET\r\n$4\r\nmode\r\n$1\r\na\r\n").
+			ReceivePayload(3, "+OK\r\n").ExitProcess(0),
+		addClient(log, "flusher", "job").SendPayload(3, "*1\r\n$8\r\nFLUSHALL\r\n").ReceivePayload(3, "+OK\r\n").
+			ExitProcess(0))
+	query := HistoryQuery{Key: "mode", Interval: activity.Interval{End: activity.MaxTime}}
+	analyzer, _, err := finder.OpenHistory(t.Context(), query)
+	if err != nil || analyzer == nil || !slices.ContainsFunc(analyzer.Processes, func(process event.Process) bool {
+		return process.Script.Run == "flusher"
+	}) {
+		t.Fatalf("the result is %+v and %v, expected the flusher", analyzer, err)
+	}
+}
+
+func TestEarlierPairsOfAKeyAreOpenedOrNamedAsOmitted(t *testing.T) {
+	for _, pairCount := range []int{2, maxKeyConflictCount + 1} {
+		var rows []activity.Row
+		for index := range 2 * pairCount {
+			end := activity.Time(1000 * (pairCount - index/2))
+			rows = append(rows, activity.Row{ID: activity.StartID(fmt.Sprint(index)), Use: activity.Use{
+				Target: "table", Fields: 1, WrittenFields: 1, Interval: activity.Interval{Start: end - 10, End: end},
+				ReadTime: end - 10, WriteTime: end,
+			}})
+		}
+		finder := &Finder{}
+		selected := finder.selectConflictRows(listConflicts(rows))
+		isOmitted := slices.Contains(finder.GetOmissions(), omissionConflicts)
+		if len(selected) != 2*min(pairCount, maxKeyConflictCount) || isOmitted != (pairCount > maxKeyConflictCount) {
+			t.Errorf("of %d pairs %d rows are selected, with the omissions %q", pairCount, len(selected), finder.GetOmissions())
+		}
 	}
 }

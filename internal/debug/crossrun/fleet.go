@@ -6,13 +6,13 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
 
 	"reprise/internal/debug/inspect"
 	"reprise/internal/recording/activity"
-	"reprise/internal/recording/causes"
 )
 
 const (
@@ -236,7 +236,7 @@ func (f *Finder) OpenHistory(
 	}
 	f.noteExpiry(ctx, max(query.Start, completeTime))
 	f.noteUnknownActivity(ctx, source, activity.Interval{Start: max(query.Start, completeTime), End: query.End})
-	rangeRows, err := f.listRangeWrites(ctx, source, rows,
+	rangeRows, err := f.listIndirectWrites(ctx, source, rows,
 		activity.Interval{Start: max(query.Start, completeTime), End: query.End})
 	if err != nil {
 		return nil, 0, err
@@ -245,28 +245,55 @@ func (f *Finder) OpenHistory(
 	return analyzer, max(query.Start, completeTime), err
 }
 
-// listRangeWrites returns the last writes during interval of a range that has the key of one of rows.
-func (f *Finder) listRangeWrites(
+// listIndirectLookups returns those of the writes that may change the key of row without naming it.
+func listIndirectLookups(row *activity.Row) (lookups []activity.Lookup) {
+	if row.HasFlag(activity.FlagLocal) { // the renaming or the removal of a directory
+		for directory := path.Dir(row.Target); len(directory) > 1; directory = path.Dir(directory) {
+			lookups = append(lookups, activity.Lookup{Term: activity.NewWriteTerm(directory, row.Peer)})
+		}
+		return lookups
+	}
+	const maxClassCount = 16
+	return []activity.Lookup{
+		{Term: activity.NewClassTerm(row.Namespace, activity.RangeClass), Target: row.Target},
+		{Term: activity.NewOpaqueTerm(row.Peer)},
+		{ // a row of SQL has a name for each unique column
+			Term: activity.NewNamespacePrefix(row.Namespace), MaxTermCount: maxClassCount, Target: row.Target,
+			ExcludedTerm: activity.NewClassTerm(row.Namespace, row.Class),
+		},
+	}
+}
+
+// listIndirectWrites returns the last writes during interval that may have changed the key of one of rows under
+// another name.
+func (f *Finder) listIndirectWrites(
 	ctx context.Context, source activity.Source, rows []activity.Row, interval activity.Interval,
 ) ([]activity.Row, error) {
-	const maxKeyCount, maxWriteCount = 32, 32
-	query := activity.Query{Until: interval.End}
-	for _, row := range rows {
-		lookup := activity.Lookup{Term: activity.NewClassTerm(row.Namespace, activity.RangeClass), Target: row.Target,
-			Interval: interval}
-		isEqual := func(other activity.Lookup) bool { return other.Term == lookup.Term && other.Target == lookup.Target }
-		if row.Kind == activity.KindKey && len(query.Lookups) < maxKeyCount && !slices.ContainsFunc(query.Lookups, isEqual) {
-			lookup.Limit = maxWriteCount
-			query.Lookups = append(query.Lookups, lookup)
+	const maxLookupCount, maxWriteCount = 1024, 128
+	query, isListed := activity.Query{Until: interval.End}, map[[3]string]bool{}
+	for index := range rows {
+		if rows[index].Kind != activity.KindKey {
+			continue
+		}
+		for _, lookup := range listIndirectLookups(&rows[index]) {
+			key := [3]string{string(lookup.Term), string(lookup.ExcludedTerm), lookup.Target}
+			if lookup.Interval, lookup.Limit = interval, maxWriteCount; !isListed[key] {
+				query.Lookups, isListed[key] = append(query.Lookups, lookup), true
+			}
 		}
 	}
+	isIncomplete := len(query.Lookups) > maxLookupCount
+	query.Lookups = query.Lookups[:min(len(query.Lookups), maxLookupCount)]
 	result, err := source.RunQuery(ctx, &query)
 	if err != nil {
 		return nil, err
 	}
 	var writes []activity.Row
 	for _, matches := range result.Matches {
-		writes = append(writes, matches.Rows...)
+		writes, isIncomplete = append(writes, matches.Rows...), isIncomplete || matches.HasMoreRows || matches.HasMoreTerms
+	}
+	if isIncomplete {
+		f.addOmissions("the writes that may have changed a key under another name were too many to read")
 	}
 	return slices.DeleteFunc(writes, func(row activity.Row) bool { return row.HasFlag(activity.FlagCoarse) }), nil
 }
@@ -293,90 +320,4 @@ func (f *Finder) openRows(ctx context.Context, source activity.Source, rows []ac
 	}
 	sortByStartTime(parts)
 	return f.analyzeParts(ctx, parts, 0)
-}
-
-// conflict is two uses of a key by different starts that overlapped, of which one wrote it.
-type conflict struct {
-	rows [2]activity.Row
-	// isInterleaved says that an update may have been lost.
-	isInterleaved bool
-}
-
-func compareConflicts(a, b conflict) int {
-	getRank := func(c *conflict) int {
-		switch {
-		case c.isInterleaved:
-			return 0
-		case !c.rows[0].HasFlag(activity.FlagLocal):
-			return 1
-		default:
-			return 2
-		}
-	}
-	return cmp.Or(cmp.Compare(getRank(&a), getRank(&b)), cmp.Compare(b.rows[0].End, a.rows[0].End),
-		cmp.Compare(a.rows[0].Target, b.rows[0].Target))
-}
-
-// findBestConflict takes the rows of one key, sorted by End, latest first.
-func findBestConflict(rows []*activity.Row) (best *conflict) {
-	const maxComparisonCount = 256
-	for index, row := range rows {
-		for _, other := range rows[index+1 : min(len(rows), index+maxComparisonCount)] {
-			if other.End < row.Start {
-				break
-			} else if other.ID == row.ID || row.Fields&other.WrittenFields|other.Fields&row.WrittenFields == 0 {
-				continue
-			}
-			if causes.IsInterleaved(row, other) || causes.IsInterleaved(other, row) {
-				return &conflict{[2]activity.Row{*row, *other}, true}
-			} else if best == nil {
-				best = &conflict{rows: [2]activity.Row{*row, *other}}
-			}
-		}
-	}
-	return best
-}
-
-// listConflicts returns the best conflict of each key that has one, the best first.
-func listConflicts(rows []activity.Row) (conflicts []conflict) {
-	rowsByKey := map[[2]string][]*activity.Row{}
-	for index := range rows {
-		key := [2]string{rows[index].Peer, rows[index].Target}
-		rowsByKey[key] = append(rowsByKey[key], &rows[index])
-	}
-	for _, rows := range rowsByKey {
-		if best := findBestConflict(rows); best != nil {
-			conflicts = append(conflicts, *best)
-		}
-	}
-	slices.SortFunc(conflicts, compareConflicts)
-	return conflicts
-}
-
-// OpenConflicts opens, for up to maxKeyCount keys, two starts whose uses of the key overlapped during interval. It
-// returns nil if there are none, and the number of further keys with such a pair.
-func (f *Finder) OpenConflicts(ctx context.Context, interval activity.Interval, maxKeyCount int) (_ *inspect.Analyzer,
-	remainingCount int, _ error) {
-	source, err := f.newSource(ctx, interval.Start.GetWallTime())
-	if err != nil {
-		return nil, 0, err
-	}
-	f.noteExpiry(ctx, interval.Start)
-	f.noteUnknownActivity(ctx, source, interval)
-	matchesAll := func(*activity.Use) bool { return true }
-	rows, err := f.listExactRows(ctx, source, useFilter{Interval: interval, isNeeded: matchesAll},
-		func() ([]activity.Row, error) {
-			return f.scanRows(ctx, source, activity.Scan{Interval: interval}, matchesAll, maxScannedRowCount)
-		})
-	if err != nil {
-		return nil, 0, err
-	}
-	conflicts := listConflicts(rows)
-	keyCount := min(len(conflicts), cmp.Or(maxKeyCount, maxFleetStartCount), maxFleetStartCount/2)
-	rows = nil
-	for _, next := range conflicts[:keyCount] {
-		rows = append(rows, next.rows[:]...)
-	}
-	analyzer, err := f.openRows(ctx, source, rows)
-	return analyzer, len(conflicts) - keyCount, err
 }

@@ -30,7 +30,7 @@ func TestEveryQueryReportsAGroupThatDoesNotAnswer(t *testing.T) {
 			requireValue(finder.scanRows(t.Context(), source, activity.Scan{}, nil, 1))(t)
 		},
 		"range writes": func(finder *Finder, source activity.Source) {
-			requireValue(finder.listRangeWrites(t.Context(), source, nil, activity.Interval{}))(t)
+			requireValue(finder.listIndirectWrites(t.Context(), source, nil, activity.Interval{}))(t)
 		},
 	} {
 		finder := &Finder{Catalog: catalog}

@@ -101,7 +101,8 @@ func normalizeMessage(text string, script *event.Script) string {
 	for _, match := range patterns.code.FindAllStringSubmatch(text, -1) {
 		codes = append(codes, match[1]+match[2])
 	}
-	return strings.Join(slices.Concat([]string{normalized}, codes, listOtherStatuses(text, slices.Concat(codes, parameters))), " ")
+	statuses := listOtherStatuses(text, slices.Concat(codes, parameters))
+	return strings.Join(slices.Concat([]string{normalized}, codes, statuses), " ")
 }
 
 // listOtherStatuses returns the numbers in text, other than excluded, that are the HTTP status of a redirection or
