@@ -1,11 +1,13 @@
 package recipes
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 )
 
@@ -51,6 +53,24 @@ func TestEditOfWhatAScriptReadsFromAStepDiverges(t *testing.T) {
 		}
 		if result := home.RunCommand("replay", "case", "--source", "/opt/helper.sh="+path); result.ExitStatus != expected {
 			t.Errorf("%q gives %+v, expected the exit status %d", content, result, expected)
+		}
+	}
+}
+
+func TestEditBehindALinkThatAChildResolvesIsNotIgnored(t *testing.T) {
+	home, directory, checkout := testcluster.Start(t), t.TempDir(), t.TempDir()
+	const script = "exec 3>/dev/null; echo vlan 12 >&3\n"
+	if err := errors.Join(os.Mkdir(directory+"/release", 0o700), os.Symlink("release", directory+"/current"),
+		os.WriteFile(directory+"/release/push.sh", []byte(script), 0o600),
+		os.WriteFile(checkout+"/push.sh", []byte(strings.Replace(script, "12", "99", 1)), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for run, resolution := range map[string]string{"readlink": `readlink -f "$0"`, "pwd": `cd "$0" && pwd -P`} {
+		home.RequireSuccess("record", "--required", "--run", run, "--",
+			"bash", "-c", `bash "$(`+resolution+`)/push.sh"`, directory+"/current")
+		result := home.RunCommand("replay", run, "--source", directory+"/current="+checkout)
+		if result.ExitStatus != driver.ExitDiverged || !strings.Contains(result.Stderr, "vlan 99") {
+			t.Errorf("%s gives %+v, expected a divergence at the edit", resolution, result)
 		}
 	}
 }

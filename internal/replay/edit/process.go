@@ -55,6 +55,8 @@ type Process struct {
 	statuses      map[statusKey]recordedStatus
 	// linkedDirectories are the keys of links that were working directories.
 	linkedDirectories []string
+	// takenLinkCount is how many links of the script the process has taken.
+	takenLinkCount int
 	// callTime is the recorded time of the call that is being applied or checked. Later renames of other scripts do not concern it.
 	callTime int64
 	// appliedAccesses are those between ApplyNameChange and their Exit.

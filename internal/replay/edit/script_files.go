@@ -26,6 +26,7 @@ type scriptFiles struct {
 	names                       fileNames
 	openedOrigins               sync.Map // inode to the openedName of its last open that both sides made
 	openedCount                 atomic.Int32
+	links                       linkLog
 }
 
 // getOffset reports also whether any call on the open file description has been served.

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -103,6 +102,7 @@ func (p *Process) isRelated(path string) bool {
 
 // findLocalPath returns the file that replaces a recorded path, and its mapping. That is nil if there is none.
 func (p *Process) findLocalPath(path string) (string, *mapping) {
+	p.takeLinks()
 	for _, mapping := range p.sources.mappings {
 		for _, recordedPath := range mapping.recordedPaths {
 			rest, isInside := cutDirectory(path, recordedPath)
@@ -141,7 +141,7 @@ func (p *Process) RememberLink(input *event.Event, table *descriptor.Table) {
 	if input.Call == unix.SYS_GETCWD && input.GetErrno() == 0 {
 		resolved, _, _ := strings.Cut(string(input.Buffers.Find(event.RoleStruct)), "\x00")
 		if named := table.ResolvePath(unix.AT_FDCWD, "."); filepath.IsAbs(resolved) && p.resolveLinks(named) != resolved {
-			p.links[named], p.linkedDirectories = resolved, append(slices.Clip(p.linkedDirectories), named)
+			p.addLink(knownLink{named, resolved, true})
 		}
 	}
 	if input.Call != unix.SYS_READLINK && input.Call != unix.SYS_READLINKAT || input.GetErrno() != 0 {
@@ -152,7 +152,7 @@ func (p *Process) RememberLink(input *event.Event, table *descriptor.Table) {
 		linked = filepath.Join(filepath.Dir(path), linked)
 	}
 	if !strings.HasPrefix(path, "/proc/") && !strings.HasPrefix(path, "/dev/") { // those change with the descriptors
-		p.links[path] = linked
+		p.addLink(knownLink{path, linked, false})
 	}
 }
 
