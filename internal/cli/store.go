@@ -167,7 +167,9 @@ func runStore(command *cobra.Command, name string) error {
 		budget := tempspace.NewBudget(getStoreCacheDirectory(configuration, name), func(usedBytes uint64) uint64 {
 			return opened.GetAvailableBytes(usedBytes)
 		})
-		indexer, runIndexer := newStartIndexer(configuration, name, client, indexDisk, running)
+		indexer, runIndexer := newStartIndexer(configuration, name, client, indexDisk, running, func() uint64 {
+			return opened.GetAvailableBytes(0)
+		})
 		options.SearchStarts = indexer.AnswerQuery
 		monitor := newFailureMonitor(ctx, configuration, indexer, budget, running)
 		defer monitor.Wait()

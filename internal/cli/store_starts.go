@@ -23,6 +23,7 @@ const summarizeFlag = "summarize"
 // context ends.
 func newStartIndexer(
 	configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, running *node.Node,
+	getAvailableBytes func() uint64,
 ) (*startindex.Indexer, func(context.Context)) {
 	var examiners [3]startindex.ChildExaminer
 	for index := range examiners {
@@ -41,8 +42,11 @@ func newStartIndexer(
 	for _, member := range group.Stores {
 		options.GroupStoreNames = append(options.GroupStoreNames, member.Name)
 	}
+	budget := startindex.NewDecodingBudget(options.Catalog, getAvailableBytes)
+	examiners[2].Budget = budget
 	indexer := startindex.New(options)
 	return indexer, func(ctx context.Context) {
+		go budget.Run(ctx)
 		indexer.RunPasses(ctx)
 		for index := range examiners {
 			examiners[index].Close()

@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"sync"
 	"time"
+
+	"reprise/internal/storage/tempspace"
 )
 
 // childIdleTime is how long a child process stays without a request.
@@ -28,6 +30,8 @@ type childReply struct {
 type ChildExaminer struct {
 	// NewCommand returns a command that calls ServeRequests.
 	NewCommand func() *exec.Cmd
+	// Budget, if not nil, limits the files of a request with Subjects.
+	Budget *tempspace.Budget
 
 	mutex     sync.Mutex
 	command   *exec.Cmd // nil unless it is running
@@ -67,7 +71,19 @@ func (e *ChildExaminer) Close() {
 }
 
 // Examine implements Examiner.
-func (e *ChildExaminer) Examine(ctx context.Context, request *Request) (*Response, error) {
+func (e *ChildExaminer) Examine(ctx context.Context, request *Request) (response *Response, err error) {
+	if len(request.Subjects) == 0 {
+		return e.sendRequest(ctx, request, &tempspace.Task{})
+	}
+	name := fmt.Sprintf("the selection for %d scripts from %s on", len(request.Subjects), request.Subjects[0].Script)
+	err = e.Budget.RunTask(ctx, name, func(ctx context.Context, task *tempspace.Task) error {
+		response, err = e.sendRequest(ctx, request, task)
+		return err
+	})
+	return response, err
+}
+
+func (e *ChildExaminer) sendRequest(ctx context.Context, request *Request, task *tempspace.Task) (*Response, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.command == nil {
@@ -76,6 +92,7 @@ func (e *ChildExaminer) Examine(ctx context.Context, request *Request) (*Respons
 		}
 	}
 	process := e.command.Process
+	task.SetProcess(process.Pid)
 	defer context.AfterFunc(ctx, func() { _ = process.Kill() })()
 	var reply childReply
 	err := e.encoder.Encode(request)

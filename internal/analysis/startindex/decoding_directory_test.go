@@ -6,10 +6,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
 
+	"reprise/internal/recording"
 	"reprise/internal/recording/activity"
+	"reprise/internal/storage/tempspace"
 )
 
 // killedExaminer calls leavePack, and fails as a killed child does.
@@ -41,4 +45,20 @@ func TestPackOfAnInterruptedDecodingIsDeleted(t *testing.T) {
 	requireNoPack("a restart")
 	indexer.selectInChild(t.Context(), []*task{{summary: &activity.Summary{Start: activity.Start{Run: "run"}}}})
 	requireNoPack("the kill of the child")
+}
+
+func TestSelectionThatExceedsItsBudgetIsCanceled(t *testing.T) {
+	t.Parallel()
+	catalog := recording.NewCatalog(recording.Options{CacheDirectory: t.TempDir()})
+	requireNoError(t, os.MkdirAll(getDecodingDirectory(catalog), 0o700))
+	budget := NewDecodingBudget(catalog, func() uint64 { return 0 })
+	examiner := &ChildExaminer{Budget: budget, NewCommand: func() *exec.Cmd {
+		const script = `exec 3>"$0/pack"; head -c "$1" /dev/urandom >&3; exec sleep 1000`
+		return exec.Command("/bin/sh", "-c", script, getDecodingDirectory(catalog), strconv.Itoa(minDecodingSize+1<<20))
+	}}
+	go examiner.Budget.Run(t.Context())
+	_, err := examiner.Examine(t.Context(), &Request{Subjects: []*activity.Summary{{}}})
+	if !errors.Is(err, tempspace.ErrExceeded) {
+		t.Errorf("Examine returned %v, expected tempspace.ErrExceeded", err)
+	}
 }

@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"reprise/internal/base/stall"
+	"reprise/internal/recording"
 	"reprise/internal/recording/activity"
 	"reprise/internal/recording/causes"
+	"reprise/internal/storage/tempspace"
 )
 
 const (
@@ -23,7 +25,18 @@ const (
 	maxUnreadableCount  = 3
 	// maxDecodingBacklog bounds how long a queue that keeps growing delays expiry.
 	maxDecodingBacklog = 6 * time.Hour
+	// minDecodingSize is a quarter of the space that a store leaves free.
+	minDecodingSize = 64 << 20
 )
+
+// NewDecodingBudget returns the ChildExaminer.Budget of a store that can still save getAvailableBytes. The files get a
+// quarter of that, and at least minDecodingSize: early expiry waits for the selections of a full store.
+func NewDecodingBudget(catalog *recording.Catalog, getAvailableBytes func() uint64) *tempspace.Budget {
+	return tempspace.NewBudget(getDecodingDirectory(catalog), func(usedBytes uint64) uint64 {
+		totalBytes := max(getAvailableBytes()/2, 2*minDecodingSize) // of which a Budget allows half
+		return totalBytes - min(usedBytes, totalBytes)
+	})
+}
 
 var errUnreadable = errors.New("the events of a run could not be read")
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -357,8 +356,9 @@ func (e *LocalExaminer) closeLostStarts(ctx context.Context, name string, summar
 	return nil
 }
 
+// getDecodingDirectory is outside the cache, whose budget would cancel other tasks for these files.
 func getDecodingDirectory(catalog *recording.Catalog) string {
-	return filepath.Join(catalog.GetOptions().CacheDirectory, "start")
+	return catalog.GetOptions().CacheDirectory + "-causes"
 }
 
 // selectCauses uses a cache of its own, since no removal would reach a pack that stayed in the store's.

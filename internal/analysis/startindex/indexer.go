@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,7 +112,8 @@ func New(options Options) *Indexer {
 	for index := range x.wakeups {
 		x.wakeups[index] = make(chan struct{}, 1)
 	}
-	_ = os.RemoveAll(getDecodingDirectory(options.Catalog)) // what a crash has left may be of a removed run
+	_ = os.RemoveAll(getDecodingDirectory(options.Catalog))                 // what a crash has left may be of a removed run
+	_ = os.RemoveAll(filepath.Join(catalogOptions.CacheDirectory, "start")) // likewise, of release 0.5.0
 	x.openTree()
 	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "reprise_store_start_index_delay_seconds",
