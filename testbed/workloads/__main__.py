@@ -13,7 +13,8 @@ import time
 from pathlib import Path
 from typing import Callable, Iterator, TypeVar
 
-from . import cron, cron_checks, cron_listings, faults, measure, mixed, mixed_checks, mixed_readers, services
+from . import cron, cron_causes, cron_checks, cron_listings, faults, measure
+from . import mixed, mixed_checks, mixed_readers, services
 from .fleet import Fleet, get_address
 from .machine import READERS
 from .namespaces import DIRECTORY_VARIABLE, run_in_namespaces
@@ -60,6 +61,8 @@ def parse_options() -> argparse.Namespace:
                        help="fewer give more failures at a low --rate")
     added.add_argument("--retention", type=int, metavar="SECONDS",
                        help="let passing runs expire, and check that each failure keeps its other side")
+    added.add_argument("--steps", action="store_true", help="run the jobs of the wrapper sh through sudo")
+    added.add_argument("--large-share", type=float, default=0, help="of the jobs, whose runs get 11 MB of filler")
     added = add_workload("mixed", "record the mixed run", recording, measuring)
     added.add_argument("--rate", type=float, default=45, help="requests per second of the busiest scripts")
     added.add_argument("--speedup", type=int, default=1, help="multiplies the rates of requests and of new processes")
@@ -154,6 +157,23 @@ def record_mixed_run(fleet: Fleet, injector: faults.Injector, options: argparse.
     check_mixed_run(fleet, schedule, measurements, options, report)
 
 
+def record_cron_fleet(fleet: Fleet, injector: faults.Injector, options: argparse.Namespace, report: Report) -> None:
+    starts = cron.plan_starts(fleet.hosts, options.duration, options.rate, options.keys, options.seed, options.jobs)
+    cron.add_steps_and_fillers(starts, options.steps, options.large_share)
+
+    def explain_failures(is_finished: threading.Event) -> dict[str, set[str]]:
+        return cron_causes.explain_until(fleet, is_finished) if options.retention else {}
+    with run_in_background(lambda is_finished: cron_listings.list_until(fleet, is_finished)) as listings:
+        with run_in_background(explain_failures) as names:
+            cron.record_starts(fleet, injector, options.duration, starts)
+    if options.no_checks:
+        return
+    cron_checks.check_starts(fleet, starts, listings.result(), options.retention, injector, report)
+    if options.retention:
+        promised = cron_causes.list_promised_runs(names.result(), starts, listings.result(), options.retention)
+        cron_causes.check_named_runs(fleet, promised, listings.result()[-1], report)
+
+
 def start_fleet(fleet: Fleet, hosts: list[str], options: argparse.Namespace) -> None:
     fleet.install_binaries(options.reprise, options.tools)
     fleet.create_router()
@@ -171,11 +191,7 @@ def record_workload(directory: Path, options: argparse.Namespace, report: Report
     if options.workload == "mixed":
         record_mixed_run(fleet, injector, options, report)
     else:
-        starts = cron.plan_starts(fleet.hosts, options.duration, options.rate, options.keys, options.seed, options.jobs)
-        with run_in_background(lambda is_finished: cron_listings.list_until(fleet, is_finished)) as listings:
-            cron.record_starts(fleet, injector, options.duration, starts)
-        if not options.no_checks:
-            cron_checks.check_starts(fleet, starts, listings.result(), options.retention, injector, report)
+        record_cron_fleet(fleet, injector, options, report)
     return fleet
 
 

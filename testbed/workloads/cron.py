@@ -17,6 +17,8 @@ WRAPPERS = ("direct", "sh", "flock", "timeout", "nested", "ssh")
 # A share of the starts waits for the next multiple of HERD_INTERVAL seconds, as cron's do for the minute.
 HERD_SHARE, HERD_INTERVAL = 0.2, 10
 MAX_RUNNING_COUNT = 2000
+# Its events exceed the size up to which the stores decode a run for their index.
+FILLER = "dd if=/dev/urandom of=/dev/null bs=8000 count=700 status=none"
 
 
 @dataclasses.dataclass
@@ -33,6 +35,7 @@ class Start:
     end_time: float = 0
     exit_status: int = 0
     run: str | None = None
+    has_filler: bool = False
 
     def read_output(self, fleet: Fleet, stream: str) -> str:
         return (fleet.directory / "original" / f"{self.job}.{stream}").read_text()
@@ -58,11 +61,21 @@ def plan_starts(hosts: list[str], duration: int, rate: float, key_count: int, se
     return sorted(starts, key=lambda start: start.offset)
 
 
+def add_steps_and_fillers(starts: list[Start], has_steps: bool, large_share: float) -> None:
+    for index, start in enumerate(starts):
+        if has_steps and start.wrapper == "sh":
+            start.wrapper = "sudo"
+        start.has_filler = int((index + 1) * large_share) > int(index * large_share)
+
+
 def get_command(fleet: Fleet, start: Start, audit_delay: float) -> list[str]:
     """The label only lets the checks find the run of a start. A job runner's ssh is recorded too."""
     script = [str(fleet.directory / "scripts" / start.script), str(start.key)]
+    if start.has_filler:
+        script = ["sh", "-c", f"{FILLER}; exec {shlex.join(script)}"]
     flock = ["flock", f"/run/lock/{start.script}.{start.key}"]
     wrapped = {"sh": ["sh", "-c", f"cd / && {shlex.join(script)}"], "flock": [*flock, *script],
+               "sudo": ["sh", "-c", f'sudo -E env PATH="$PATH" {shlex.join(script)} || exit'],
                "timeout": ["timeout", "300", *script],
                "nested": ["sh", "-c", shlex.join([*flock, "timeout", "300", "nice", "-n", "1", *script])]}
     command = ["env", f"JOB_ID={start.job}", f"AUDIT_DELAY={audit_delay} seconds",

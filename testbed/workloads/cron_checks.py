@@ -26,12 +26,14 @@ def classify_row(start: Start, row: dict[str, Any] | None, outages: list[Interva
     """Only an outage of the agent excuses a refusal, and even then the run must be listed, with a gap."""
     if row is None:
         return "missing"
+    long_outages = [(begin, end) for begin, end in outages if end - begin >= RESTART_TIMEOUT]
+    is_excused = overlaps_any(long_outages, start.start_time, start.end_time)
     if row["gap_count"] and row["state"] == "unknown" and not row["access_count"]:
-        long_outages = [(begin, end) for begin, end in outages if end - begin >= RESTART_TIMEOUT]
-        is_excused = overlaps_any(long_outages, start.start_time, start.end_time)
         return "refused in an outage" if is_excused else "refused"
     if row["state"] != ("failed" if start.exit_status else "succeeded"):
         return f"wrongly {row['state']}"
+    if row["gap_count"] == 1 and start.wrapper == "sudo" and is_excused:  # its step is admitted by itself
+        return "refused in an outage"
     return "with a gap" if row["gap_count"] else "recorded"
 
 
@@ -64,7 +66,8 @@ def check_states(listings: list[Listing], starts: list[Start], may_expire: bool,
         for label, host in hosts_by_label.items():
             labels_by_class[classify_row(start, rows_by_label.get(label), injector.outages[host])].append(label)
         row = last_rows.get(f"job={start.job}")
-        start.run = row["run"] if row and row["access_count"] else None
+        has_refused_step = row and row["gap_count"] and start.wrapper == "sudo"
+        start.run = row["run"] if row and row["access_count"] and not has_refused_step else None
     for name, labels in labels_by_class.items():
         report.add_result(name in ("recorded", "refused in an outage"), f"{len(labels)} {name}, such as {labels[0]}")
 
@@ -110,6 +113,9 @@ def replay_start(fleet: Fleet, start: Start) -> str | None:
     exit_status = json.loads(result.stdout.splitlines()[-1])["processes"][0]["exit_status"]
     if start.wrapper == "ssh":  # without syslog, a refusal of the runner is reported in the job's standard error
         error_text = re.sub(r"\Areprise: \S+ of run \S+ runs unrecorded: .*\n", "", start.read_output(fleet, "stderr"))
+        (fleet.directory / "original" / f"{start.job}.stderr").write_text(error_text)
+    elif start.wrapper == "sudo":  # no replay has the output of sudo itself
+        error_text = re.sub(r"\Asudo: unable to resolve host .*\n", "", start.read_output(fleet, "stderr"))
         (fleet.directory / "original" / f"{start.job}.stderr").write_text(error_text)
     different = list_different_outputs(fleet, output_directory, [start.job])
     if different or exit_status != start.exit_status:
