@@ -57,6 +57,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Retention: what is kept, and in which units](retention.md)
 - [One relation between runs, and holds](related-runs.md)
 - [The index of the starts, causes in other runs, and the right occurrence](start-index.md)
+- [One selection of causes, and an expiry that waits for it](causal-selection.md)
 - [Comparing a failure with passing starts](passing-starts.md)
 - [Naming a writer with few passing starts, or none](few-passing-starts.md)
 - [Grouping and reporting failures, and keeping their causes](triage.md)

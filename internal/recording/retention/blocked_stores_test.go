@@ -12,6 +12,7 @@ import (
 	"reprise/internal/storage/lease"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/storerpc"
+	"reprise/testbed/knownissue"
 )
 
 // fillStores restarts the stores without room, as if duration had passed.
@@ -73,6 +74,17 @@ func TestScriptThatWaitsForSpaceReleasesItsRunsAndALostOneDoesNot(t *testing.T) 
 	f.fillStores(0)
 	f.runFullPasses(4)
 	f.requireRuns("live", "neighbor-of-silent", "silent", "writer-of-silent")
+}
+
+func TestStoresThatAreFullOfUnfinishedRunsRecover(t *testing.T) {
+	f := startWithEarlyExpiry(t)
+	f.saveUnfinishedScript("unfinished", "live", "10.0.0.8:22")
+	requireNoError(t, f.client.PutRecord(f.ctx, "unfinished", "padding", make([]byte, 32<<10)))
+	f.runMaintenance()
+	f.quota = f.getStoredBytes() / 2
+	f.advanceClocks(2 * testRetention)
+	f.runFullPasses(4)
+	knownissue.ExpectFailure(t, "unfinished-runs-keep-stores-full", "no quorum", f.client.CheckWritable(f.ctx))
 }
 
 func TestFullStoresSaveHoldsAndExpireNothingWhileOneIsPending(t *testing.T) {
