@@ -112,8 +112,9 @@ func New(options Options) *Indexer {
 	for index := range x.wakeups {
 		x.wakeups[index] = make(chan struct{}, 1)
 	}
-	_ = os.RemoveAll(getDecodingDirectory(options.Catalog))                 // what a crash has left may be of a removed run
-	_ = os.RemoveAll(filepath.Join(catalogOptions.CacheDirectory, "start")) // likewise, of release 0.5.0
+	// What a crash has left may be of a removed run. Release 0.5.0 has used the second directory.
+	_ = os.RemoveAll(getDecodingDirectory(options.Catalog))
+	_ = os.RemoveAll(filepath.Join(catalogOptions.CacheDirectory, "start"))
 	x.openTree()
 	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "reprise_store_start_index_delay_seconds",
