@@ -1,8 +1,10 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,10 +26,19 @@ type holdClock struct {
 	holdTime  atomic.Pointer[time.Time]
 	// hostDelay is the time.Duration for which expiry waits for the scripts that some host has yet to deliver.
 	hostDelay atomic.Int64
+	// hostWaits are in the order in which passes saw them. Only the running pass uses them.
+	hostWaits []hostWait
 	// update is the fetch of the running pass.
 	update sync.WaitGroup
 	// queueTime is the start of the last pass. Only the running pass uses it.
 	queueTime time.Time
+}
+
+// hostWait is the time since which some host had undelivered scripts. It applies until the holds have passed endTime.
+type hostWait struct {
+	since time.Time
+	// endTime is that of the first pass that saw otherwise, or zero.
+	endTime time.Time
 }
 
 // startUpdate returns a function that waits for the update.
@@ -45,16 +56,36 @@ func (c *holdClock) startUpdate(ctx context.Context) (wait func()) {
 // updateHostDelay follows assignRuns. Any script that a host holds may have failed, so its causes and neighbors must
 // stay until it arrives. That uses only spare space, since the host may be destroyed, or wait for room.
 func (p *pass) updateHostDelay(ctx context.Context) {
-	var delay time.Duration
-	if p.retention != 0 && !p.assignment.isSpaceScarce {
-		maxDelay := maxHostPeriodCount * min(p.retention, math.MaxInt64/maxHostPeriodCount)
-		for _, host := range p.catalog.ListPendingHosts(ctx) {
-			if age := time.Since(host.Since); age <= maxDelay {
-				delay = max(delay, age)
-			}
+	clock := &p.holdClock
+	if p.retention == 0 || p.assignment.isSpaceScarce {
+		clock.hostWaits = nil
+		clock.hostDelay.Store(0)
+		return
+	}
+	maxDelay := maxHostPeriodCount * min(p.retention, math.MaxInt64/maxHostPeriodCount)
+	var since time.Time
+	for _, host := range p.catalog.ListPendingHosts(ctx) {
+		if time.Since(host.Since) <= maxDelay {
+			since = getEarlier(host.Since, cmp.Or(since, host.Since))
 		}
 	}
-	p.holdClock.hostDelay.Store(int64(delay))
+	last := len(clock.hostWaits) - 1
+	isCurrent := last >= 0 && clock.hostWaits[last].endTime.IsZero()
+	if isCurrent && !clock.hostWaits[last].since.Equal(since) {
+		clock.hostWaits[last].endTime, isCurrent = time.Now(), false
+	}
+	if !isCurrent && !since.IsZero() {
+		clock.hostWaits = append(clock.hostWaits, hostWait{since: since})
+	}
+	// What a host has just delivered still lacks its holds, and the runs that have waited for it are all due.
+	holdDelay, delay := clock.getDelay(), time.Duration(0)
+	clock.hostWaits = slices.DeleteFunc(clock.hostWaits, func(wait hostWait) bool {
+		return !wait.endTime.IsZero() && holdDelay <= time.Since(wait.endTime)
+	})
+	for _, wait := range clock.hostWaits {
+		delay = max(delay, time.Since(wait.since))
+	}
+	clock.hostDelay.Store(int64(delay))
 }
 
 // getExpiryDelay returns how long ago a start must have been due to expire now. That precedes each failure that still

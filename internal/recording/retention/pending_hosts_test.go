@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"context"
 	"encoding/json"
 	"slices"
 	"sync/atomic"
@@ -41,6 +42,36 @@ func TestRunsStayUntilASilentHostHasDeliveredItsFailure(t *testing.T) {
 	silence.Store(0)
 	f.expireRuns()
 	f.requireRuns("dated", "lost")
+}
+
+func TestRunsStayUntilTheFailureOfAReturnedHostHasItsHolds(t *testing.T) {
+	f, silence := startWithSilentHost(t)
+	f.saveScript("writer", "job", 0, -time.Hour, databasePeer)
+	f.saveScript("bystander", "job", 0, -time.Hour, databasePeer)
+	silence.Store(int64(testRetention))
+	f.advanceClocks(testRetention + time.Hour)
+	f.runMaintenance()
+	saveTime := time.Now()
+	setHoldTime := func(getTime func() time.Time) {
+		for _, maintainer := range f.maintainers {
+			maintainer.holdClock.fetchTime = func(context.Context) time.Time { return getTime() }
+		}
+	}
+	setHoldTime(func() time.Time { return saveTime })
+	f.saveScript("failed", "job", 1, 0, devicePeer)
+	silence.Store(0)
+	f.WaitUntil("each store has seen the host return", func() bool {
+		f.runMaintenance()
+		return !slices.ContainsFunc(f.maintainers, func(maintainer *Maintainer) bool {
+			return len(maintainer.catalog.ListPendingHosts(f.ctx)) > 0
+		})
+	})
+	f.runMaintenance()
+	f.requireRuns("bystander", "failed", "writer")
+	f.addCausalHold("writer", -time.Hour)
+	setHoldTime(time.Now)
+	f.runMaintenance()
+	f.requireRuns("failed", "writer")
 }
 
 func TestSilentHostDelaysExpiryOnlyWithSpareSpaceAndForALimitedTime(t *testing.T) {
