@@ -106,3 +106,31 @@ func TestUnusedInheritedConnectionsTakeLittleMemory(t *testing.T) {
 		t.Errorf("the end of the stream follows %d processes, expected the parent and its %d children", count, childCount)
 	}
 }
+
+// Each worker of a pre-fork server closes its copy of the writing end, and waits for the end of the pipe.
+func TestEdgesOfASharedPipeAreLinear(t *testing.T) {
+	const workerCount = 200
+	log := eventtest.NewLog()
+	server, workers := log.AddScript("server", "10.0.0.1").CreatePipe(3, 4), []*eventtest.Process(nil)
+	for range workerCount {
+		workers = append(workers, server.ForkChild().CloseDescriptor(4))
+	}
+	server.CloseDescriptor(4)
+	for _, worker := range workers {
+		worker.ReadPayload(3, "").ExitProcess(0)
+	}
+	server.ExitProcess(0)
+	index := openIndex(t, log, infer.Config{})
+	c := newChecker(t, log, index)
+	if len(c.edges) > 5*workerCount {
+		t.Errorf("%d workers have %d edges, expected at most 5 for each", workerCount, len(c.edges))
+	}
+	order := newEnforcedOrder(t, c, index, true)
+	for _, reader := range workers {
+		for _, writer := range workers {
+			if !order.isOrdered(causal.AccessID{Process: writer.Index, Number: 1}, vertex{reader.Index, 2, causal.PhaseExit}) {
+				t.Fatalf("%s can read the end before %s has closed the pipe", reader.Name, writer.Name)
+			}
+		}
+	}
+}

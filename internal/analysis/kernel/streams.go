@@ -146,21 +146,32 @@ func (p *Pass) matchStream(worker int, senders, receivers side, template infer.E
 	sends, sendOffset, offset := sent.transfers, uint64(0), uint64(0)
 	// With several readers, even one that only polled, a poll may have announced what another process then read.
 	hasSeveralReaders := slices.ContainsFunc(received.transfers, func(receive streamEvent) bool { return receive.process != received.transfers[0].process })
+	endCount := 0
 	for _, receive := range received.transfers {
-		ready := receive.ready
+		if receive.size == 0 {
+			endCount++
+		}
+	}
+	lastClosing := p.joinClosings(worker, sent.closings, endCount, template.Label)
+	for _, receive := range received.transfers {
+		ready, closings := receive.ready, sent.closings
+		if lastClosing != nil && !p.isImpossible(lastClosing[0], receive.accessTime) &&
+			(ready.access == 0 || !p.isImpossible(lastClosing[0], ready)) {
+			closings = lastClosing
+		}
 		if hasSeveralReaders {
 			ready.access = 0
 		}
 		if receive.kind == transferReceive && receive.size == 0 && ready.access != 0 { // a final poll
 			if len(sends) == 0 {
-				p.matchFinalPoll(worker, sent.closings, ready, closing, receivers.isAbortedBefore(ready.time) || sent.mayBeStale)
+				p.matchFinalPoll(worker, closings, ready, closing, receivers.isAbortedBefore(ready.time) || sent.mayBeStale)
 			}
 			if receivers.isAbortedBefore(ready.time) {
 				continue
 			}
 		}
 		if receive.kind == transferEOF {
-			for _, origin := range sent.closings {
+			for _, origin := range closings {
 				isAborted := receivers.isAbortedBefore(receive.time) || sent.mayBeStale || received.mayBeStale
 				p.addEdgeIfEarlier(worker, origin, receive.accessTime, closing, isAborted)
 				p.addEdgeIfEarlier(worker, origin, ready, closing, isAborted)
@@ -189,6 +200,23 @@ func (p *Pass) matchStream(worker int, senders, receivers side, template infer.E
 		}
 		offset += uint64(receive.size)
 	}
+}
+
+// maxClosingEdgeCount is the number of edges from the closes of one side, up to which each has its own to each target.
+const maxClosingEdgeCount = 1 << 14
+
+// joinClosings keeps the edges linear where many processes share both ends of a pipe. It then puts the closes, which
+// are on one host and sorted by time, before the last, and returns that. Otherwise it returns nil.
+func (p *Pass) joinClosings(worker int, closings []accessTime, targetCount int, label uint64) []accessTime {
+	if len(closings) == 0 || (len(closings)-1)*(targetCount-1) <= maxClosingEdgeCount {
+		return nil
+	}
+	last := closings[len(closings)-1:]
+	for _, closing := range closings {
+		p.addAccessEdge(worker, closing, last[0],
+			infer.Edge{Label: label, Rule: infer.RuleCloseEOF, Confidence: infer.Likely, IsToCheck: true})
+	}
+	return last
 }
 
 // isAbortedBefore reports whether an error or the side's own shutdown can explain an end of the stream at instant.
@@ -237,7 +265,15 @@ func (p *Pass) addReleaseEdges(worker int, releases []accessTime, target accessT
 
 // matchFailures adds the edges from the closes of peers to the accesses of users that failed because of them.
 func (p *Pass) matchFailures(worker int, peers, users side, edge infer.Edge) {
-	releases := peers.listReleases()
+	releases, failureCount := peers.listReleases(), 0
+	for _, user := range users {
+		if user.failure.access != 0 {
+			failureCount++
+		}
+	}
+	if last := p.joinClosings(worker, releases, failureCount, edge.Label); last != nil {
+		releases = last
+	}
 	for _, user := range users {
 		if user.failure.access != 0 {
 			p.addReleaseEdges(worker, releases, user.failure, edge)
