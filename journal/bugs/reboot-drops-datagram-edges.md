@@ -1,8 +1,8 @@
-# A reboot removed the edges of all datagrams to its host
+# A reboot removed the recorded edges of a host's datagrams
 
-- **Found by:** A tester.
-- **Symptom:** The receive replayed before the send if the run had scripts from two boots of the receiving host.
-- **Cause:** Two boots counted as two hosts with one address, so the send had no destination.
-- **Fix:** A datagram goes to the last boot that had started a script by then.
-- **Test:** `TestDatagramReachesAHostThatRebootsLater`.
-- **Cost:** A conversion of the time for each datagram. An address that a host gains after its scripts have started is still unknown.
+- **Found by:** An independent test of faults.
+- **Symptom:** With two boots of a host in one run, the datagrams from it had only guesses. If its wall clock was 2 s ahead, those to it had no edge, and replay showed them as received before they were sent.
+- **Cause:** An address with two boots named no host, or the one that the wall clocks of two machines suggested.
+- **Fix:** Boots with the same name and addresses are one host for IP datagrams and listeners, so no clock chooses.
+- **Left:** Boots with different sets of addresses are still told apart by the wall clocks.
+- **Test:** `TestDatagramsOfBothBootsOfAHostAreRecorded`.

@@ -61,6 +61,23 @@ func TestDatagramReachesAHostThatRebootsLater(t *testing.T) {
 	s.requireEdges(t, "send -> read send_receive recorded")
 }
 
+// The wall clock of the host is an hour ahead, so the sender's puts every send before the start of both boots.
+func TestDatagramsOfBothBootsOfAHostAreRecorded(t *testing.T) {
+	s := newScenario()
+	peer := s.AddScript("peer", "10.0.0.2").BindDatagramSocket(3, "0.0.0.0:6000")
+	for _, boot := range []string{"first", "second"} {
+		script := s.AddScript(boot, "10.0.0.1").BindDatagramSocket(3, "0.0.0.0:5000")
+		script.Script.BootID, script.Script.StartTime = boot, script.Script.StartTime.Add(time.Hour)
+		s.SetClockOffset(boot, 0, 0)
+		s.nameAccess("to-"+boot, peer.SendDatagram(3, "10.0.0.1:5000", "to "+boot))
+		s.nameAccess(boot, script.ReceiveDatagram(3, "10.0.0.2:6000", "to "+boot))
+		s.nameAccess("from-"+boot, script.SendDatagram(3, "10.0.0.2:6000", "from "+boot))
+		s.nameAccess("peer", peer.ReceiveDatagram(3, "10.0.0.1:5000", "from "+boot))
+	}
+	s.requireEdges(t, "from-first -> peer send_receive recorded", "from-second -> peer send_receive recorded",
+		"to-first -> first send_receive recorded", "to-second -> second send_receive recorded")
+}
+
 func TestPublishFollowsTheCloseOfASubscriber(t *testing.T) {
 	s := newScenario()
 	p, q, _ := s.addClients()

@@ -257,7 +257,8 @@ func (p *Pass) matchListeners(worker int, sides map[descriptor.ID]side, connecti
 	for id, users := range sides {
 		if index := slices.IndexFunc(users, func(user *endpoint) bool { return user.listening.access != 0 }); index >= 0 {
 			user := users[index]
-			address := normalizeWildcard(traffic.NewEndpoint(p.Processes[user.process].Script, user.description.Local, false))
+			local := traffic.NewEndpoint(p.Processes[user.process].Script, user.description.Local, false)
+			address := p.hosts.normalizeWildcard(local)
 			byID[id], byAddress[address] = user.listening, append(byAddress[address], user.listening)
 			if users.isReleasedBefore(math.MaxInt64) {
 				releases[user.listening] = users.listReleases()

@@ -153,6 +153,9 @@ func (s *Scanner) addMessages(made *access.Access, messages []access.Message, ad
 // newDatagram returns a record with the addresses of a message to or from peer. hasDestination is false if no recorded host is known to have that address.
 func (s *Scanner) newDatagram(description *descriptor.Description, peer descriptor.Address, isSend bool) (record datagram, hasDestination bool) {
 	source, destination, host := peer, description.Local, traffic.GetHostScope(s.script)
+	if destination.Path == "" {
+		host = s.hosts.getFirstScope(s.script)
+	}
 	if isSend {
 		source, destination, host = description.Local, peer, s.hosts.findHostAt(s.script, traffic.NewEndpoint(s.script, peer, true), s.transfers.lastDatagramTime)
 	}
@@ -237,7 +240,7 @@ func (t hostTable) identifySource(script *event.Script, record *datagram, source
 		record.sourceIP = hashName(string(encoded[:]))
 	}
 	if record.isSend {
-		record.sourceHost = hashName(traffic.GetHostScope(script))
+		record.sourceHost = hashName(t.getFirstScope(script))
 	} else {
 		record.sourceHost = hashName(t.findHost(script, traffic.NewEndpoint(script, source, true)))
 	}

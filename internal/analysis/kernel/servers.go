@@ -45,7 +45,7 @@ func (p *Pass) addUnrecordedServers(sides map[descriptor.ID]side, connections []
 func (p *Pass) collectListeners() {
 	for _, scan := range p.scans {
 		for _, listener := range scan.listeners {
-			p.servers.isListening[normalizeWildcard(listener)] = true
+			p.servers.isListening[p.hosts.normalizeWildcard(listener)] = true
 		}
 	}
 }
@@ -66,7 +66,8 @@ func (p *Pass) matchPendingAccepts(worker int, sides map[descriptor.ID]side, con
 	pollers := map[traffic.Endpoint][]*endpoint{}
 	for _, user := range p.endpoints {
 		if user.ready.access != 0 && user.release.access == 0 && user.description.Remote.IsZero() && !user.description.IsAccepted {
-			address := normalizeWildcard(traffic.NewEndpoint(p.Processes[user.process].Script, user.description.Local, false))
+			local := traffic.NewEndpoint(p.Processes[user.process].Script, user.description.Local, false)
+			address := p.hosts.normalizeWildcard(local)
 			pollers[address] = append(pollers[address], user)
 		}
 	}
@@ -112,9 +113,9 @@ func newWildcard(target traffic.Endpoint, host string) traffic.Endpoint {
 	return traffic.Endpoint{Address: address, Scope: host, IsDatagram: target.IsDatagram}
 }
 
-func normalizeWildcard(listener traffic.Endpoint) traffic.Endpoint {
+func (t hostTable) normalizeWildcard(listener traffic.Endpoint) traffic.Endpoint {
 	if listener.Address.IP.Addr().IsUnspecified() {
-		return newWildcard(listener, listener.Scope)
+		return newWildcard(listener, t.firstScopes[listener.Scope])
 	}
 	return listener
 }
