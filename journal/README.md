@@ -107,6 +107,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The limits of one follower](follower-limits.md)
 - [Dividing the follower: tasks, pipelines and shared tables](follower-tasks.md)
 - [The index of dense traffic](dense-index.md)
+- [Evidence that comes after its period](late-evidence.md)
 - [The throughput and the latency of the index](index-throughput.md)
 - [What `history`, `races` and `why` read of a long run](reading-ranges.md)
 - [Widening `why` and `races` from the failure](widening-search.md)

@@ -10,5 +10,5 @@
 - **Rejected:** Accepting every gate at a reply whose source was sent later by the recorded times. That holds for most gates that are needlessly late. Dropping such guesses from the index, since a proven edge can have the same form.
 - **Result:** No violation after those four cuts, in the whole trace of all scripts (573,154 edges), or in that of a subset.
 - **Evidence:** A violation now has both events, each edge of the path with its rule, confidence and gate, and the accesses at the ends of the path. The workloads keep that text in their report.
-- **Test:** `TestRequestAcrossABoundaryIsOrderedAtItsReply`, `TestOnlyARequestAcrossABoundaryMayBeHeldAtItsReply`, `TestViolationNamesItsEventsAndPath`.
+- **Test:** `TestRequestAcrossABoundaryIsOrderedAtItsSend`, `TestOnlyARequestAcrossABoundaryMayBeHeldAtItsReply`, `TestViolationNamesItsEventsAndPath`.
 - **Not done:** Those guesses put the effect of the request at an eighth of its duration or later, although its first bytes had come after a millisecond. They are probably reversed.
