@@ -38,6 +38,8 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Where an unsaved event lives](agent-durability.md)
 - [Making a refusal durable](agent-refusals.md)
 - [A start that needs only its host](leases.md)
+- [The fleet knows what it has not heard](unknown-scripts.md)
+- [A backlog waits on the disk](parked-runs.md)
 - [Templates for repeated starts](templates.md)
 - [Segment encoding](segment-encoding.md)
 - [Chained segments](chained-segments.md)

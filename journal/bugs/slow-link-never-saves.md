@@ -1,13 +1,13 @@
-# On a slow link, a run with a large event was never saved
+# A host with a round trip of over 1 s never saved a script
 
-**Found by** an independent test of the core.
+**Found by** an independent test of the order.
 
-**Symptom.** At 2 Mbit/s the agent resent a segment of 3 MB forever, and the run was shown as lost.
+**Symptom.** With 1.3 s to the stores, a failed script was absent and its run was `succeeded`.
 
-**Cause.** The timeouts of client and server covered a whole message, and a retry starts at its first byte.
+**Cause.** The probe of a store had a fixed timeout of 1 s, so every store counted as down, and each run stayed deferred.
 
-**Fix.** They start again while the kernel's counters show that a large message is moving. Small calls do not count, so they hide no request that a store never answers.
+**Fix.** The timeout is three times the last round trip, at least 1 s, and 10 s after a probe without an answer. A store that freezes still counts as down after 1 s.
 
-**Cost.** A sender can hold the memory of a large request for as long as it sends about 10 kB/s.
+**Not covered.** A TCP handshake still has 5 s.
 
-**Test.** `TestOnlyATransferExtendsATimeout` covers a slow reply. The slow request was checked with `tc`.
+**Test.** `TestStoresBehindASlowLinkDoNotCountAsDown`.
