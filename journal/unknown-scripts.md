@@ -28,6 +28,6 @@ A mark is a function of what the stores have received. If two histories give the
 
 ## Still open
 
-- The windows have the stores' times, and runs have those of their hosts. An error of over a minute can hide the gap of a run, though not the notice.
+- A lease keeps only the latest error of its host's clock. A run from the time of an earlier one can lack the gap, though not the notice.
 - Leases are in no backup.
-- While the stores refuse data, a script whose end is in the spool is still listed as `lost`.
+- A script whose end is in a spool has a `lost_tail` gap meanwhile. Only `ls` shows it as `unknown`.

@@ -128,7 +128,7 @@ func getRunState(status *retention.Status) string {
 	switch {
 	case status.HasFailed || status.IsMarked:
 		return "failed"
-	case status.HasLostHost || status.HasLostData:
+	case status.HasLostHost && !status.AwaitsEvents || status.HasLostData:
 		return "lost"
 	case status.IsRunning:
 		return "running"

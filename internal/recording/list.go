@@ -39,6 +39,8 @@ type RunStatus struct {
 	MarkTimes
 	// IsPartial says that a group which may have more of the run has not answered.
 	IsPartial bool `json:"-"`
+	// AwaitsEvents says that HasLostHost may only be due to the backlog of a host that is running.
+	AwaitsEvents bool `json:"-"`
 	// MayExpireEarly says that some stream has the storerpc.EarlyExpiryPrefix.
 	MayExpireEarly bool `json:"-"`
 	// IsImported says that the recording is in the import directory, not in the stores.
@@ -263,6 +265,7 @@ func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFail
 	} else if status.needsMigration() && c.completeSummary(ctx, &status.Summary) != nil {
 		status.IsIncomplete = status.GapCount > 0 // without the manifest, any gap may hide a failure
 	}
+	status.AwaitsEvents = c.isAwaitingEvents(ctx, &status)
 	return status, nil
 }
 

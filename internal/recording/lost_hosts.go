@@ -92,9 +92,11 @@ func (c *Catalog) getLeases(ctx context.Context) *lease.Set {
 
 // listLostHosts returns the hosts whose unknown scripts could have joined a run that was active in period.
 // isKnown is false if there are none, but the stores cannot tell or no longer have the leases of that time.
-func (c *Catalog) listLostHosts(ctx context.Context, period Interval) (hosts []string, isKnown bool) {
+func (c *Catalog) listLostHosts(
+	ctx context.Context, runHosts []string, period Interval,
+) (hosts []string, isKnown bool) {
 	leases := c.getLeases(ctx)
-	hosts = leases.ListHosts(period.Start, period.End.Add(maxJoinDelay))
+	hosts = leases.ListHostsForRun(runHosts, period.Start, period.End.Add(maxJoinDelay))
 	return hosts, len(hosts) > 0 || !leases.KnownSince.IsZero() && !period.End.Before(leases.KnownSince)
 }
 
@@ -148,6 +150,9 @@ func (c *Catalog) formatLostHosts(ctx context.Context, filter *Filter) string {
 	leases := slices.DeleteFunc(slices.Collect(maps.Values(c.getLeases(ctx).Leases)), func(known lease.Lease) bool {
 		// The lease of a local cluster has another name than its scripts.
 		isSelected := filter.HostPattern == "" || filter.MatchesHost(known.Host) || known.Host == lease.LocalHost
+		if isSelected && known.HasSpooledEvents() {
+			return !filter.Until.IsZero() && filter.Until.Before(known.GetSpoolTime())
+		}
 		endTime := cmp.Or(filter.Until, known.GetStartTime())
 		return !isSelected || !known.HasWindow() && !known.IsStopped() || !known.Overlaps(filter.Since, endTime)
 	})
@@ -181,7 +186,7 @@ func describeWindow(known *lease.Lease) string {
 	case known.Silence >= lease.SilenceTimeout:
 		return "silent since " + startTime
 	default:
-		return "unsaved since " + startTime
+		return "unsaved since " + display.FormatTime(known.GetSpoolTime())
 	}
 }
 
@@ -271,7 +276,11 @@ func (c *Catalog) findLostHostDetail(ctx context.Context, manifest *Manifest) (d
 	if period.End.IsZero() {
 		return "", true
 	}
-	hosts, isKnown := c.listLostHosts(ctx, period)
+	isRunHost := map[string]bool{}
+	for index := range manifest.Scripts {
+		isRunHost[manifest.Scripts[index].Host] = true
+	}
+	hosts, isKnown := c.listLostHosts(ctx, slices.Collect(maps.Keys(isRunHost)), period)
 	return describeLostHosts(hosts), isKnown
 }
 
@@ -286,10 +295,24 @@ func (c *Catalog) updateLostHosts(ctx context.Context, status *RunStatus) {
 	if !status.IsSealed || !status.mayBeJoined() {
 		return
 	}
-	hosts, isKnown := c.listLostHosts(ctx, Interval{status.StartTime, status.EndTime})
+	hosts, isKnown := c.listLostHosts(ctx, status.Hosts, Interval{status.StartTime, status.EndTime})
 	if isKnown && describeLostHosts(hosts) != status.LostHostDetail {
 		status.Summary, status.IsSealed = Summary{}, false
 	}
+}
+
+// isAwaitingEvents reports whether the lost tails of a listed run may only be in the spool of a host that is running.
+func (c *Catalog) isAwaitingEvents(ctx context.Context, status *RunStatus) bool {
+	if !status.HasLostHost {
+		return false
+	}
+	for _, known := range c.getLeases(ctx).Leases {
+		isOwnHost := slices.Contains(status.Hosts, known.Host) || known.Host == lease.LocalHost
+		if isOwnHost && known.HasSpooledEvents() && known.GetSpoolTime().Before(status.EndTime.Add(lease.SilenceTimeout)) {
+			return true
+		}
+	}
+	return false
 }
 
 // markUnknownScripts appends the process lostHostName to a result of buildManifest, if that needs it.

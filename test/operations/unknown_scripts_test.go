@@ -166,3 +166,16 @@ func TestSearchesNameARunWithARefusedScript(t *testing.T) {
 		})
 	}
 }
+
+func TestScriptWhoseEndWaitsForFullStoresIsNotListedAsLost(t *testing.T) {
+	t.Parallel()
+	home := testcluster.Start(t, "[store]\ndisk_quota = \"8MB\"")
+	recordEcho(home, "first", "first")
+	home.RequireSuccess("seal", "first")
+	home.RequireSuccess("record", "--required", "--run", "large", "--",
+		"dd", "if=/dev/urandom", "of=/dev/null", "bs=8000", "count=2000")
+	testcluster.WaitUntil(t, "ls names the host, and says that the run is unknown", func() bool {
+		result := home.RunCommand("ls", "--json", "--runs", "large")
+		return strings.Contains(result.Stderr, "(unsaved since") && strings.Contains(result.Stdout, `"state":"unknown"`)
+	})
+}

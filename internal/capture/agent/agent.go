@@ -170,7 +170,7 @@ func Open(options Options) (*Agent, error) {
 		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
 	// A store that is slow, but within the admission timeout, must not count as down.
 	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}}
-	a.clocks.onQuorum = a.lease.requestRenewal
+	a.uploader.lease, a.clocks.onQuorum = &a.lease, a.lease.requestRenewal
 	a.memoryLimits = cgroup.ListMemoryLimits(os.DirFS("/"))
 	a.clocks.closingRequests = make(chan struct{}, 1)
 	a.clocks.configuredCount = len(options.Stores.GetStoreNames())

@@ -53,7 +53,7 @@ type leaseFile struct {
 
 // leaseHolder is safe for concurrent use.
 type leaseHolder struct {
-	// confirmedStartTime is the lease.Lease.GetStartTime of the latest renewal that two stores have confirmed, or nil.
+	// confirmedStartTime is the lease.Lease.GetSpoolTime of the latest renewal that two stores have confirmed, or nil.
 	confirmedStartTime atomic.Pointer[time.Time]
 	// isHostKnown says that two stores have a lease of this host, whose window would include a script that starts now.
 	isHostKnown atomic.Bool
@@ -66,9 +66,11 @@ type leaseHolder struct {
 	needsSpool bool // see leaseFile
 	// unsavedTimes has the admission time of each script that no two stores may know.
 	unsavedTimes map[*time.Time]bool
+	// spoolTimes has the time of the first events of each spool file that this agent has written and not yet saved.
+	spoolTimes map[*time.Time]bool
 }
 
-// mayHaveWindow reports whether the stores show a window of this host, or are about to.
+// mayHaveWindow reports whether the stores show a window or a backlog of this host, or are about to.
 func (h *leaseHolder) mayHaveWindow() bool {
 	startTime := h.confirmedStartTime.Load()
 	return startTime == nil || time.Since(*startTime) >= lease.SilenceTimeout/2
@@ -94,16 +96,25 @@ func (h *leaseHolder) waitForRenewal(ctx context.Context) {
 
 // addUnsaved keeps the lease's window from starting after admissionTime, until onFinished is called.
 func (h *leaseHolder) addUnsaved(admissionTime time.Time) (onFinished func(isSaved bool)) {
+	return h.addTime(&h.unsavedTimes, admissionTime)
+}
+
+// addSpooled is addUnsaved for events, whose script has a gap of its own while they are missing.
+func (h *leaseHolder) addSpooled(eventTime time.Time) (onFinished func(isSaved bool)) {
+	return h.addTime(&h.spoolTimes, eventTime)
+}
+
+func (h *leaseHolder) addTime(times *map[*time.Time]bool, added time.Time) (onFinished func(isSaved bool)) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.unsavedTimes == nil {
-		h.unsavedTimes = map[*time.Time]bool{}
+	if *times == nil {
+		*times = map[*time.Time]bool{}
 	}
-	h.unsavedTimes[&admissionTime] = true
+	(*times)[&added] = true
 	return func(bool) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		if delete(h.unsavedTimes, &admissionTime); len(h.unsavedTimes) == 0 && h.mayHaveWindow() {
+		if delete(*times, &added); len(*times) == 0 && h.mayHaveWindow() {
 			h.requestRenewal()
 		}
 	}
@@ -123,6 +134,10 @@ func (h *leaseHolder) getNextRenewal() lease.Renewal {
 	for admissionTime := range h.unsavedTimes {
 		next.UnsavedAge = max(next.UnsavedAge, now.Sub(*admissionTime))
 	}
+	for eventTime := range h.spoolTimes {
+		next.SpoolAge = max(next.SpoolAge, now.Sub(*eventTime))
+	}
+	next.HostTime = now
 	return next
 }
 
@@ -201,7 +216,7 @@ func (a *Agent) handleLostSpoolFile() {
 
 // confirmRenewal takes a renewal from sendTime that two stores have.
 func (a *Agent) confirmRenewal(renewal lease.Renewal, sendTime time.Time) {
-	a.lease.confirmedStartTime.Store(new(sendTime.Add(-renewal.UnsavedAge)))
+	a.lease.confirmedStartTime.Store(new(sendTime.Add(-max(renewal.UnsavedAge, renewal.SpoolAge))))
 	a.lease.mutex.Lock()
 	if a.lease.needsSpool && renewal.UnsavedAge == 0 {
 		a.lease.needsSpool = false
@@ -257,7 +272,9 @@ func (a *Agent) checkHostIsKnown() error {
 func (a *Agent) releaseLease(isDurable bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	for a.lease.hasUnsaved() && a.clocks.hasQuorum.Load() && retry.SleepFor(ctx, retry.MinDelay) == nil {
+	// Nothing sends a parked run any longer, and new scripts are waiting for the next agent.
+	for len(a.backlog.parked) == 0 && a.lease.hasUnsaved() && a.clocks.hasQuorum.Load() &&
+		retry.SleepFor(ctx, retry.MinDelay) == nil {
 	}
 	closing, isSaved := a.lease.getNextRenewal(), !a.lease.hasUnsaved()
 	if !isSaved && !isDurable {

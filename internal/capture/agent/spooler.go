@@ -146,6 +146,9 @@ func (s *stream) finishSpooling(file *spoolFile) {
 		merged.onFinished = append(merged.onFinished, spooled.onFinished...)
 		s.markDurable(spooled)
 	}
+	if s.lease != nil {
+		merged.onFinished = append(merged.onFinished, s.lease.addSpooled(s.queue[start].creationTime))
+	}
 	s.queue = slices.Replace(s.queue, start, end, merged)
 }
 

@@ -22,6 +22,7 @@ type uploader struct {
 	spool   *spool
 	logger  *slog.Logger
 	metrics *metrics
+	lease   *leaseHolder // may be nil
 
 	goroutines   sync.WaitGroup
 	encoderSlots chan struct{}

@@ -43,6 +43,10 @@ type Renewal struct {
 	Sequence uint64 `json:"sequence"`
 	// UnsavedAge is the time since the admission of the oldest script whose registration is not saved, or 0.
 	UnsavedAge time.Duration `json:"unsaved_age,omitempty"`
+	// SpoolAge is that of the oldest events that wait in the spool, or 0. Release 0.5.0 sends neither it nor HostTime.
+	SpoolAge time.Duration `json:"spool_age,omitempty"`
+	// HostTime is the wall clock of the host.
+	HostTime time.Time `json:"host_time,omitzero"`
 	// IsClosed says that all registrations are saved, and that the agent admits no further script.
 	IsClosed bool `json:"closed,omitempty"`
 	// IsResumable says that the host's next agent continues the closed lease, unless the host has lost its state.
@@ -74,6 +78,8 @@ type Lease struct {
 	EndTime time.Time `json:"end_time,omitzero"`
 	// IsRetired says that an operator has set EndTime.
 	IsRetired bool `json:"retired,omitempty"`
+	// Skew is the latest error of the host's clock, or zero.
+	Skew Skew `json:"skew,omitzero"`
 }
 
 // GetStartTime returns the time before which all scripts of the lease are registered on two stores.
@@ -87,6 +93,15 @@ func (l *Lease) HasWindow() bool { return l.isBehindBy(SilenceTimeout) && !l.IsS
 func (l *Lease) IsStopped() bool {
 	return l.IsClosed && l.EndTime.IsZero() && l.isBehindBy(SilenceTimeout)
 }
+
+// HasSpooledEvents reports whether the host runs, and has old events of known scripts to send.
+func (l *Lease) HasSpooledEvents() bool {
+	isRunning := !l.IsClosed && l.EndTime.IsZero() && l.Silence < SilenceTimeout
+	return isRunning && max(l.SpoolAge, l.UnsavedAge) >= SilenceTimeout/2
+}
+
+// GetSpoolTime returns the time before which all events of the lease are saved.
+func (l *Lease) GetSpoolTime() time.Time { return l.RenewalTime.Add(-max(l.SpoolAge, l.UnsavedAge)) }
 
 // IsPending reports whether the scripts of the lease's window may still arrive.
 func (l *Lease) IsPending() bool { return l.HasWindow() && l.EndTime.IsZero() }
@@ -109,6 +124,11 @@ func (l *Lease) Overlaps(startTime, endTime time.Time) bool {
 
 // mergeCopies returns the later of two copies of a lease, or the union of what is known about the same renewal.
 func mergeCopies(first, second Lease) Lease {
+	skew := first.Skew // a store that has lost its table does not know an earlier one
+	if second.Skew.EndTime.After(skew.EndTime) {
+		skew = second.Skew
+	}
+	first.Skew, second.Skew = skew, skew
 	switch order := first.compareVersion(&second.Renewal); {
 	case order < 0:
 		return second

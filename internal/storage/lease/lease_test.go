@@ -88,6 +88,35 @@ func TestRenewalThatWaitedInAPausedStoreDoesNotShortenTheWindow(t *testing.T) {
 	})
 }
 
+func TestRunOfAHostWithAWrongClockOverlapsTheWindowsOfItsTrueTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, runTime := runTable(t), time.Now().Add(-time.Hour)
+		renewLease(t, table, Renewal{ID: "1", Host: "skewed", HostTime: runTime})
+		renewLease(t, table, Renewal{ID: "2", Host: "lost"})
+		time.Sleep(time.Minute)
+		renewLease(t, table, Renewal{ID: "1", Host: "skewed", Sequence: 1, HostTime: time.Now()}) // it is corrected
+		set := table.selectLeases(SilenceTimeout, nil)
+		for runHost, expected := range map[string][]string{"skewed": {"lost"}, "other": nil} {
+			if hosts := set.ListHostsForRun([]string{runHost}, runTime, runTime); !slices.Equal(hosts, expected) {
+				t.Errorf("a run of host %s overlaps the windows of %v, expected %v", runHost, hosts, expected)
+			}
+		}
+	})
+}
+
+func TestLeaseThatAnotherCertificateContinuesHasNoWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := runTable(t)
+		renewLease(t, table, Renewal{ID: "1", Host: "host", Generation: 1})
+		time.Sleep(time.Minute)
+		payload, _ := json.Marshal(Renewal{ID: "1", Host: "host", Generation: 2})
+		if _, err := table.ServeRequest("renamed", storerpc.MethodRenewLease, payload); err != nil {
+			t.Fatal(err)
+		}
+		requireHostsAt(t, table, time.Now())
+	})
+}
+
 func TestWindowLastsUntilTheBacklogHasArrived(t *testing.T) {
 	table, startTime := OpenTable(lockDirectory(t)), time.Now()
 	renewLease(t, table, Renewal{ID: "1", Host: "sending", UnsavedAge: time.Hour})

@@ -175,12 +175,13 @@ func (t *Table) applyRenewal(owner string, renewal Renewal) (changeCount uint64,
 	case !isKnown && len(t.set.Leases) >= maxLeaseCount:
 		return 0, storerpc.CodeFull.Errorf("the store has %d leases, which is the limit", maxLeaseCount)
 	case !isKnown:
-		t.endLeasesOf(owner, renewal.Host, now)
+		t.endLeasesOf(owner, &renewal, now)
 	case renewal.Generation < known.Generation || renewal.Generation == known.Generation && renewal.Nonce != known.Nonce:
 		return 0, storerpc.CodeConflict.Errorf("another agent holds the lease %q in generation %d", key, known.Generation)
 	}
 	if !isKnown || renewal.compareVersion(&known.Renewal) > 0 {
 		renewed := Lease{Renewal: renewal, Owner: owner, RenewalTime: t.getEarliestSendTime()}
+		renewed.Skew = known.Skew.update(renewal.HostTime, now)
 		if !isKnown || renewal.Generation != known.Generation || renewal.IsClosed != known.IsClosed ||
 			!known.EndTime.IsZero() || known.HasWindow() && !renewed.HasWindow() {
 			t.changeCount++
@@ -216,22 +217,30 @@ func (t *Table) retireLeases(retired Set) (changeCount uint64) {
 }
 
 // endLeasesOf takes a host that opens a new lease, and so has lost what it had not saved under the earlier ones.
-func (t *Table) endLeasesOf(owner, host string, now time.Time) {
+// It has lost nothing if it continues a lease with another certificate. No other agent can know that ID.
+func (t *Table) endLeasesOf(owner string, opened *Renewal, now time.Time) {
 	for key, earlier := range t.set.Leases {
-		if earlier.Host == host && earlier.Owner == owner && earlier.isCurrent() {
+		switch {
+		case earlier.Host != opened.Host || !earlier.isCurrent():
+		case earlier.ID == opened.ID && earlier.Generation < opened.Generation:
+			earlier.Sequence++
+			earlier.IsClosed, earlier.IsResumable = true, false
+			t.set.Leases[key] = earlier
+		case earlier.Owner == owner:
 			earlier.EndTime = now
 			t.set.Leases[key] = earlier
 		}
 	}
 }
 
-// selectLeases returns those with one of keys, and those that have ended or are behind by at least minDelay.
+// selectLeases returns those with one of keys, and those that have ended, are behind by at least minDelay,
+// or have spooled events or a Skew.
 func (t *Table) selectLeases(minDelay time.Duration, keys []string) Set {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	selected := Set{KnownSince: t.set.KnownSince, Leases: map[string]Lease{}}
 	for key, known := range t.set.Leases {
-		if known.isBehindBy(minDelay) {
+		if known.isBehindBy(minDelay) || known.HasSpooledEvents() || known.Skew.Offset != 0 {
 			selected.Leases[key] = known
 		}
 		if !known.IsClosed && known.EndTime.IsZero() && time.Since(known.GetStartTime()) >= lateAge {

@@ -113,8 +113,8 @@ func (c *Client) FetchLeases(ctx context.Context, keys []string) lease.Set {
 	return mergeLeaseSets(sets)
 }
 
-// ListLeases returns a set with the leases that have a window or are stopped. It is the zero Set unless two stores of a
-// group answer, which those of release 0.4.0 do not.
+// ListLeases returns a set with the leases of the hosts that are not in order. It is the zero Set unless two stores of
+// a group answer, which those of release 0.4.0 do not.
 func (c *Client) ListLeases(ctx context.Context) lease.Set {
 	sets, hasQuorum := c.collectLeases(ctx, nil, false)
 	merged := mergeLeaseSets(sets)
