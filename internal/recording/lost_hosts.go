@@ -137,7 +137,11 @@ func (c *Catalog) noteUnknownScriptsOfRemoved(ctx context.Context, run *quorum.R
 	if status := DescribeRun(run); status.IsSealed && !status.mayBeJoined() {
 		return
 	}
-	if hosts := c.getLeases(ctx).LateHosts; len(hosts) > 0 {
+	leases := c.getLeases(ctx)
+	if leases.KnownSince.IsZero() { // that listing may have preceded the return of the stores
+		leases = new(c.client.ListLeases(ctx))
+	}
+	if hosts := leases.ListLateHosts(); len(hosts) > 0 {
 		c.notify("run %q may be listed again, with scripts that these hosts have not saved yet: %s; remove it again then",
 			run.Name, joinFirstHosts(hosts))
 	}

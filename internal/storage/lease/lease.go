@@ -78,6 +78,9 @@ type Lease struct {
 	EndTime time.Time `json:"end_time,omitzero"`
 	// IsRetired says that an operator has set EndTime.
 	IsRetired bool `json:"retired,omitempty"`
+	// IsLate, in a response, says that the agent runs and that GetStartTime was at least lateAge ago. Unlike a window,
+	// that counts an outage of the stores, so it holds for every host just after one.
+	IsLate bool `json:"late,omitempty"`
 	// Skew is the latest error of the host's clock, or zero.
 	Skew Skew `json:"skew,omitzero"`
 }
@@ -133,7 +136,7 @@ func mergeCopies(first, second Lease) Lease {
 	case order < 0:
 		return second
 	case order == 0:
-		first.Silence = max(first.Silence, second.Silence)
+		first.Silence, first.IsLate = max(first.Silence, second.Silence), first.IsLate || second.IsLate
 		first.IsResumable, first.IsRetired = first.IsResumable || second.IsResumable, first.IsRetired || second.IsRetired
 		first.RenewalTime = selectEarlier(first.RenewalTime, second.RenewalTime)
 		first.EndTime = selectEarlier(first.EndTime, second.EndTime)
@@ -155,9 +158,6 @@ type Set struct {
 	KnownSince time.Time `json:"known_since"`
 	// Leases has the key Owner, a space and ID.
 	Leases map[string]Lease `json:"leases"`
-	// LateHosts, in a response, are the running hosts whose GetStartTime was at least lateAge ago. Unlike a window, that
-	// counts an outage of the stores, so it holds for every host just after one. Merge ignores it.
-	LateHosts []string `json:"late_hosts,omitempty"`
 }
 
 // Merge adds other to s.
@@ -176,6 +176,17 @@ func (s *Set) Merge(other Set) {
 
 // ListKeys returns the sorted keys of Leases.
 func (s *Set) ListKeys() []string { return slices.Sorted(maps.Keys(s.Leases)) }
+
+// ListLateHosts returns the sorted hosts with a lease that IsLate.
+func (s *Set) ListLateHosts() (hosts []string) {
+	for _, known := range s.Leases {
+		if known.IsLate {
+			hosts = append(hosts, known.Host)
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
 
 // ListHosts returns the sorted hosts that may have started unknown scripts from startTime to endTime.
 func (s *Set) ListHosts(startTime, endTime time.Time) (hosts []string) {

@@ -234,21 +234,19 @@ func (t *Table) endLeasesOf(owner string, opened *Renewal, now time.Time) {
 }
 
 // selectLeases returns those with one of keys, and those that have ended, are behind by at least minDelay,
-// or have spooled events or a Skew.
+// are late, or have spooled events or a Skew.
 func (t *Table) selectLeases(minDelay time.Duration, keys []string) Set {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	selected := Set{KnownSince: t.set.KnownSince, Leases: map[string]Lease{}}
-	for key, known := range t.set.Leases {
-		if known.isBehindBy(minDelay) || known.HasSpooledEvents() || known.Skew.Offset != 0 {
-			selected.Leases[key] = known
-		}
-		if !known.IsClosed && known.EndTime.IsZero() && time.Since(known.GetStartTime()) >= lateAge {
-			selected.LateHosts = append(selected.LateHosts, known.Host)
-		}
-	}
+	isRequested := map[string]bool{}
 	for _, key := range keys {
-		if known, isKnown := t.set.Leases[key]; isKnown {
+		isRequested[key] = true
+	}
+	for key, known := range t.set.Leases {
+		known.IsLate = !known.IsClosed && known.EndTime.IsZero() && time.Since(known.GetStartTime()) >= lateAge
+		isUnusual := known.IsLate || known.isBehindBy(minDelay) || known.HasSpooledEvents() || known.Skew.Offset != 0
+		if isUnusual || isRequested[key] {
 			selected.Leases[key] = known
 		}
 	}

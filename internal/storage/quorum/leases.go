@@ -126,13 +126,5 @@ func (c *Client) ListLeases(ctx context.Context) lease.Set {
 	if !hasQuorum {
 		return lease.Set{}
 	}
-	answerCounts := map[string]int{} // one store may have missed a renewal
-	for _, set := range sets {
-		for _, host := range slices.Compact(slices.Sorted(slices.Values(set.LateHosts))) {
-			if answerCounts[host]++; answerCounts[host] == len(sets) {
-				merged.LateHosts = append(merged.LateHosts, host)
-			}
-		}
-	}
 	return merged
 }
