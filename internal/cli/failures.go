@@ -103,7 +103,8 @@ func listFailureGroups(
 	progress.Show(func() string { return "reading the failures" })
 	defer progress.Clear()
 	lister := triage.Lister{
-		Catalog: catalog, Notify: printNotice, ReadTimeout: failureReadTimeout, ShownGroup: strings.ToLower(shownGroup),
+		Catalog: catalog, Notify: catalog.GetOptions().Notify, ReadTimeout: failureReadTimeout,
+		ShownGroup: strings.ToLower(shownGroup),
 	}
 	return lister.ListGroups(ctx, filter)
 }

@@ -17,6 +17,7 @@ import (
 	"reprise/internal/debug/timeline"
 	"reprise/internal/debug/web"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 func init() { registerCommand(newViewCommand) }
@@ -62,7 +63,7 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 		} else if !flags.runFilter.isEmpty() {
 			return newUsageError("the filters of runs select failures, and cannot be combined with a RUN")
 		}
-		return flags.viewRun(command, arguments[0], func(page *web.Server) error {
+		return flags.viewRun(command, arguments[0], func(page *web.Server, _ event.Hash) error {
 			return flags.servePage(command, page, page.GetPath())
 		})
 	}
@@ -70,7 +71,7 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 }
 
 // viewRun calls serve with the page of a run, unless it writes a trace.
-func (f *viewFlags) viewRun(command *cobra.Command, runName string, serve func(*web.Server) error) error {
+func (f *viewFlags) viewRun(command *cobra.Command, runName string, serve func(*web.Server, event.Hash) error) error {
 	own := *f.inspection // the page of the failures opens runs concurrently
 	if own.sharedSeal != nil {
 		own.sharedSeal = new(*own.sharedSeal)
@@ -83,7 +84,7 @@ func (f *viewFlags) viewRun(command *cobra.Command, runName string, serve func(*
 		if err != nil {
 			return err
 		}
-		return errors.Join(serve(page), page.Close())
+		return errors.Join(serve(page, run.opened.ID), page.Close())
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"reprise/internal/debug/triage"
 	"reprise/internal/debug/web"
+	"reprise/internal/model/event"
 )
 
 // serveFailures is view without a run.
@@ -18,18 +19,18 @@ func (f *viewFlags) serveFailures(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	catalog, closeCatalog, err := openCatalog()
-	if err != nil {
-		return err
-	}
-	defer closeCatalog()
 	page := web.NewFleetServer(web.FleetOptions{
-		ListGroups: func(ctx context.Context) ([]triage.Group, error) {
+		ListGroups: func(ctx context.Context, notify func(string)) ([]triage.Group, error) {
+			catalog, closeCatalog, err := openCatalogWith(true, notify)
+			if err != nil {
+				return nil, err
+			}
+			defer closeCatalog()
 			return listFailureGroups(ctx, catalog, filter, "")
 		},
-		ServeRun: func(runName string, serve func(*web.Server)) error {
-			return f.viewRun(command, runName, func(page *web.Server) error {
-				serve(page)
+		ServeRun: func(runName string, serve func(*web.Server, event.Hash)) error {
+			return f.viewRun(command, runName, func(page *web.Server, recordingID event.Hash) error {
+				serve(page, recordingID)
 				return nil
 			})
 		},

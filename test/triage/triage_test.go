@@ -110,7 +110,7 @@ func checkPage(t *testing.T, fleet *testcluster.Cluster) {
 		t,
 		url,
 	); !strings.Contains(page, "&lt;b&gt;rejected ***") ||
-		!strings.Contains(page, `href="timeline?run=berlin"`) {
+		!strings.Contains(page, `href="timeline?run=berlin&amp;script=`) {
 		t.Errorf("page:\n%s", page)
 	}
 	_, timelineURL := fetchText(t, url+"timeline?run=berlin")

@@ -1,31 +1,27 @@
 package web
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	_ "embed" // for the template
-	"html/template"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 
 	"reprise/internal/debug/triage"
-	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
-// maxTimelineCount bounds the open recordings. Opening another closes the one that was opened first.
+// maxTimelineCount bounds the open recordings. Opening another closes the one that was opened first, until its page
+// makes a request.
 const maxTimelineCount = 8
-
-//go:embed failures.html
-var failuresTemplate string
 
 // FleetOptions configure a FleetServer.
 type FleetOptions struct {
-	ListGroups func(ctx context.Context) ([]triage.Group, error)
-	// ServeRun opens a run, passes its page to serve, and closes both when that returns.
-	ServeRun func(runName string, serve func(*Server)) error
+	// ListGroups passes to notify each reason why its result may be incomplete.
+	ListGroups func(ctx context.Context, notify func(string)) ([]triage.Group, error)
+	// ServeRun opens a run, passes its page and the ID of its recording to serve, and closes both when that returns.
+	ServeRun func(runName string, serve func(*Server, event.Hash)) error
 }
 
 // FleetServer is the http.Handler of the groups of failures, and of the timelines to which they link.
@@ -37,10 +33,20 @@ type FleetServer struct {
 
 	mutex     sync.Mutex
 	timelines []*openTimeline
+	// addresses has each timeline that was ever opened.
+	addresses []timelineAddress
+}
+
+// timelineAddress names a recording, since a run can grow, or be removed and recorded again.
+type timelineAddress struct {
+	runName     string
+	recordingID event.Hash
+	token       string
 }
 
 type openTimeline struct {
-	server *Server
+	server  *Server
+	address timelineAddress
 	// users counts its requests, and its membership in FleetServer.timelines.
 	users sync.WaitGroup
 }
@@ -59,19 +65,42 @@ func (s *FleetServer) GetPath() string { return "/" + s.token + "/" }
 
 func (s *FleetServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	given, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	if timeline := s.useTimeline(func(server *Server) bool { return isToken(given, server.token) }); timeline != nil {
-		defer timeline.users.Done()
-		timeline.server.ServeHTTP(writer, request)
+	hasToken := func(address timelineAddress) bool { return isToken(given, address.token) }
+	address, isKnown := s.findAddress(hasToken)
+	if !isKnown {
+		serveWithToken(s.token, s.routes, writer, request)
 		return
 	}
-	serveWithToken(s.token, s.routes, writer, request)
+	timeline := s.useTimeline(hasToken)
+	if timeline == nil {
+		var err error
+		if timeline, err = s.openTimeline(address.runName); err != nil {
+			writeError(writer, err)
+			return
+		}
+	}
+	defer timeline.users.Done()
+	if timeline.address != address {
+		http.Error(writer, "The run has changed. Open it again from the page of the failures.", http.StatusGone)
+		return
+	}
+	timeline.server.ServeHTTP(writer, request)
+}
+
+func (s *FleetServer) findAddress(matches func(timelineAddress) bool) (address timelineAddress, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.IndexFunc(s.addresses, matches); index >= 0 {
+		return s.addresses[index], true
+	}
+	return address, false
 }
 
 // useTimeline returns nil or a timeline whose users include the caller.
-func (s *FleetServer) useTimeline(matches func(*Server) bool) *openTimeline {
+func (s *FleetServer) useTimeline(matches func(timelineAddress) bool) *openTimeline {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.timelines, func(timeline *openTimeline) bool { return matches(timeline.server) })
+	index := slices.IndexFunc(s.timelines, func(timeline *openTimeline) bool { return matches(timeline.address) })
 	if index < 0 {
 		return nil
 	}
@@ -79,64 +108,58 @@ func (s *FleetServer) useTimeline(matches func(*Server) bool) *openTimeline {
 	return s.timelines[index]
 }
 
-func (s *FleetServer) serveGroups(writer http.ResponseWriter, request *http.Request) {
-	const maxLinkCount = 50
-	page := template.Must(template.New("").Funcs(template.FuncMap{
-		"formatTime": display.FormatTime,
-		"listLatest": func(failures []triage.Failure) []triage.Failure {
-			latest := slices.Clone(failures[max(len(failures)-maxLinkCount, 0):])
-			slices.Reverse(latest)
-			return latest
-		},
-	}).Parse(failuresTemplate))
-	var content bytes.Buffer
-	groups, err := s.options.ListGroups(request.Context())
-	if err == nil {
-		err = page.Execute(&content, groups)
-	}
-	if err != nil {
-		writeError(writer, err)
-		return
-	}
-	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	_, _ = content.WriteTo(writer) // it fails only if the browser has gone
-}
-
 func (s *FleetServer) redirectToTimeline(writer http.ResponseWriter, request *http.Request) {
-	path, err := s.openTimeline(request.URL.Query().Get("run"))
+	parameters := request.URL.Query()
+	timeline, err := s.openTimeline(parameters.Get("run"))
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
-	http.Redirect(writer, request, path, http.StatusFound)
+	defer timeline.users.Done()
+	fragment, err := timeline.server.selectFailure(parameters)
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	http.Redirect(writer, request, timeline.server.GetPath()+fragment, http.StatusFound)
 }
 
-func (s *FleetServer) openTimeline(runName string) (path string, err error) {
-	if timeline := s.useTimeline(func(server *Server) bool { return server.runName == runName }); timeline != nil {
-		defer timeline.users.Done()
-		return timeline.server.GetPath(), nil
-	}
-	opened, ended := make(chan string), make(chan error, 1)
+// openTimeline returns a timeline of the run as it is now, whose users include the caller.
+func (s *FleetServer) openTimeline(runName string) (timeline *openTimeline, err error) {
+	opened, ended := make(chan *openTimeline), make(chan error, 1)
 	s.tasks.Go(func() {
-		ended <- s.options.ServeRun(runName, func(server *Server) {
-			timeline := &openTimeline{server: server}
-			timeline.users.Add(1)
-			s.replaceTimelines(maxTimelineCount, timeline)
-			opened <- server.GetPath()
-			timeline.users.Wait()
+		ended <- s.options.ServeRun(runName, func(server *Server, recordingID event.Hash) {
+			isSame := func(other timelineAddress) bool { return other.runName == runName && other.recordingID == recordingID }
+			if existing := s.useTimeline(isSame); existing != nil {
+				opened <- existing
+				return
+			}
+			if earlier, isKnown := s.findAddress(isSame); isKnown {
+				server.token = earlier.token
+			}
+			added := &openTimeline{server: server, address: timelineAddress{runName, recordingID, server.token}}
+			added.users.Add(2) // the caller and the list
+			s.replaceTimelines(maxTimelineCount, added)
+			opened <- added
+			added.users.Wait()
 		})
 	})
 	select {
-	case path = <-opened:
+	case timeline = <-opened:
 	case err = <-ended:
 	}
-	return path, err
+	return timeline, err
 }
 
 // replaceTimelines adds some, and releases all but the last keptCount.
 func (s *FleetServer) replaceTimelines(keptCount int, added ...*openTimeline) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, timeline := range added {
+		if !slices.Contains(s.addresses, timeline.address) {
+			s.addresses = append(s.addresses, timeline.address)
+		}
+	}
 	for s.timelines = append(s.timelines, added...); len(s.timelines) > keptCount; s.timelines = s.timelines[1:] {
 		s.timelines[0].users.Done()
 	}

@@ -48,7 +48,7 @@ function createLink(link, from = link.from) {
 }
 
 function createStepCard(step, index, steps, onSelect) {
-  const findNumber = (location) => steps.findIndex((other) => other.location === location) + 1;
+  const findNumber = (location) => steps.findIndex((other) => other.location === location) + 1 || location;
   return createButton("card", () => onSelect(step),
     createElement("div", "", createElement("span", "badge", String(index + 1)), createElement("strong", "", step.location), createElement("span", "note", step.note)),
     createElement("div", "code", step.text),
