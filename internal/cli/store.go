@@ -65,7 +65,7 @@ group has joined the others, which it does by itself.`,
 				// A pass of the maintenance allocates many times the live heap. These pages are never touched.
 				const minCollectionInterval = 128 << 20
 				defer runtime.KeepAlive(make([]byte, minCollectionInterval))
-				limitStoreMemory()
+				limitStoreMemory(minCollectionInterval)
 				return runStore(command, name)
 			}
 		},

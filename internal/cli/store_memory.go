@@ -10,12 +10,12 @@ import (
 )
 
 // limitStoreMemory divides the memory of the machine, or a lower GOMEMLIMIT, for a store's main process. One run may
-// take a quarter, beside a heap of another quarter.
-func limitStoreMemory() {
+// take a quarter, beside a heap of another quarter. untouchedSize is the part of the heap that takes no memory.
+func limitStoreMemory(untouchedSize uint64) {
 	if machineSize := readMemorySize(); machineSize > 0 {
 		givenLimit := uint64(debug.SetMemoryLimit(-1))
-		recording.SetMemoryBudget(min(machineSize, givenLimit) / 4)
-		debug.SetMemoryLimit(int64(min(machineSize/4*3, givenLimit)))
+		recording.SetMemoryBudget(min(machineSize, givenLimit)/4, untouchedSize)
+		debug.SetMemoryLimit(int64(min(machineSize/4*3+untouchedSize, givenLimit)))
 	}
 }
 

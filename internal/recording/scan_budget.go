@@ -44,8 +44,10 @@ var processBudget atomic.Pointer[memoryBudget]
 
 // SetMemoryBudget makes this process refuse a run whose scan or manifest needs more than limit bytes, and any large
 // run while its live heap exceeds limit. Such a run is neither sealed nor expired by this process.
-func SetMemoryBudget(limit uint64) {
-	processBudget.Store(&memoryBudget{limit: limit, readHeapSize: ReadLiveHeapSize})
+// untouchedSize is the part of the heap that takes no memory.
+func SetMemoryBudget(limit, untouchedSize uint64) {
+	readHeapSize := func() uint64 { return max(ReadLiveHeapSize(), untouchedSize) - untouchedSize }
+	processBudget.Store(&memoryBudget{limit: limit, readHeapSize: readHeapSize})
 }
 
 func (b *memoryBudget) checkSize(size uint64) error {
