@@ -127,6 +127,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Checking a fix](fix-check.md)
 - [Parallel attempts, private servers and wrong verdicts of `check`](parallel-check.md)
 - [A blind trial of `check`, and the orders that its search missed](check-trial.md)
+- [The evidence that `fixed` needs](check-evidence.md)
 - [Live replay](live-replay.md)
 - [A live replay claims its final state only for an allowlist](live-state-allowlist.md)
 - [Live replay of a SQL database](sql-live-replay.md)

@@ -51,6 +51,9 @@ func (s *session) buildSpec(code *version, plan search.Plan) attempt.Spec {
 		Scenario: code.Scenario, Plan: plan, Timing: s.runner.timing, WatchedPaths: code.ListWatchedPaths(),
 		MaxPause: s.MaxPause, StageDirectory: s.runner.stageDirectory,
 	}
+	if code == s.queue.searchedCode { // a failure is examined and recorded also after the deadline
+		spec.Deadline = s.deadline
+	}
 	if cluster := code.cluster; cluster != nil {
 		spec.Run = cluster.formatRunName(s.report.AttemptCount + 1)
 		spec.Home, spec.ClusterDirectories = cluster.getHome(), cluster.listDirectories()

@@ -32,6 +32,12 @@ const (
 	pinExtension     = ".pinned" // exists if someone pinned it
 )
 
+// CheckAttemptLabel is the label of the scripts that `reprise check` has run in its sandbox.
+const CheckAttemptLabel = "reprise-check=attempt"
+
+// IsCheckAttempt reports whether the scripts only seemed to use the peers that the recording names.
+func (s Summary) IsCheckAttempt() bool { return slices.Contains(s.Labels, CheckAttemptLabel) }
+
 // importDirectory holds imported recordings. They stay on this host, so an untrusted file
 // can add nothing to a run in the stores, and they never expire.
 type importDirectory string

@@ -18,8 +18,12 @@ var (
 			`incr|increment|update|delete|remove|create|pop|take`
 		return regexp.MustCompile(`(?i)(?:^|[^a-z])(?:` + verbs + `)(?:$|[^a-z])`)
 	})
-	getPathPattern     = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[A-Z]+ (/[^ ?]*)`) })
-	getSubqueryPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?is)\bselect\b.*\bfrom\b|;\s*\w`) })
+	getPathPattern      = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[A-Z]+ (/[^ ?]*)`) })
+	getSeparatorPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`;\s*[\w/-]`) })
+	// getSourcePattern matches what names a table that a statement reads.
+	getSourcePattern = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`(?i)\b(?:from|using|join|table)\b|^\s*(?:update|execute)\b`)
+	})
 )
 
 func getReach(traits protocol.Traits) search.Reach {
@@ -87,7 +91,8 @@ func DescribeRequest(request *protocol.Request, traits protocol.Traits) (use sea
 	writesLater := request.Transaction.ID != 0 && request.Action.HasAny(protocol.ActionsThatWrite&^protocol.ActionCommit)
 	use.MayWrite = use.MayWrite || use.IsUnknown || writesLater
 	use.OnlyInserts = use.Reach == search.ReachPeer && request.Action == protocol.ActionInsert && request.Transaction.ID == 0 &&
-		!use.IsUnknown && !isCompoundStatement(request) && request.Outcome == protocol.OutcomeAcknowledged
+		!use.IsUnknown && request.Outcome == protocol.OutcomeAcknowledged &&
+		!getSeparatorPattern().MatchString(request.Summarize(request).Sent)
 	return use, true
 }
 
@@ -126,12 +131,32 @@ func isDataChange(operation *protocol.Operation) bool {
 		!slices.Contains(lockKinds, operation.Kind)
 }
 
-// isCompoundStatement reports whether a request reads, writes and commits. Two such requests can race inside the server.
-func isCompoundStatement(request *protocol.Request) bool {
-	transaction := request.Transaction
+// classifyStatement reports whether a SQL request may read, write and commit, so that two such can race inside the
+// server, and whether it may commit more than once. A query that only draws from a sequence reads no table.
+func classifyStatement(request *protocol.Request) (isCompound, hasSeveralCommits bool) {
+	const mergeActions = protocol.ActionInsert | protocol.ActionUpdate | protocol.ActionDelete
+	transaction, action, text := request.Transaction, request.Action, request.Summarize(request).Sent
 	isWhole := transaction.ID == 0 || transaction.IsFirst && transaction.IsCommitted
-	return isWhole && request.Action.HasAny(protocol.ActionsThatWrite&^protocol.ActionDefine) &&
-		(request.Action.HasAny(protocol.ActionScript) || getSubqueryPattern().MatchString(request.Summarize(request).Sent))
+	isUnknown := action == 0 && request.HasUnknownEffects
+	if !isWhole || !isUnknown && !action.HasAny(protocol.ActionsThatWrite&^protocol.ActionDefine) {
+		return false, false
+	}
+	hasSeveralCommits = strings.HasPrefix(strings.ToLower(text), "call ") ||
+		getSeparatorPattern().MatchString(text) && transaction.ID == 0 && len(request.Operations) > 1
+	return isUnknown || action.HasAny(protocol.ActionScript) || action&mergeActions == mergeActions ||
+		getSeparatorPattern().MatchString(text) ||
+		action.HasAny(protocol.ActionQuery) && getSourcePattern().MatchString(text), hasSeveralCommits
+}
+
+// noteAtomicity takes a SQL request of a step that the proxy has not divided.
+func (s *streamState) noteAtomicity(step *search.Step, index int, request *protocol.Request) {
+	isCompound, hasSeveralCommits := classifyStatement(request)
+	if request.Action.HasAny(protocol.ActionsThatWrite | protocol.ActionQuery) {
+		isPipelined := s.lastStatementStep == index && (request.Transaction.ID == 0 || request.Transaction.IsFirst)
+		hasSeveralCommits, s.lastStatementStep = hasSeveralCommits || isPipelined, index
+	}
+	step.IsCompound = step.IsCompound || isCompound || hasSeveralCommits
+	step.HasSeveralCommits = step.HasSeveralCommits || hasSeveralCommits
 }
 
 // completeFootprints runs at the end of an attempt.

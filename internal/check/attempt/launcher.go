@@ -17,6 +17,7 @@ import (
 	"reprise/internal/check/isolation"
 	"reprise/internal/check/tracer"
 	"reprise/internal/fleet/config"
+	"reprise/internal/recording"
 )
 
 // launcherName is argv[0] of the process that confines itself and becomes the script. It reads a launchRequest from requestDescriptor.
@@ -65,6 +66,9 @@ func runLauncher() error {
 // scriptState is the progress of one script.
 type scriptState struct {
 	isStarted, isListening bool
+	processID              int
+	// isStopped says that it has been sent its StopSignal.
+	isStopped bool
 	// usesScriptSockets says that it listens, or has connected to another script.
 	usesScriptSockets bool
 	errorOutput       *os.File
@@ -100,14 +104,15 @@ func (e *execution) launchScript(index int) error {
 	if err := errors.Join(err, reader.Close()); err != nil {
 		return fmt.Errorf("start %s: %w", script.Name, err)
 	}
-	e.scripts[index].errorOutput = streams[2]
+	e.scripts[index].errorOutput, e.scripts[index].processID = streams[2], process.Pid
 	if err := e.tracer.AttachScript(index, process.Pid); err != nil {
 		return err
 	}
 	request := launchRequest{e.getRoot(index), script.WorkingDirectory, script.Argv, script.Environment, e.Run != ""}
 	if request.IsRecorded {
 		request.Argv = slices.Concat(
-			[]string{"reprise", "record", "--required", "--name", strings.Map(replaceReserved, script.Name), "--"},
+			[]string{"reprise", "record", "--required", "--label", recording.CheckAttemptLabel},
+			[]string{"--name", strings.Map(replaceReserved, script.Name), "--"},
 			script.Argv,
 		)
 		request.Environment = slices.Concat(

@@ -115,7 +115,7 @@ func (e *execution) prepareHosts() error {
 	}
 	for index := range e.Hosts {
 		host, hasOwnNetwork := &e.Hosts[index], index == 0 || !e.SharesNetwork
-		if err := host.BuildRoot(e.StageDirectory, mountPoints, e.ClusterDirectories); err != nil {
+		if e.emptyDirectories, err = host.BuildRoot(e.StageDirectory, mountPoints, e.ClusterDirectories); err != nil {
 			return err
 		}
 		namespaces, err := host.EnterNewNamespaces(hasOwnNetwork, e.Addresses)

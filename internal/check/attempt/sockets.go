@@ -34,6 +34,8 @@ type socketState struct {
 	// servers has the script that has bound each result of formatBinding, and listenSteps the step of each script's first listen.
 	servers     map[string]int
 	listenSteps map[int]int
+	// boundSockets has the link of the socket that holds each shared resource of addBindingUse.
+	boundSockets map[string]string
 	// These are keyed by Call.ReadDescriptorLink.
 	senders                    map[string]*tracer.Task
 	isScriptSocket, isAccepted map[string]bool
@@ -46,8 +48,8 @@ func newSocketState() socketState {
 	return socketState{
 		listeners: map[endpointKey]*os.File{}, routes: map[endpointKey]*proxy.Route{},
 		servers: map[string]int{}, listenSteps: map[int]int{},
-		isAccepted: map[string]bool{},
-		senders:    map[string]*tracer.Task{}, isScriptSocket: map[string]bool{}, datagramPeers: map[string]descriptor.Address{},
+		isAccepted: map[string]bool{}, boundSockets: map[string]string{},
+		senders: map[string]*tracer.Task{}, isScriptSocket: map[string]bool{}, datagramPeers: map[string]descriptor.Address{},
 	}
 }
 
@@ -116,7 +118,7 @@ func (e *execution) handleSocketCall(call *tracer.Call) bool {
 	case call.Call == unix.SYS_CONNECT:
 		e.handleConnect(call, address)
 	case call.Call == unix.SYS_BIND:
-		e.noteBinding(call, address)
+		return address.IP.Port() == 0 && address.Path == "" // any other address may be a lock
 	case call.IsListen():
 		e.noteListen(call)
 	case call.Call.IsAccept():
@@ -234,12 +236,44 @@ func (e *execution) noteBinding(call *tracer.Call, address descriptor.Address) {
 	binding := e.formatBinding(script, address)
 	if other, isBound := e.servers[binding]; isBound && e.Scripts[other].Host != e.Scripts[script].Host {
 		e.reportUncontrolled("scripts of different hosts bind %s, and share a network here", address)
-	} else if isBound && other != script {
-		e.addResource(processTableResource, search.ModeRead) // the address is a lock that the end of a process releases
 	}
 	e.servers[binding] = script
 	e.addResource(binding, search.ModeWrite)
 	e.scripts[script].usesScriptSockets, e.isScriptSocket[call.ReadDescriptorLink(call.GetDescriptor())] = true, true
+}
+
+// addBindingUse makes a bind a call on a file, which is a step once two scripts race for the address.
+func (e *execution) addBindingUse(call *fileCall) {
+	address := call.ReadAddress()
+	call.path = address.String()
+	name := fmt.Sprint("/", address.IP.Port(), address.Path, bindingSuffix)
+	call.resources[formatFileResource(e.getListenerKey(call.host, address).host, name)] = search.ModeWrite
+}
+
+// noteBindCall precedes the execution of a call of addBindingUse.
+func (e *execution) noteBindCall(call *fileCall) {
+	address, link := call.ReadAddress(), call.ReadDescriptorLink(call.GetDescriptor())
+	call.AwaitResult(func(result int64) {
+		if result != 0 {
+			return
+		}
+		e.noteBinding(call.Call, address)
+		for name := range call.resources {
+			if e.SharedResources[name] {
+				e.boundSockets[name] = link
+			}
+		}
+	})
+}
+
+// probeBindings adds the addresses that have become free to the current step.
+func (e *execution) probeBindings() {
+	for name, link := range e.boundSockets {
+		if !e.tracer.HasOpenFile(func(other string) bool { return other == link }) {
+			delete(e.boundSockets, name)
+			e.addResource(name, search.ModeWrite)
+		}
+	}
 }
 
 func (e *execution) noteListen(call *tracer.Call) {

@@ -83,7 +83,7 @@ func runConfiner() error {
 	host := Host{Name: "server"}
 	root := GetRootDirectory(c.StageDirectory, host.Name)
 	unix.Umask(0o022) // another user must be able to enter the directories
-	if err := host.BuildRoot(c.StageDirectory, mountPoints, c.SharedDirectories); err != nil {
+	if _, err := host.BuildRoot(c.StageDirectory, mountPoints, c.SharedDirectories); err != nil {
 		return err
 	}
 	_, err = host.EnterNewNamespaces(true, nil)

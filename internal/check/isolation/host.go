@@ -31,9 +31,12 @@ func GetRootDirectory(stageDirectory, hostName string) string {
 func GetHostsDirectory(stageDirectory string) string { return filepath.Join(stageDirectory, "hosts") }
 
 // BuildRoot creates the root directory. mountPoints are those of the machine, and sharedDirectories stay the machine's own.
-func (h *Host) BuildRoot(stageDirectory string, mountPoints, sharedDirectories []string) error {
-	builder := rootBuilder{GetRootDirectory(stageDirectory, h.Name), filepath.Join(stageDirectory, "work"), mountPoints}
-	return builder.build(h.Files, sharedDirectories)
+// It returns the directories of the machine that could not be mirrored, each with the reason.
+func (h *Host) BuildRoot(stageDirectory string, mountPoints, sharedDirectories []string) (map[string]error, error) {
+	builder := rootBuilder{
+		GetRootDirectory(stageDirectory, h.Name), filepath.Join(stageDirectory, "work"), mountPoints, map[string]error{},
+	}
+	return builder.emptyDirectories, builder.build(h.Files, sharedDirectories)
 }
 
 // EnterNewNamespaces moves the calling thread to namespaces for the host. If hasOwnNetwork, that includes a network with the addresses.

@@ -53,6 +53,7 @@ func IsKernelPath(path string) bool {
 type rootBuilder struct {
 	root, workDirectory string
 	mountPoints         []string
+	emptyDirectories    map[string]error
 }
 
 // ListMountPoints returns those of the caller's namespace.
@@ -202,10 +203,13 @@ func (b *rootBuilder) mirrorDirectory(path string) error {
 	escape := strings.NewReplacer(`\`, `\\`, `,`, `\,`, `:`, `\:`).Replace
 	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,userxattr", escape(path), escape(target), escape(workDirectory))
 	err = mount("overlay", target, "overlay", 0, options)
-	if path != "/usr" && path != "/etc" {
-		return nil // an unreadable directory, or one of a file system such as autofs, stays empty
+	if err == nil || path == "/usr" || path == "/etc" {
+		return err
 	}
-	return err
+	if unix.Access(path, unix.X_OK) == nil { // otherwise the scripts could not use it either
+		b.emptyDirectories[path] = errors.Unwrap(err) // as on autofs
+	}
+	return nil
 }
 
 func (b *rootBuilder) containsMount(directory string) bool {

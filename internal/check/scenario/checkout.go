@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"reprise/internal/check/isolation"
+	"reprise/internal/model/event"
 )
 
 // listIgnoredPaths returns what git ignores below root, each directory with a final slash. It returns nothing unless
@@ -173,6 +174,32 @@ func (c *checkout) mayBeDeployedAt(localPath, recordedPath string) bool {
 		strings.HasSuffix(absolutePath, recordedPath[len(moduleRoot)-1:])
 }
 
+// getDefinitionPattern has a group with the name of a public function or class of a module.
+var getDefinitionPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?m)^(?:(?:async|export) +)*(?:def|class|sub|function|proc) +([A-Za-z]\w*)`)
+})
+
+// hasSameDefinitions reports whether content may be a rewrite of an installed module, which keeps its names.
+func (s *Scenario) hasSameDefinitions(content []byte, recordedPath string) bool {
+	if getModuleRootPattern().FindString(recordedPath) == "" {
+		return false
+	}
+	onMachine, _ := os.ReadFile(recordedPath) // the machine may lack it
+	texts := append([][]byte{onMachine}, s.originals[recordedPath]...)
+	for cachePath, versions := range s.originals { // a cache has the names as text
+		if slices.Contains(event.ListModulePaths(cachePath), recordedPath) {
+			texts = append(texts, versions...)
+		}
+	}
+	original, balance := slices.Concat(texts...), 0
+	for _, match := range getDefinitionPattern().FindAllSubmatch(content, -1) {
+		if name := match[1]; string(name) != "main" {
+			balance += map[bool]int{true: 3, false: -1}[bytes.Contains(original, name)]
+		}
+	}
+	return balance > 0
+}
+
 // classifyNamesakes returns the files of source that are versions of a recorded file, and those that may be rewrites
 // of it.
 func (s *Scenario) classifyNamesakes(source *checkout, recordedPath string) (versions, rewrites []string) {
@@ -194,7 +221,7 @@ func (s *Scenario) classifyNamesakes(source *checkout, recordedPath string) (ver
 			versions = append(versions, localPath)
 		case isCached && (isCandidate || !isGeneric) && isVersionOfFile(content, recordedPath): // as the sandbox loads it
 			versions = append(versions, localPath)
-		case isCandidate:
+		case isCandidate, isCode && !isGeneric && s.hasSameDefinitions(content, recordedPath):
 			rewrites = append(rewrites, localPath)
 		}
 	}

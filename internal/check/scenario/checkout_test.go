@@ -51,6 +51,16 @@ func TestEveryDeployedDirectoryOfACheckoutIsFound(t *testing.T) {
 			recorded: map[string]string{"/usr/share/net/locks.sh": library},
 			local:    map[string]string{"common/locks.sh": rewritten}, expectedError: "/usr/share/net=",
 		},
+		"rewritten installed module in a directory of another name": {
+			recorded: map[string]string{packages + "/net/locks.py": library},
+			local:    map[string]string{"src/locks.py": "def hold(key):\n  pass\n"}, expectedError: packages + "/net=",
+		},
+		"cached module that this machine lacks, in a directory of another name": {
+			recorded: map[string]string{
+				packages + "/net/locks.py": cached, packages + "/net/__pycache__/locks.cpython-311.pyc": "\xda\x04hold\x72",
+			},
+			local: map[string]string{"src/locks.py": edited}, expectedError: packages + "/net=",
+		},
 		"namesakes of cached modules": {
 			recorded: map[string]string{"/usr/lib/python3.11/types.py": cached, packages + "/a/util/__init__.py": cached},
 			local:    map[string]string{"src/types.py": rewritten, "src/util/__init__.py": rewritten},

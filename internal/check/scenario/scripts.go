@@ -29,6 +29,8 @@ type recordedScript struct {
 	// hasReset says that an access failed with ECONNRESET, and hasAlarm that a signal may have ended a wait.
 	hasReset, hasAlarm bool
 	observations       []*observation
+	// lastSignal is the last request to terminate that the first process handled, or 0.
+	lastSignal unix.Signal
 }
 
 type outputChunk struct {
@@ -66,15 +68,25 @@ func (b *builder) readScripts(ctx context.Context) error {
 	return nil
 }
 
-// addEndings takes a script that was killed or still ran for a daemon, unless that is the only kind of failure.
+// wasStopped reports whether a script handled a request to terminate, and then exited without an error of its own.
+func (b *builder) wasStopped(script *recordedScript) bool {
+	const signalStatus = 128
+	status := unix.WaitStatus(b.analyzer.Processes[script.processes[0]].WaitStatus)
+	return script.lastSignal != 0 && status.Exited() &&
+		(status.ExitStatus() == 0 || status.ExitStatus() == signalStatus+int(script.lastSignal))
+}
+
+// addEndings takes a script that was killed or still ran for a daemon, unless that is the only kind of failure. One
+// that was stopped is a daemon if it served the scripts that failed, and otherwise gets its signal again.
 func (b *builder) addEndings() {
 	hasExited := func(script *recordedScript) bool {
 		status := b.analyzer.Processes[script.processes[0]].WaitStatus
-		return status != event.UnknownStatus && unix.WaitStatus(status).Exited()
+		return status != event.UnknownStatus && unix.WaitStatus(status).Exited() && !b.wasStopped(script)
 	}
-	hasErrorExit := slices.ContainsFunc(b.recorded, func(script *recordedScript) bool {
+	hasFailed := func(script *recordedScript) bool {
 		return hasExited(script) && b.analyzer.Processes[script.processes[0]].WaitStatus != 0
-	})
+	}
+	hasErrorExit := slices.ContainsFunc(b.recorded, hasFailed)
 	for _, script := range b.recorded {
 		slices.SortStableFunc(script.errorOutput, func(first, second outputChunk) int { return int(first.time - second.time) })
 		var output []byte
@@ -86,6 +98,13 @@ func (b *builder) addEndings() {
 			ending.HasEnded, ending.Status = true, *status
 		}
 		script.IsDaemon = !hasExited(script) && (hasErrorExit || !script.listenTime.IsZero() && slices.ContainsFunc(b.recorded, hasExited))
+		if b.wasStopped(script) {
+			failedLater := func(other *recordedScript) bool { return hasFailed(other) && other.start.After(script.end) }
+			script.IsDaemon = script.IsDaemon && !slices.ContainsFunc(b.recorded, failedLater)
+			if !script.IsDaemon && ending.Status == 0 {
+				script.StopSignal = script.lastSignal
+			}
+		}
 		b.Scripts, b.Endings = append(b.Scripts, script.Script), append(b.Endings, ending)
 	}
 }
@@ -137,6 +156,9 @@ func (b *builder) addAccess(ctx context.Context, script *recordedScript, complet
 		script.hasReset = true
 	case entry.Call == event.CallSignal && entry.Arguments[0] == uint64(unix.SIGALRM):
 		script.hasAlarm = true
+	case entry.Call == event.CallSignal && completed.GetProcessIndex() == script.processes[0] &&
+		slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGQUIT}, unix.Signal(entry.Arguments[0])):
+		script.lastSignal = unix.Signal(entry.Arguments[0])
 	case completed.GetOutput() == descriptor.Stderr:
 		payload, err = completed.ReadPayload(ctx)
 		if count := len(script.errorOutput); count > maxChunkCount && script.errorOutput[0].time < entry.Time {

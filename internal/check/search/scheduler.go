@@ -55,7 +55,7 @@ type Scheduler struct {
 	lastAccesses map[int]int
 	accessCount  int
 
-	hasDiverged bool
+	hasDiverged, hadLivelock bool
 	// HasPolledToLimit is that of Trace.
 	HasPolledToLimit bool
 	// HasLivelock says that the scripts only repeat their requests.
@@ -85,6 +85,13 @@ func (s *Scheduler) CompleteTrace(trace *Trace) {
 		}
 	}
 	trace.HasDiverged, trace.HasPolledToLimit, trace.HasLivelock = s.hasDiverged, s.HasPolledToLimit, s.HasLivelock
+	trace.HasLivelock = trace.HasLivelock || s.hadLivelock
+}
+
+// EndLivelock follows an event that may end the loops of the scripts.
+func (s *Scheduler) EndLivelock() {
+	s.hadLivelock, s.HasLivelock = s.hadLivelock || s.HasLivelock, false
+	clear(s.idleCounts)
 }
 
 // IsPolling reports whether the last access of a script repeated two earlier ones.

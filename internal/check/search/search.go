@@ -355,7 +355,9 @@ func (s *Search) GetCoverage() (coverage Coverage) {
 		for _, found := range executed.order.races {
 			coverage.HasRace = true
 			for _, pair := range [][2]int{{found.first, found.second}, {found.second, found.first}} {
-				if steps[pair[0]].IsCompound && steps[pair[1]].Footprint.MayWrite() && steps[pair[0]].Peer == steps[pair[1]].Peer {
+				own, other := &steps[pair[0]], &steps[pair[1]]
+				mayInterleave := other.Footprint.MayWrite() || own.HasSeveralCommits && len(other.Footprint.Requests) > 0
+				if own.IsCompound && mayInterleave && own.Peer == other.Peer {
 					coverage.CompoundText = steps[pair[0]].Text
 				}
 				coverage.addRacingApplications(&steps[pair[0]].Footprint, &steps[pair[1]].Footprint)

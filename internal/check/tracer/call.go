@@ -3,6 +3,7 @@ package tracer
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -74,6 +75,28 @@ func (c *Call) AwaitResult(report func(result int64)) {
 		}
 		report(int64(registers.Rax))
 	}
+}
+
+// ReplaceResult gives the thread what replace returns for the result of the call. It precedes AwaitResult.
+func (c *Call) ReplaceResult(replace func(result int64) int64) {
+	c.Task.current = c
+	c.onExit = func(registers *unix.PtraceRegs) { registers.Rax = uint64(replace(int64(registers.Rax))) }
+}
+
+// HasOpenFile reports whether isSelected accepts the link of a descriptor or working directory of a traced process.
+func (t *Tracer) HasOpenFile(isSelected func(link string) bool) bool {
+	for id, task := range t.tasks {
+		if id != task.Process.ID {
+			continue
+		}
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", id)) // the pattern is valid
+		for _, path := range append(paths, fmt.Sprintf("/proc/%d/cwd", id)) {
+			if link, err := os.Readlink(path); err == nil && isSelected(link) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // skipCall returns result without executing the call.

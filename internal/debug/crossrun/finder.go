@@ -194,7 +194,10 @@ func (f *Finder) beginSearch(ctx context.Context) {
 func (f *Finder) newSource(ctx context.Context, moment time.Time) (activity.Source, error) {
 	f.beginSearch(ctx)
 	f.local = activity.NewMemoryIndex()
-	imported := f.Catalog.ListImported()
+	if f.Own != nil && f.Own.GetSummary().IsCheckAttempt() { // it shared nothing with any other run
+		return f.local, nil
+	}
+	imported := slices.DeleteFunc(f.Catalog.ListImported(), recording.LocalRecording.IsCheckAttempt)
 	slices.SortStableFunc(imported, func(a, b recording.LocalRecording) int {
 		return int(a.EndTime.Sub(moment).Abs() - b.EndTime.Sub(moment).Abs())
 	})

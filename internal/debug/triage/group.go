@@ -45,6 +45,9 @@ func (l *Lister) ListGroups(ctx context.Context, filter recording.Filter) ([]Gro
 	if err != nil {
 		return nil, err
 	}
+	statuses = slices.DeleteFunc(statuses, func(status recording.RunStatus) bool {
+		return status.IsCheckAttempt() && status.Name != filter.RunPattern
+	})
 	failuresByRun, err := l.listFailures(ctx, statuses)
 	if err != nil {
 		return nil, err

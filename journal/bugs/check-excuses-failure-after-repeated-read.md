@@ -1,0 +1,9 @@
+# check discarded failed attempts in which a script had repeated a request
+
+- **Found by:** an independent test of the commands for on-call engineers.
+- **Symptom:** `fixed` for an audit that reads until its value is stable, and for a script that gives up on a lock after half of its change.
+- **Cause:** one repeated request and one second excused a script, and with it every other failure of the attempt.
+- **Fix:** only a try for a lock counts after a second. A read needs over 10 tries and another error than the recorded one. Other failures must also occur in an attempt without the waiter. The last line counts the excused attempts.
+- **Rejected:** counting each attempt whose `--assert` fails. That rejects every lock with a timeout, since most assertions need the work of all scripts.
+- **Cost:** one attempt for each set of waiters.
+- **Tests:** `TestWaiterIsExcusedOnlyIfItLeavesNoDamage`, `TestRepeatedReadIsNoWaitForALock`.
