@@ -28,7 +28,7 @@ var errUnreachedFork = errors.New("does not reach the fork")
 // IsCausedByGap reports whether a gap of a replica or of its ancestors explains err.
 func IsCausedByGap(err error) bool {
 	divergence, isDivergence := errors.AsType[*Divergence](err)
-	return isDivergence && divergence.Gap != nil || errors.Is(err, errUnreachedFork)
+	return isDivergence && divergence.Gap != nil || errors.Is(err, errUnreachedFork) || errors.Is(err, errAtGap)
 }
 
 // Run feeds events until control refuses one or the process ends.

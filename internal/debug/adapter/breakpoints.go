@@ -38,7 +38,7 @@ func (s *session) replaceBreakpoints(group string, count int, add func(int) (*pl
 }
 
 func (s *session) setLineBreakpoints(ctx context.Context, arguments *dap.SetBreakpointsArguments) dap.SetBreakpointsResponseBody {
-	recordedPath, err := s.sources.findRecordedPath(ctx, &arguments.Source)
+	recordedPath, content, err := s.sources.findRecordedPath(ctx, &arguments.Source)
 	group := fmt.Sprint("/", arguments.Source.SourceReference, arguments.Source.Path)
 	return s.replaceBreakpoints(group, len(arguments.Breakpoints), func(index int) (*player.Breakpoint, error) {
 		requested := &arguments.Breakpoints[index]
@@ -48,7 +48,7 @@ func (s *session) setLineBreakpoints(ctx context.Context, arguments *dap.SetBrea
 		case requested.HitCondition != "" || requested.LogMessage != "":
 			return nil, errors.New("hit counts and log messages are not supported")
 		default:
-			return s.player.AddLineBreakpoint(ctx, recordedPath, requested.Line+1-s.firstLine, requested.Condition)
+			return s.player.AddLineBreakpoint(ctx, recordedPath, content, requested.Line+1-s.firstLine, requested.Condition)
 		}
 	})
 }

@@ -78,21 +78,26 @@ func (t *sourceTable) findLocalPath(recordedPath string, content []byte) string 
 	if hasContent(recordedPath, content) {
 		return recordedPath
 	}
+	for _, localPath := range slices.Sorted(maps.Values(t.localPaths)) {
+		if path.Base(localPath) == path.Base(recordedPath) && hasContent(localPath, content) {
+			return localPath
+		}
+	}
 	return ""
 }
 
 // findRecordedPath returns the recorded file that has the name and the content of a local one, wherever that is.
-// A path without a local file is taken for the recorded one.
-func (t *sourceTable) findRecordedPath(ctx context.Context, source *dap.Source) (string, error) {
+// A path without a local file is taken for the recorded one, in any version, and the content is then nil.
+func (t *sourceTable) findRecordedPath(ctx context.Context, source *dap.Source) (_ string, content []byte, _ error) {
 	if reference := source.SourceReference; reference >= 1 && reference <= len(t.served) {
-		return t.served[reference-1].Path, nil
+		return t.served[reference-1].Path, t.served[reference-1].Content, nil
 	}
 	_, statErr := os.Stat(source.Path)
 	mismatch := fmt.Errorf("no replayed script has loaded %s", path.Base(source.Path))
 	for _, processIndex := range t.player.ListSelected() {
 		files, err := t.player.ListSourceFiles(ctx, processIndex)
 		if err != nil {
-			return "", err
+			return "", nil, err
 		}
 		for _, file := range files {
 			if path.Base(file.Path) != path.Base(source.Path) {
@@ -101,15 +106,15 @@ func (t *sourceTable) findRecordedPath(ctx context.Context, source *dap.Source) 
 			content, err := t.player.ReadFileContent(ctx, file)
 			switch {
 			case err != nil, (statErr != nil || content == nil) && strings.HasSuffix(source.Path, file.Path):
-				return file.Path, err
+				return file.Path, nil, err
 			case hasContent(source.Path, content):
 				t.localPaths[file.Path] = source.Path
-				return file.Path, nil
+				return file.Path, content, nil
 			}
 			mismatch = fmt.Errorf("the file differs from the recorded %s, which 'reprise source' writes", file.Path)
 		}
 	}
-	return "", mismatch
+	return "", nil, mismatch
 }
 
 func (t *sourceTable) readSource(reference int) (dap.SourceResponseBody, error) {

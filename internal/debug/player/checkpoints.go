@@ -189,8 +189,8 @@ func (p *Player) skipToTraceback(ctx context.Context, processIndex int) error {
 		p.store == nil || p.estimateSkippedWork(limit) < minSkippedWork {
 		return nil
 	}
-	_, lastTraceback, err := p.findReports(ctx, processIndex)
-	if err = errors.Join(err, p.CompleteMove(ctx)); err != nil || lastTraceback == 0 {
+	reports, err := p.findReports(ctx, processIndex)
+	if err = errors.Join(err, p.CompleteMove(ctx)); err != nil || reports.lastTraceback == 0 {
 		return err
 	}
 	return p.movePlayer(func() error { return p.skipToCheckpoints(ctx, limit) })

@@ -1,12 +1,9 @@
 package player
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
 
-	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/lines"
 	"reprise/internal/model/event"
 )
@@ -68,7 +65,7 @@ func (p *Player) SeekException(ctx context.Context, processIndexes []int) (*Exce
 			}
 		}
 	}
-	return nil, errors.New("no Python exception has ended a replayed process, and none has printed a traceback")
+	return nil, errors.New("found no Python exception that has ended a replayed process, or that one has printed")
 }
 
 // seekLine moves the whole fleet to the time of a line.
@@ -96,50 +93,9 @@ func (p *Player) findException(ctx context.Context, processIndex int) (*Exceptio
 	if isPython, err := p.mayRunFile(ctx, processIndex, anyPythonFile); !isPython {
 		return nil, err
 	}
-	lastWrite, lastTraceback, err := p.findReports(ctx, processIndex)
-	if err != nil {
-		return nil, err
-	}
-	var exception *Exception
-	for _, eventIndex := range slices.Compact([]uint64{lastWrite, lastTraceback}) {
-		if eventIndex != 0 && exception == nil && err == nil {
-			exception, err = p.readException(ctx, newStopAtCall(processIndex, eventIndex), eventIndex == lastTraceback)
-		}
-	}
+	exception, err := p.findReportedException(ctx, processIndex)
 	if err == nil {
 		p.exceptions[processIndex] = exception
-	}
-	return exception, err
-}
-
-// findReports returns the events at which a process last wrote anything, and the start of a traceback. Either may be 0.
-func (p *Player) findReports(ctx context.Context, processIndex int) (lastWrite, lastTraceback uint64, err error) {
-	err = p.VisitRecords(ctx, processIndex, func(record *inspect.Record) (bool, error) {
-		if record.Access != nil && record.Access.IsSend() {
-			lastWrite = record.Access.Entry.Index
-			if bytes.Contains(record.Access.Entry.Buffers.Find(event.RolePayload), []byte("Traceback (most recent call last)")) {
-				lastTraceback = lastWrite
-			}
-		}
-		return true, nil
-	})
-	return lastWrite, lastTraceback, err
-}
-
-// readException returns the uncaught exception at a stop or, if isReport is true, also one that is being handled.
-func (p *Player) readException(ctx context.Context, stop *lines.Stop, isReport bool) (*Exception, error) {
-	var inspectionErr error
-	call, err := p.inspectCopy(ctx, stop.Process, stop, func(c *probeCall) error {
-		inspectionErr = c.runHelper(ctx, "send_exception") // the interpreter may have ended, or another program may run
-		return ctx.Err()
-	})
-	exception := call.exception
-	if err != nil || inspectionErr != nil || exception == nil || !exception.IsUncaught && !isReport {
-		return nil, err
-	}
-	exception.stop, err = p.tracer.FindRaise(ctx, stop, &call.traceback)
-	if exception.stop == nil && (err == nil || errors.Is(err, lines.ErrUnsupported)) {
-		exception.stop, err = stop, nil
 	}
 	return exception, err
 }

@@ -175,12 +175,18 @@ func (s *lineSearches) findExceptionCandidate(ctx context.Context, current *proc
 func (s *lineSearches) startSearch(ctx context.Context, current *processSearch) error {
 	current.isDone, current.endsAtExec = true, true
 	for _, breakpoint := range current.breakpoints {
-		mayRun, err := s.player.mayRunFile(ctx, current.process, breakpoint.line.file)
-		if err != nil {
+		locations, err := s.player.locateLines(ctx, breakpoint.line, current.process)
+		if breakpoint.line.locations[current.process] = locations; err != nil {
 			return err
 		}
-		hasFile, _ := s.player.hasOwnFile(ctx, current.process, breakpoint.line.file) // mayRunFile has loaded the files
-		current.isDone, current.endsAtExec = current.isDone && !mayRun, current.endsAtExec && !hasFile
+		for _, location := range locations {
+			mayRun, err := s.player.mayRunFile(ctx, current.process, location.path)
+			if err != nil {
+				return err
+			}
+			hasFile, _ := s.player.hasOwnFile(ctx, current.process, location.path) // mayRunFile has loaded the files
+			current.isDone, current.endsAtExec = current.isDone && !mayRun, current.endsAtExec && !hasFile
+		}
 	}
 	if err := s.player.startTracer(); err != nil {
 		return err

@@ -171,7 +171,14 @@ def send_stack(stack: "Stack") -> None:
 
 
 def get_exception() -> "Any":
-    return getattr(sys, "last_value", sys.exc_info()[1])
+    """Returns the uncaught exception, or else the one that module traceback formats, or else the handled one."""
+    error = sys.exc_info()[1]
+    frame: "FrameType | None" = sys._getframe()
+    while frame:
+        if frame.f_globals.get("__name__") == "traceback":
+            error = next((value for value in frame.f_locals.values() if issubclass(type(value), BaseException)), error)
+        frame = frame.f_back
+    return getattr(sys, "last_value", error)
 
 
 def send_exception(_stack: "Stack") -> None:

@@ -23,21 +23,24 @@ const (
 	integerSize = 4
 	// shellMarker precedes the fields that a command prints, since the buffer of the standard output may hold the script's own text.
 	shellMarker = "\x01reprise\x01"
-	// shellPrologue undoes the settings that would end the copy or run the script's code.
-	shellPrologue = `builtin set +eux; builtin trap - DEBUG ERR RETURN EXIT; IFS=' '; builtin printf '` + shellMarker + `'; `
+	// shellPrologue saves what its own commands change, and undoes the settings that would end the copy or run the
+	// script's code.
+	shellPrologue = `__status=$? __statuses=("${PIPESTATUS[@]}") __options=$-; builtin set +eux; ` +
+		`builtin trap - DEBUG ERR RETURN EXIT; builtin printf '` + shellMarker + `'; `
 
 	// shellStackCommand prints the file, the function and the line of the call for each frame.
 	shellStackCommand = `for __index in "${!BASH_SOURCE[@]}"; do
 	builtin printf '%s\0' "${BASH_SOURCE[__index]}" "${FUNCNAME[__index]-main}" "${BASH_LINENO[__index]}"
 done`
 	// shellVariablesCommand prints the declaration of each variable, except those that bash or the command itself sets.
-	shellVariablesCommand = `for __prefix in _ {a..z} {A..Z}; do
+	shellVariablesCommand = `IFS=' '; for __prefix in _ {a..z} {A..Z}; do
 	builtin eval '__names=("${!'$__prefix'@}")'
 	for __name in "${__names[@]}"; do
 		case $__name in
 		BASH | BASH_[!R]* | BASHOPTS | BASHPID | COMP_* | DIRSTACK | EPOCHREALTIME | EPOCHSECONDS | EUID | FUNCNAME | GROUPS) ;;
 		HISTCMD | HOSTNAME | HOSTTYPE | IFS | LINENO | MACHTYPE | OPTERR | OPTIND | OSTYPE | PIPESTATUS | PPID | PS4 | RANDOM) ;;
 		SECONDS | SHELL | SHELLOPTS | SRANDOM | TERM | UID | _ | __prefix | __name | __names) ;;
+		__status | __statuses | __options) ;;
 		*) builtin declare -p "$__name"; builtin printf '\0' ;;
 		esac
 	done
@@ -51,6 +54,10 @@ var (
 	// shellElement matches the value in a declaration, or one key and value of an array.
 	shellElement = regexp.MustCompile(`(?s)(?:\[([^]]*)\]=)?"((?:[^"\\]|\\.)*)"`)
 	shellEscape  = regexp.MustCompile(`\\(.)`)
+	// savedParameters replaces each parameter that shellPrologue saves.
+	savedParameters = strings.NewReplacer(`\\`, `\\`, `\$`, `\$`, "$$", "$$", "$?", "${__status}", "${?", "${__status",
+		"$-", "${__options}", "${-", "${__options", "$PIPESTATUS", "$__statuses", "{PIPESTATUS", "{__statuses",
+		"{#PIPESTATUS", "{#__statuses")
 )
 
 func (c *probeCall) isShell(ctx context.Context) bool {
@@ -115,6 +122,11 @@ func (c *probeCall) readShellStack(ctx context.Context) error {
 
 // readShellVariables ignores the frame, since a function sees the local variables of its callers. Exported variables count as global.
 func (c *probeCall) readShellVariables(ctx context.Context, query VariableQuery) error {
+	if query.Expression != "" { // it comes first, since any command changes what it may name
+		if err := c.expandShellWord(ctx, query.Expression); err != nil {
+			return err
+		}
+	}
 	fields, err := c.runShell(ctx, shellVariablesCommand)
 	for _, field := range fields {
 		match := shellDeclaration.FindStringSubmatch(field)
@@ -131,8 +143,8 @@ func (c *probeCall) readShellVariables(ctx context.Context, query VariableQuery)
 			c.variables = append(c.variables, Variable{Name: name, Value: value})
 		}
 	}
-	if err == nil && query.Expression != "" {
-		return c.expandShellWord(ctx, query.Expression)
+	if err != nil {
+		c.variables = nil // their secrets are unknown
 	}
 	return err
 }
@@ -146,7 +158,7 @@ func (c *probeCall) expandShellWord(ctx context.Context, word string) error {
 	if shellName.MatchString(word) {
 		command = fmt.Sprintf(`[[ ${%s+set} ]] && builtin printf '%%s\0' "${%[1]s}"`, word+"[*]")
 	}
-	fields, err := c.runShell(ctx, command)
+	fields, err := c.runShell(ctx, savedParameters.Replace(command))
 	if err == nil && len(fields) == 0 {
 		err = fmt.Errorf("%q is not set, or is not a valid word", word)
 	}
