@@ -155,7 +155,7 @@ func loadOrCopyConfig(source *config.Config, directory string) (*config.Config, 
 		return nil, err
 	}
 	if copied, err := config.Decode(home, content); err == nil && !isInHome(copied, copied.CertificateDirectory) { // all homes would share it
-		content = regexp.MustCompile(`(?m)^\s*["']?certificate_directory["']?\s*=.*$`).ReplaceAll(content, nil)
+		content = regexp.MustCompile(`(?im)^\x{FEFF}?\s*["']?certificate_directory["']?\s*=.*$`).ReplaceAll(content, nil)
 	}
 	if err := atomicfile.MakeTraversableDirectory(home); err != nil {
 		return nil, err

@@ -18,12 +18,13 @@ func TestIssuedHomesShareNoCertificateDirectory(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, directory := range []string{t.TempDir(), "../certificates"} {
+	for key, directory := range map[string]string{"certificate_directory": t.TempDir(),
+		"'certificate_directory'": "../certificates", "\uFEFFCertificate_Directory": t.TempDir()} {
 		root := t.TempDir()
 		stores := []config.Member{{Name: "a", Address: "127.0.0.1:1"}, {Name: "b", Address: "127.0.0.1:2"}, {Name: "c", Address: "127.0.0.1:3"}}
 		admin, err := InitializeFleet(filepath.Join(root, "admin"), stores)
 		requireNoError(err)
-		content := append(fmt.Appendf(nil, "certificate_directory = %q\n", directory), formatFleetFile(stores)...)
+		content := append(fmt.Appendf(nil, "%s = %q\n", key, directory), formatFleetFile(stores)...)
 		requireNoError(os.WriteFile(admin.GetFilePath(), content, 0o600))
 		admin, err = config.LoadHome(admin.Home)
 		requireNoError(err)

@@ -61,7 +61,7 @@ func newMetrics(registerer prometheus.Registerer, spoolQuota int64) *metrics {
 func (m *metrics) countRange(summary *segment.Range) {
 	accessCount := summary.NextAccessCount - summary.FirstAccessCount
 	for _, gap := range summary.Gaps {
-		if !gap.IsPreemption() {
+		if !gap.IsCaveat() {
 			m.gaps.WithLabelValues(gap.Kind.String()).Inc()
 		}
 		if gap.AccessCount > 0 {

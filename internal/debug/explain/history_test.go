@@ -2,6 +2,8 @@ package explain
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -51,6 +53,21 @@ func TestHistoryOfAFieldHasTheReadsOfItsKeyAndShowsWhatACommitWrites(t *testing.
 		lines = append(lines, request+": "+entry.Note)
 	}
 	inspecttest.RequireLines(t, lines, "HGETALL k: stale read", "EXEC (write k[vlan] 7): lost write", "HSET k vlan 8: overwrites it")
+}
+
+func TestHistoryMarksNoWriteThatTheNextUpdateHasRead(t *testing.T) {
+	log := eventtest.NewLog()
+	clients := []inspecttest.Client{inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")}
+	for count := range 4 {
+		clients[count%2].ReadKey("k", strconv.Itoa(count))
+		clients[count%2].WriteKey("k", strconv.Itoa(count+1))
+	}
+	options := HistoryOptions{Key: "k", Processes: []int{0, 1}}
+	entries := inspecttest.RequireValue(newTestExplainer(t, log).ListHistory(t.Context(), options))
+	isLost := func(entry HistoryEntry) bool { return strings.Contains(entry.Note, "lost write") }
+	if len(entries) != 8 || slices.ContainsFunc(entries, isLost) {
+		t.Errorf("the history is %+v, expected 8 requests and no lost write", entries)
+	}
 }
 
 func TestAnswersToPromptsAndQueriesAreMasked(t *testing.T) {

@@ -44,6 +44,7 @@ func TestListVariableSecrets(t *testing.T) {
 	for variable, expected := range map[string]string{
 		"DEVICE_PASSWORD=opensesame": "opensesame", "MYSQL_PWD=opensesame": "opensesame",
 		"DATABASE_URL=postgres://ops:opensesame@db/net": "opensesame",
+		"URL=postgres://admin:ab/cd9x@db1/net":          "ab/cd9x",
 		"STRIPE_KEY=0123456789abcdef":                   "0123456789abcdef", "LOCK_KEY=vlan/12": "",
 		"TLS_KEY=/etc/ssl/private/host.key": "",
 		"PWD=/home/ops":                     "", "DEVICE=sw-1": "",

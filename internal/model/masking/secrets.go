@@ -81,6 +81,8 @@ func listSecretPatterns() []secretPattern {
 		{"bearer", `\bbearer[ \t]+([\w.~+/=-]{8,})`},
 		// URL credentials.
 		{"://", `://[^\s/:@]*:([^\s/]+)@`},
+		// A password may have a slash that is not encoded, unless it starts like a port.
+		{"://", `://[\w.+-]*:(\d*[^\s\d/@"'?#$%{<][^\s@"'<]*/[^\s@"'<]*)@`},
 		// Assignments in JSON, YAML, query strings, headers and environments, and options.
 		{secretNameHints, secretName + `(?:\\?["']?[ \t]*(?:=>|[:=])|\]=|%5D=)[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
 		// An unquoted passphrase has spaces, and so extends to the end of its field.

@@ -277,8 +277,24 @@ func getRemovalVerb(removal *graph.Operation) string {
 	return "deleted"
 }
 
+// areSuccessiveUpdates reports whether other was computed from the value of own, and read only begins the next update.
+func (d *Detector) areSuccessiveUpdates(own, other, read *graph.Operation) bool {
+	before, _ := d.ListNeighbors(other)
+	base, _ := d.FindOwnPrevious(other, before)
+	if base == nil || !base.IsRead() || base.Value.State != protocol.StateKnown || !base.HasObserved(own) ||
+		other.Value.State != protocol.StateKnown {
+		return false
+	}
+	_, after := d.ListNeighbors(read)
+	next := graph.FindFirst(after, func(later *graph.Operation) bool { return d.IsSameActor(later.Request, read.Request) })
+	return next != nil && next.IsWrite() && next.Target == own.Target && !bytes.Equal(next.Value.Bytes, own.Value.Bytes)
+}
+
 // newOverwriteCycle names: A writes, B writes, A reads.
 func (d *Detector) newOverwriteCycle(own, other, read *graph.Operation) *finding.Finding {
+	if d.areSuccessiveUpdates(own, other, read) {
+		return nil
+	}
 	name, otherName := d.GetActorName(read.Request, other.Request), d.GetActorName(other.Request, read.Request)
 	found := finding.NewCycle(finding.OverwrittenWrite, own, "%s %s %s's %s before %s read it back.", otherName,
 		graph.DescribeChange(other, read, "overwrote"), name, d.FormatKey(own), name)
