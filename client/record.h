@@ -257,6 +257,7 @@ long map_exclusion(int ring_descriptor);
 bool run_automaton(const struct automaton_state *states, uint16_t state_count, int query,
                    const char *string, uint64_t rest);
 bool is_exec_excluded(const char *path, uint64_t argv);
+void check_privileged_arguments(uint64_t argv);
 void check_piped_script(struct record_thread *thread, const struct call *call);
 void check_opened_script(struct record_thread *thread, const struct call *call);
 

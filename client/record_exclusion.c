@@ -212,8 +212,24 @@ static bool is_pipe_marked(uint32_t inode) {
   return count;
 }
 
+// A script and its steps have separate rings, so the agent copies a mark to the others.
+static void share_mark(int descriptor) {
+  char request[1 + RING_NAME_SIZE] = {REQUEST_EXCLUDE_PIPE};
+  uint32_t step_pids = 0;
+  for (int index = 0; index < STEP_PID_COUNT; index++)
+    step_pids |= LOAD(ring->launcher.step_pids[index]);
+  if (!step_pids || !IS_PERMITTED(AGENT))
+    return;
+  int handle = open_path_handle(descriptor); // which does not keep the pipe open
+  memcpy(request + 1, get_file_name(own_paths[PATH_RING]), RING_NAME_SIZE);
+  if (!ask_agent(&handle, 1, request, sizeof request, ring->scan_timeout))
+    STORE(ring->scan_timeout, 0);
+  INVOKE(SYS_close, handle);
+}
+
 // The page of an entry is allocated before the count includes it, so no reader gets a SIGBUS.
-static void mark_pipe(uint32_t inode) {
+static void mark_pipe(int descriptor) {
+  uint32_t inode = get_pipe_inode(descriptor);
   uint32_t *inodes = inode ? map_excluded_pipes() : NULL;
   if (!inode || (inodes && is_pipe_marked(inode)))
     return;
@@ -223,22 +239,36 @@ static void mark_pipe(uint32_t inode) {
     if (__atomic_compare_exchange_n(&ring->excluded_pipe_count, &count, count + 1, false,
                                     __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)) {
       STORE(inodes[count], inode);
-      return;
+      return share_mark(descriptor);
     }
   STORE(ring->excluded_pipe_count, UINT32_MAX);
+  share_mark(descriptor);
 }
 
 // A program such as tee has opened its other outputs before it reads. Those of an interpreter are
 // more likely the saved descriptors of a redirection.
 static void mark_output_pipes(void) {
   enum { FIRST_OTHER_DESCRIPTOR = 3, DESCRIPTOR_LIMIT = 64 };
-  mark_pipe(get_pipe_inode(1));
+  mark_pipe(1);
   if (!IS_PERMITTED(QUERIES) || is_interpreter())
     return;
-  for (int descriptor = FIRST_OTHER_DESCRIPTOR; descriptor < DESCRIPTOR_LIMIT; descriptor++) {
-    uint32_t inode = get_pipe_inode(descriptor);
-    if (inode && (INVOKE(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY)
-      mark_pipe(inode);
+  for (int descriptor = FIRST_OTHER_DESCRIPTOR; descriptor < DESCRIPTOR_LIMIT; descriptor++)
+    if (get_pipe_inode(descriptor) && (INVOKE(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY)
+      mark_pipe(descriptor);
+}
+
+// Precedes the exec of a program such as sudo. Its command may run unrecorded, or without an agent,
+// and may read a file that this process cannot.
+OUT_OF_LINE void check_privileged_arguments(uint64_t argv) {
+  if (!initial_states && !find_update())
+    return;
+  for (const char *path; (path = (const char *)read_integer(argv, sizeof path)); argv += sizeof path) {
+    if (!match_query(QUERY_FILE, path, 0))
+      continue;
+    long descriptor = INVOKE(SYS_open, path, O_PATH | O_CLOEXEC);
+    if (descriptor == -EACCES || (descriptor >= 0 && is_script_excluded(descriptor, path)))
+      mark_pipe(1);
+    INVOKE(SYS_close, descriptor);
   }
 }
 

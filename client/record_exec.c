@@ -21,7 +21,7 @@ struct exec_plan {
   int count, gap_errno;
   int number; // of the script's call, since a seccomp filter may kill the process at the other one
   bool is_trapped; // a filter has raised SIGSYS at the probe, which stands for the script's call
-  bool is_carrier;
+  bool is_carrier, changes_user;
   const char *launcher_flag; // NULL, or what the launcher is to do with the program
 };
 
@@ -160,6 +160,7 @@ static long open_program(const char *path, struct exec_plan *plan) {
                    : has_prefix(line, "#!") ? OBSTACLE_FORMAT
                                             : find_obstacle(descriptor, &program);
     if (obstacle <= OBSTACLE_PRIVILEGES && IS_USER_CHANGER(get_file_name(path), obstacle)) {
+      plan->changes_user = true;
       plan->is_carrier = descriptor >= 0 && !depth && !status.st_uid &&
                          !(status.st_mode & S_ISGID) && !INVOKE(SYS_getuid, 0) &&
                          !INVOKE(SYS_geteuid, 0) && can_launch();
@@ -343,7 +344,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   const char *path = (const char *)arguments[0];
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
-  plan.count = plan.gap_errno = plan.is_carrier = plan.is_trapped = 0;
+  plan.count = plan.gap_errno = plan.is_carrier = plan.changes_user = plan.is_trapped = 0;
   plan.launcher_flag = NULL;
   plan.number = call->number;
   if (is_relative && measure_checked(arguments[0], 1) == 0 && (int)arguments[3] == AT_EMPTY_PATH &&
@@ -358,6 +359,8 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
                          : thread->process->chunk != &thread->process->private_chunk) &&
              !is_exec_excluded(path, arguments[1])) {
     int program = result = open_program(path, &plan);
+    if (plan.changes_user)
+      check_privileged_arguments(arguments[1]);
     if (program >= 0 && plan.is_carrier)
       announce_unrecorded_exec(thread, 0);
     else if (program >= 0 && !auxiliary_start && !plan.count)

@@ -1,14 +1,19 @@
 package agent
 
-// record gives a script the exclusions of its start. This file passes on later changes of recording.exclude.
+// record gives a script the exclusions of its start. This file passes on later changes of recording.exclude,
+// and the pipes that may carry an excluded script between a script and its steps.
 
 import (
 	"context"
 	"errors"
+	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/base/retry"
 	"reprise/internal/capture/ring"
+	"reprise/internal/model/event"
 )
 
 const exclusionInterval = time.Second
@@ -44,4 +49,35 @@ func (a *Agent) applyExclusion(current *exclusion) {
 		}
 		a.logIfFailed("cannot apply recording.exclude", err)
 	}
+}
+
+// excludePipe marks pipe in all rings of the script that id belongs to. Only a process that has the pipe can ask that.
+func (a *Agent) excludePipe(id event.ScriptID, pipe *os.File) error {
+	var status unix.Statx_t
+	err := unix.Statx(int(pipe.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
+	if err != nil || status.Mode&unix.S_IFMT != unix.S_IFIFO {
+		return errors.Join(errors.New("the file to exclude is not a pipe"), err)
+	}
+	a.runTask(func() {
+		if sender := a.findScript(id); sender != nil {
+			for _, member := range sender.account.members {
+				a.markPipes(member, []uint32{uint32(status.Ino)})
+			}
+		}
+	})
+	return nil
+}
+
+// inheritExcludedPipes gives a new step the marks of its caller.
+func (a *Agent) inheritExcludedPipes(step *script) {
+	if caller := a.findScript(step.Script.Caller); caller != nil {
+		inodes, err := caller.mapping.ListExcludedPipes(caller.pathPrefix + ringSuffix)
+		a.logIfFailed("cannot read the excluded pipes of a script", err)
+		a.markPipes(step, inodes)
+	}
+}
+
+func (a *Agent) markPipes(s *script, inodes []uint32) {
+	a.logIfFailed("cannot list an excluded pipe; any pipe of the script now counts as one",
+		s.mapping.AddExcludedPipes(s.pathPrefix+ringSuffix, inodes))
 }

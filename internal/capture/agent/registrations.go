@@ -39,6 +39,9 @@ func (a *Agent) registerScript(s *script) (saved <-chan struct{}, origin string,
 		a.avoidRemovedStreams(s.Script.Run)
 	}
 	a.addScript(s)
+	if s.Script.IsStep() {
+		a.inheritExcludedPipes(s)
+	}
 	saved, origin = a.saveRegistration(s), s.run.getOrigin()
 	if s.run.mayBeRemoved() {
 		// No stream has this origin, so no removal makes the next agent discard the script.

@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"encoding/hex"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"reprise/internal/capture/sites"
+	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
 )
 
@@ -22,10 +24,20 @@ func (a *Agent) startSiteServer() (err error) {
 		a.files.sentHashes.loadRecords(filepath.Join(a.options.RingDirectory, sentHashesName)))
 	socketPath := strings.TrimSuffix(a.options.SocketPath, ".sock") + ".scan"
 	if a.sites, err = sites.StartServer(a.options.RingDirectory, socketPath, a.options.Processor, a.logger); err == nil {
-		a.sites.SetMessageHandler(a.saveCheckpoint)
+		a.sites.SetMessageHandler(a.receiveMessage)
 		a.sites.SetFileHandler(a.receiveFile)
 	}
 	return err
+}
+
+func (a *Agent) receiveMessage(message []byte, files []*os.File) error {
+	var id event.ScriptID
+	if len(message) == 1+hex.EncodedLen(len(id)) && sites.Request(message[0]) == sites.RequestExcludePipe {
+		if _, err := hex.Decode(id[:], message[1:]); err == nil {
+			return a.excludePipe(id, files[0])
+		}
+	}
+	return a.saveCheckpoint(message, files)
 }
 
 func (a *Agent) receiveFile(request sites.Request, sent *os.File, uid uint32) {

@@ -28,6 +28,9 @@ const (
 	RequestCloseFiles
 	// RequestReleaseFile asks the agent to close a mapped file, so that it can be leased. The server then closes the second descriptor.
 	RequestReleaseFile
+	// RequestExcludePipe has a pipe that may carry an excluded script, and goes on with the ID of the sender's script
+	// in hexadecimal. The server closes the connection once that script and all of its steps know the pipe.
+	RequestExcludePipe
 )
 
 const (

@@ -91,6 +91,9 @@ func execRecordedStep(callerRingPath, path string, argv []string) error {
 		return err
 	}
 	restrictions := shim.Restrictions{Denied: denied, Launcher: describeLauncher(0)}
+	if restrictions.Launcher != nil { // so its shim knows that the script has other rings
+		restrictions.Launcher.StepPIDs[step.PID%ring.StepPIDCount] = step.PID
+	}
 	return client.Refuse(step, 0, shim.ExecRecorded(image, ringPath, restrictions, path, argv))
 }
 

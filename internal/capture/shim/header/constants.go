@@ -122,6 +122,8 @@ var constants = []constant{
 	{"ROLE_FILE_RANGE", uint64(event.RoleFileRange)},
 	{"REQUEST_KEEP_SOURCE", uint64(sites.RequestKeepSource)},
 	{"REQUEST_RELEASE_FILE", uint64(sites.RequestReleaseFile)},
+	{"REQUEST_EXCLUDE_PIPE", uint64(sites.RequestExcludePipe)},
+	{"RING_NAME_SIZE", uint64(2 * len(event.ScriptID{}))},
 	{"REQUEST_CLOSE_FILES", uint64(sites.RequestCloseFiles)},
 	{"CHECKSUM_SEED", ring.ChecksumSeed},
 	{"CHECKSUM_MULTIPLIER", ring.ChecksumMultiplier},

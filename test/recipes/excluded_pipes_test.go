@@ -1,0 +1,40 @@
+package recipes
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+func TestExclusionFollowsItsTextThroughAStep(t *testing.T) {
+	for name, test := range map[string]struct{ policy, caller, script string }{
+		"root":            {caller: "root", script: "sudo cat rotate.sh | sh"},
+		"linked":          {caller: "nobody", script: "sudo cat rotate.sh | sh"},
+		"unrecorded-sudo": {policy: "link_sudo = false", caller: "nobody", script: "sudo cat rotate.sh | sh"},
+		"command-string":  {caller: "root", script: "su daemon -s /bin/sh -c 'cat rot*.sh' | sh"},
+		"nested-step":     {caller: "root", script: "sudo sh -c 'sudo sh -c \"cat rot*.sh\"' | sh"},
+		"fifo":            {caller: "root", script: "mkfifo fifo; cat rotate.sh >fifo & sudo sh fifo; wait"},
+		"earlier-fifo": {caller: "root",
+			script: "mkfifo fifo; exec 7<>fifo; cat rotate.sh >fifo; sudo sh -c 'head -n 1 fifo | sh' 7<&-"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			home := startSharedCluster(t, "[recording]\nexclude = ['rotate*']\n"+test.policy+"\n")
+			directory := filepath.Join(home.Home, "scripts")
+			if err := errors.Join(os.Mkdir(directory, 0o755), os.WriteFile(filepath.Join(directory, "rotate.sh"),
+				[]byte("test $((40 + 2))_MARKER && echo rotated\n"), 0o755)); err != nil {
+				t.Fatal(err)
+			}
+			script := "cd " + directory + "; " + test.script + "; true"
+			output := testcluster.RequireOutput(t, newSudoCommand(t, home, test.caller, script))
+			events := home.RequireSuccess("dump", "case", "--all", "--reveal", "--string-limit", "0")
+			if output != "rotated\n" || strings.Contains(events, "_MARKER") {
+				t.Errorf("the script prints %q, expected that it runs, and that no access has its text", output)
+			}
+		})
+	}
+}
