@@ -105,6 +105,7 @@ struct record_thread {
   volatile bool has_caught_signal, is_in_script_call;
   uint64_t postponed_signals, exposed_signals; // see postpone_signal
   bool has_dropped_record;                     // of the call in progress
+  bool has_filled_bulk_chunk; // since its last pace_thread
   bool has_released_run_lock;                  // for that call
   bool is_at_barrier;                          // see observe_mutex
   bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call
@@ -300,6 +301,7 @@ uint32_t get_chunk_index(const struct chunk_header *chunk);
 size_t get_ring_size(void);
 bool has_ring_room(const struct process *process, size_t size, int max_percent);
 struct chunk_header *wait_for_chunk(struct process *process);
+void pace_thread(struct record_thread *thread, size_t size);
 void attach_chunk(struct process *process, struct chunk_header *chunk);
 void begin_record(struct record_thread *thread, int kind, int call, int argument_count,
                   const uint64_t *arguments, long result, bool is_timed);

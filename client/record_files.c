@@ -130,6 +130,9 @@ long execute_classified_call(struct record_thread *thread, struct call *call) {
   long result = execute_call(thread, call);
   if (is_writer)
     ADD(*get_writer_count(process, get_target(call)), -1);
+  if (lets_others_run && thread->has_filled_bulk_chunk && result >= MIN_BULK_SIZE &&
+      call->spec->flags & (FLAG_SEND | FLAG_RECEIVE))
+    pace_thread(thread, result);
   if (lets_others_run || (start && !__sync_bool_compare_and_swap(&process->query_time, start, 0)))
     acquire_run_lock(thread);
   process->remote_call_count -= is_remote;

@@ -77,9 +77,23 @@ struct chunk_header *wait_for_chunk(struct process *process) {
   return chunk;
 }
 
+// Returns false if no credit is left. Processes that wait together spend that time once.
+static bool spend_pacing_credit(void) {
+  if (!get_ring_size() || LOAD(ring->pacing_credit) < PACING_SLEEP)
+    return false;
+  int64_t start = read_agent_clock();
+  INVOKE(SYS_nanosleep, &TIMESPEC(PACING_SLEEP));
+  int64_t end = read_agent_clock(), credit = LOAD(ring->pacing_credit);
+  int64_t uncharged_time = (uint32_t)end - EXCHANGE(ring->pacing_charge_time, end);
+  ADD(ring->pacing_credit, -MIN(MIN(end - start, uncharged_time), credit));
+  ADD(ring->stall_time, end - start);
+  return true;
+}
+
 // A full chunk with few events earns the script time to wait for the next, unless it is at the end
-// of the ring, which is for the other events. Processes that wait together spend that time once.
-static struct chunk_header *pace_bulk_stream(const struct process *process) {
+// of the ring, which is for the other events.
+static struct chunk_header *pace_bulk_stream(struct record_thread *thread) {
+  const struct process *process = thread->process;
   struct chunk_header *chunk, *full = process->chunk;
   if (full->first_record_offset != NO_RECORD &&
       full->event_count - full->first_event_index > MAX_BULK_EVENT_COUNT)
@@ -87,16 +101,26 @@ static struct chunk_header *pace_bulk_stream(const struct process *process) {
   if (has_ring_room(process, 0, BULK_RING_PERCENT) &&
       LOAD(ring->pacing_credit) <= ring->max_pacing_credit - PACING_TIME_PER_CHUNK)
     ADD(ring->pacing_credit, PACING_TIME_PER_CHUNK);
-  while (!(chunk = claim_chunk(BULK_RING_PERCENT)) && get_ring_size() &&
-         LOAD(ring->pacing_credit) >= PACING_SLEEP) {
-    int64_t start = read_agent_clock();
-    INVOKE(SYS_nanosleep, &TIMESPEC(PACING_SLEEP));
-    int64_t end = read_agent_clock(), credit = LOAD(ring->pacing_credit);
-    int64_t uncharged_time = (uint32_t)end - EXCHANGE(ring->pacing_charge_time, end);
-    ADD(ring->pacing_credit, -MIN(MIN(end - start, uncharged_time), credit));
-    ADD(ring->stall_time, end - start);
-  }
+  thread->has_filled_bulk_chunk = true;
+  while (!(chunk = claim_chunk(BULK_RING_PERCENT)) && spend_pacing_credit())
+    continue;
   return chunk;
+}
+
+static bool has_free_bulk_chunks(uint32_t count) {
+  for (uint32_t index = get_ring_size() / CHUNK_SIZE * BULK_RING_PERCENT / 100; count && index--;)
+    count -= !(LOAD(ring->claimed[index / 64]) >> index % 64 & 1);
+  return !count;
+}
+
+// Follows a call that has moved size bytes without the run lock. The thread waits here until its
+// next record fits, since a wait inside that record would stop the other threads too.
+OUT_OF_LINE void pace_thread(struct record_thread *thread, size_t size) {
+  thread->has_filled_bulk_chunk = false;
+  // One more chunk is for the records of the others.
+  uint32_t count = MIN(size / CHUNK_CAPACITY + 2, get_ring_size() / CHUNK_SIZE / 2);
+  while (!has_free_bulk_chunks(count) && spend_pacing_credit())
+    continue;
 }
 
 // A process that is dropping events, or has no chunk in the ring, has no output memory.
@@ -126,7 +150,7 @@ OUT_OF_LINE bool extend_output(struct thread *thread) {
   if (!process->output.cursor)
     return false;
   STORE(process->chunk->committed, CHUNK_CAPACITY);
-  struct chunk_header *next = pace_bulk_stream(process) ?: wait_for_chunk(process);
+  struct chunk_header *next = pace_bulk_stream((struct record_thread *)thread) ?: wait_for_chunk(process);
   if (next)
     continue_in_chunk(process, next);
   else

@@ -126,3 +126,43 @@ func readStoredSize(t *testing.T, cluster *testcluster.Cluster, run string) int6
 		StoredBytes int64 `json:"stored_bytes"`
 	}](t, cluster.RequireSuccess("seal", run, "--json"))[0].StoredBytes
 }
+
+// No chunk is freed and the credit is renewed until the other thread has run during the wait.
+func TestOnlyTheThreadWithBulkDataWaits(t *testing.T) {
+	for name, transfer := range map[string]string{
+		"write": "os.write(zero, bytes(1 << 18))", "read": "os.read(zero, 1 << 18)", "small": "os.read(zero, 4096)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			requestPath, replyPath := filepath.Join(t.TempDir(), "request"), filepath.Join(t.TempDir(), "reply")
+			options := newPacingOptions()
+			options.BeforeDrain = func(header *ring.Header) {
+				waitUntil := func(description string, condition func() bool) {
+					testcluster.WaitUntil(t, description, func() bool {
+						atomic.StoreInt32(&header.PacingCredit, header.MaxPacingCredit)
+						return condition()
+					})
+				}
+				waitUntil("the stream waits", func() bool { return atomic.LoadInt64(&header.StallTime) > 0 })
+				if err := os.WriteFile(requestPath, nil, 0o600); err != nil {
+					t.Error(err)
+				}
+				waitUntil("the other thread has replied", func() bool {
+					_, err := os.Stat(replyPath)
+					return err == nil
+				})
+			}
+			log, outcome := shimtest.RecordWith(t, options, python, "-ISc", `
+import os, sys, threading, time
+zero = os.open("/dev/zero", os.O_RDWR)
+def reply():
+    while not os.path.exists(sys.argv[1]): time.sleep(0.05)
+    os.mkdir(sys.argv[2])
+thread = threading.Thread(target=reply)
+thread.start()
+while thread.is_alive(): `+transfer, requestPath, replyPath)
+			if gaps := log.ListProcesses()[0].ListGapsExceptPreemptions(); len(gaps) > 0 || outcome.WaitStatus != 0 {
+				t.Errorf("the outcome is %+v with the gaps %+v, expected the status 0 and no gap", outcome, gaps)
+			}
+		})
+	}
+}

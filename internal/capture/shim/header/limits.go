@@ -96,6 +96,7 @@ var limits = []constant{
 	// A chunk in which at most MAX_BULK_EVENT_COUNT events start is bulk data.
 	// Its process leaves the end of the ring to others.
 	{"MAX_BULK_EVENT_COUNT", 64},
+	{"MIN_BULK_SIZE", 512}, // of a call of a stream with that few events
 	{"BULK_RING_PERCENT", 94},
 	{"PACING_TIME_PER_CHUNK", ring.PacingTimePerByte * ring.ChunkCapacity},
 	{"PACING_SLEEP", uint64(time.Millisecond)},
