@@ -301,6 +301,7 @@ uint32_t get_chunk_index(const struct chunk_header *chunk);
 size_t get_ring_size(void);
 bool has_ring_room(const struct process *process, size_t size, int max_percent);
 struct chunk_header *wait_for_chunk(struct process *process);
+bool has_open_chunk(uint32_t pid, uint32_t init_pid);
 void pace_thread(struct record_thread *thread, size_t size);
 void attach_chunk(struct process *process, struct chunk_header *chunk);
 void begin_record(struct record_thread *thread, int kind, int call, int argument_count,

@@ -40,20 +40,29 @@ static OUT_OF_LINE void add_connection(struct thread *thread, int descriptor) {
 static struct stat last_status;
 static char last_path[MAX_PATH_SIZE] SPARSE;
 
-void remember_file(int descriptor, const char *path) {
-  if (INVOKE(SYS_fstat, descriptor, &last_status))
-    last_status = (struct stat){0};
+static void remember_path(int descriptor, const char *path) {
   if (*path == '/' && !has_prefix(path, "/proc/") && !has_prefix(path, "/dev/"))
     memcpy(last_path, path, measure_string(path) + 1);
   else
     read_descriptor_path(descriptor, last_path);
 }
 
+void remember_file(int descriptor, const char *path) {
+  if (INVOKE(SYS_fstat, descriptor, &last_status))
+    last_status = (struct stat){0};
+  remember_path(descriptor, path);
+}
+
 static OUT_OF_LINE void add_opened_file(struct thread *thread, const struct call *call) {
   const char *path = (char *)call->arguments[call->spec->buffers[0].argument];
   if (thread->frame.accumulator == SYS_openat2)
     path = ""; // with RESOLVE_IN_ROOT an absolute one is relative too
-  remember_file(call->result, path);
+  // The kernel asks no server for such an open, and an fstat would.
+  if (call->arguments[call->spec->buffers[0].argument + 1] & O_PATH &&
+      identify_descriptor(call->result, &last_status) == DESCRIPTOR_REMOTE)
+    remember_path(call->result, path);
+  else
+    remember_file(call->result, path);
   if (has_suffix(last_path, WAL_SUFFIX))
     count_wal_open(last_path);
   if (last_status.st_mode)

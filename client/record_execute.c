@@ -112,23 +112,28 @@ static uint64_t get_script_limit(uint64_t limit) {
 
 // The kernel counts the shim's mappings against RLIMIT_AS, so its limit is higher than the
 // script's if the hard limit allows that. A limit that was raised is odd.
-OUT_OF_LINE long exchange_address_space_limit(UNUSED struct record_thread *thread,
-                                              uint64_t new_limit, uint64_t old_limit) {
+static long exchange_limit(uint32_t pid, uint64_t new_limit, uint64_t old_limit) {
   uint64_t limits[2] = {0}, raised[2], previous[2];
   if (new_limit && copy_checked(limits, (void *)new_limit, sizeof limits) < 0)
     return -EFAULT;
   if (limits[0] > limits[1])
     return -EINVAL;
-  INVOKE(SYS_prlimit64, 0, RLIMIT_AS, 0, previous);
+  long result = INVOKE(SYS_prlimit64, pid, RLIMIT_AS, 0, previous);
+  if (result && pid)
+    return result;
   for (int index = 0; index < 2; index++) {
     raised[index] = (limits[index] + MIN(RESERVED_SIZE, RLIM_INFINITY - limits[index])) | 1;
     if (limits[index] <= previous[1] && raised[index] > previous[1] && !(previous[1] & 1))
       raised[index] = limits[index];
   }
-  long result = new_limit ? INVOKE(SYS_prlimit64, 0, RLIMIT_AS, raised, 0) : 0;
+  result = new_limit ? INVOKE(SYS_prlimit64, pid, RLIMIT_AS, raised, 0) : 0;
   for (int index = 0; index < 2; index++)
     previous[index] = get_script_limit(previous[index]);
   return result ?: copy_result(old_limit, previous, sizeof previous);
+}
+
+OUT_OF_LINE long exchange_address_space_limit(UNUSED struct record_thread *thread, uint64_t new_limit, uint64_t old_limit) {
+  return exchange_limit(0, new_limit, old_limit);
 }
 
 // Makes an exec after which the shim is not mapped, with the script's own soft RLIMIT_AS. The hard
@@ -148,9 +153,10 @@ long invoke_unrecorded_exec(struct record_thread *thread, long number, const uin
 // Makes a getrlimit or setrlimit of RLIMIT_AS, or such a prlimit64 with a process ID.
 OUT_OF_LINE long execute_limit_variant(struct record_thread *thread, uint64_t pid,
                                        uint64_t new_limit, uint64_t old_limit) {
-  if ((uint32_t)pid != thread->process->chunk->pid || !(new_limit | old_limit))
+  bool is_own = (uint32_t)pid == thread->process->chunk->pid;
+  if (!(new_limit | old_limit) || !(is_own || has_open_chunk(pid, thread->process->chunk->init_pid)))
     return invoke_call(thread);
-  return exchange_address_space_limit(thread, new_limit, old_limit);
+  return exchange_limit(is_own ? 0 : pid, new_limit, old_limit);
 }
 
 // Locking the current mappings would allocate the whole ring, so their pages are locked as they are

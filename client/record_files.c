@@ -84,11 +84,17 @@ static OUT_OF_LINE void wait_for_writers(struct process *process, const struct c
     INVOKE(SYS_nanosleep, &TIMESPEC(STALL_SLEEP));
 }
 
+// Any other bind is immediate.
+static bool is_path_bind(const struct call *call) {
+  return call->number == SYS_bind && read_integer(call->arguments[1], sizeof(sa_family_t)) == AF_UNIX &&
+         read_integer(call->arguments[1] + sizeof(sa_family_t), 1);
+}
+
 // Precedes the Entry of each call, and sets thread->descriptor_flags.
 void classify_call(struct record_thread *thread, const struct call *call) {
   struct process *process = thread->process;
   int call_flags = call->spec->flags, flags = 0;
-  if (call_flags & FLAG_PATH && !IS_DESCRIPTOR_STATUS(call))
+  if ((call_flags & FLAG_PATH && !IS_DESCRIPTOR_STATUS(call)) || is_path_bind(call))
     flags = DESCRIPTOR_REMOTE;
   else if (call_flags & FLAG_DESCRIPTOR)
     flags = get_descriptor_flags(process, get_target(call));
@@ -115,7 +121,7 @@ long execute_classified_call(struct record_thread *thread, struct call *call) {
   struct process *process = thread->process;
   bool has_threads = process->thread_count > 1,
        is_remote = thread->descriptor_flags & DESCRIPTOR_REMOTE;
-  bool lets_others_run = has_threads && call->spec->flags & FLAG_BLOCKING;
+  bool lets_others_run = has_threads && (call->spec->flags & FLAG_BLOCKING || is_path_bind(call));
   bool is_writer = has_threads && call->spec->effects & EFFECT_WRITES;
   int64_t start = 0;
   thread->has_released_run_lock = lets_others_run;

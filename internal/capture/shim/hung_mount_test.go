@@ -41,6 +41,13 @@ for query in os.statvfs, os.stat, os.readlink, os.listxattr:
     thread.start()
     wait_until_blocked(thread.native_id)
     print(thread.is_alive())`,
+		"handle-and-bind": `
+import socket
+os.close(os.open(sys.argv[1], os.O_PATH))
+thread = threading.Thread(target=socket.socket(socket.AF_UNIX).bind, args=[sys.argv[1] + "/socket"], daemon=True)
+thread.start()
+wait_until_blocked(thread.native_id)
+print(thread.is_alive())`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()

@@ -65,3 +65,16 @@ print(ctypes.CDLL(None).syscall(322, 1, b"absent", None, None, 0), len(mmap.mmap
 		t.Errorf("the outcome is %+v, expected a failed exec and a mapping of 32 MiB", outcome)
 	}
 }
+
+func TestAddressSpaceLimitOfAChildExcludesTheShim(t *testing.T) {
+	const script = `
+import resource, subprocess
+child = subprocess.Popen(["sh", "-c", "read line; ls -d /"], stdin=subprocess.PIPE)
+resource.prlimit(child.pid, resource.RLIMIT_AS, (100_000_000, 100_000_000))
+print(*resource.prlimit(child.pid, resource.RLIMIT_AS), flush=True)
+child.communicate(b"start\n")
+print(child.returncode)`
+	if _, outcome := shimtest.Record(t, python, "-c", script); outcome.Stdout != "100000000 100000000\n/\n0\n" {
+		t.Errorf("the outcome is %+v, expected the limit that was set, and a child that runs under it", outcome)
+	}
+}
