@@ -105,7 +105,7 @@ struct record_thread {
   volatile bool has_caught_signal, is_in_script_call;
   uint64_t postponed_signals, exposed_signals; // see postpone_signal
   bool has_dropped_record;                     // of the call in progress
-  bool has_filled_bulk_chunk; // since its last pace_thread
+  bool has_filled_bulk_chunk;                  // since its last pace_thread
   bool has_released_run_lock;                  // for that call
   bool is_at_barrier;                          // see observe_mutex
   bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call

@@ -253,7 +253,8 @@ static void mark_output_pipes(void) {
   if (!IS_PERMITTED(QUERIES) || is_interpreter())
     return;
   for (int descriptor = FIRST_OTHER_DESCRIPTOR; descriptor < DESCRIPTOR_LIMIT; descriptor++)
-    if (get_pipe_inode(descriptor) && (INVOKE(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY)
+    if (get_pipe_inode(descriptor) &&
+        (INVOKE(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY)
       mark_pipe(descriptor);
 }
 
@@ -262,7 +263,8 @@ static void mark_output_pipes(void) {
 OUT_OF_LINE void check_privileged_arguments(uint64_t argv) {
   if (!initial_states && !find_update())
     return;
-  for (const char *path; (path = (const char *)read_integer(argv, sizeof path)); argv += sizeof path) {
+  for (const char *path; (path = (const char *)read_integer(argv, sizeof path));
+       argv += sizeof path) {
     if (!match_query(QUERY_FILE, path, 0))
       continue;
     long descriptor = INVOKE(SYS_open, path, O_PATH | O_CLOEXEC);

@@ -126,13 +126,19 @@ static bool is_exec_denied(const char *path, struct exec_plan *plan) {
 }
 
 // Another release at the same path might not know the flags of execute_launcher.
-static bool can_launch(void) {
+static bool is_launcher_current(void) {
   struct stat status;
-  const char *path = own_paths[PATH_LAUNCHER];
-  return *path && IS_PERMITTED(HELPERS) && !has_foreign_root && !INVOKE(SYS_access, path, X_OK) &&
-         !INVOKE(SYS_stat, path, &status) && status.st_ino == shim_parameters.launcher_inode &&
+  return !INVOKE(SYS_stat, own_paths[PATH_LAUNCHER], &status) &&
+         status.st_ino == shim_parameters.launcher_inode &&
          TO_NANOSECONDS(status.st_mtim) == shim_parameters.launcher_modification_time;
 }
+
+static bool may_launch(void) {
+  return *own_paths[PATH_LAUNCHER] && IS_PERMITTED(HELPERS) && !has_foreign_root &&
+         !INVOKE(SYS_access, own_paths[PATH_LAUNCHER], X_OK);
+}
+
+static bool can_launch(void) { return may_launch() && is_launcher_current(); }
 
 // Returns a descriptor of the program that path leads to, NOT_RECORDABLE, or the error of execve.
 static long open_program(const char *path, struct exec_plan *plan) {
@@ -167,6 +173,8 @@ static long open_program(const char *path, struct exec_plan *plan) {
       obstacle = plan->is_carrier ? 0 : OBSTACLE_PRIVILEGES;
       if (obstacle && !depth && has_suffix(path, SUDO_SUFFIX) && can_launch())
         plan->launcher_flag = CHILD_FLAG;
+      else if (obstacle && may_launch() && !is_launcher_current())
+        report_gap(plan, -REPLACED_LAUNCHER);
     }
     if (!obstacle && has_transition)
       report_gap(plan, -CHANGED_SECURITY_LABEL);

@@ -132,7 +132,8 @@ static long exchange_limit(uint32_t pid, uint64_t new_limit, uint64_t old_limit)
   return result ?: copy_result(old_limit, previous, sizeof previous);
 }
 
-OUT_OF_LINE long exchange_address_space_limit(UNUSED struct record_thread *thread, uint64_t new_limit, uint64_t old_limit) {
+OUT_OF_LINE long exchange_address_space_limit(UNUSED struct record_thread *thread,
+                                              uint64_t new_limit, uint64_t old_limit) {
   return exchange_limit(0, new_limit, old_limit);
 }
 
@@ -154,7 +155,8 @@ long invoke_unrecorded_exec(struct record_thread *thread, long number, const uin
 OUT_OF_LINE long execute_limit_variant(struct record_thread *thread, uint64_t pid,
                                        uint64_t new_limit, uint64_t old_limit) {
   bool is_own = (uint32_t)pid == thread->process->chunk->pid;
-  if (!(new_limit | old_limit) || !(is_own || has_open_chunk(pid, thread->process->chunk->init_pid)))
+  if (!(new_limit | old_limit) ||
+      !(is_own || has_open_chunk(pid, thread->process->chunk->init_pid)))
     return invoke_call(thread);
   return exchange_limit(is_own ? 0 : pid, new_limit, old_limit);
 }

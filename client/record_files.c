@@ -86,7 +86,8 @@ static OUT_OF_LINE void wait_for_writers(struct process *process, const struct c
 
 // Any other bind is immediate.
 static bool is_path_bind(const struct call *call) {
-  return call->number == SYS_bind && read_integer(call->arguments[1], sizeof(sa_family_t)) == AF_UNIX &&
+  return call->number == SYS_bind &&
+         read_integer(call->arguments[1], sizeof(sa_family_t)) == AF_UNIX &&
          read_integer(call->arguments[1] + sizeof(sa_family_t), 1);
 }
 

@@ -161,7 +161,8 @@ OUT_OF_LINE bool extend_output(struct thread *thread) {
   if (!process->output.cursor)
     return false;
   STORE(process->chunk->committed, CHUNK_CAPACITY);
-  struct chunk_header *next = pace_bulk_stream((struct record_thread *)thread) ?: wait_for_chunk(process);
+  struct chunk_header *next =
+      pace_bulk_stream((struct record_thread *)thread) ?: wait_for_chunk(process);
   if (next)
     continue_in_chunk(process, next);
   else

@@ -75,6 +75,6 @@ Three things would have changed the script.
 
 In three alternating runs of 20 on a busy machine, root's `sudo -u nobody true` took 10 to 12 ms natively, 10 to 12 ms unlinked, and 27 to 28 ms as a step.
 
-Only the caller's ring knows which pipes carry an excluded script. So while anything is excluded, a step that inherits a pipe is not recorded.
+At first only the caller's ring knew which pipes carry an excluded script, so a step that inherited one was not recorded. [The agent now shares that](bugs/step-pipe-leaks-excluded-script.md).
 
 Tests: `TestSudoInsideScriptReplays`, `TestStepChangesNoStatusOutputOrFile`, and those in `test/recipes/steps_test.go`.

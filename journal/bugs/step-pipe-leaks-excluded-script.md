@@ -5,5 +5,6 @@
 - **Cause:** a pipe was marked only in the ring of the process that opened the script, and a step has a ring of its own. An unrecorded `sudo` marked nothing.
 - **Fix:** before the text is written, the shim has the agent copy the mark to all rings of the script, and a new step gets the marks of its caller. The caller also marks the output of a `sudo` whose arguments name an excluded script.
 - **Rejected on paper:** marking the output of every step would end the recording of each shell at its first `$(sudo ...)`.
-- **Not covered:** while the agent is down, a step that finds the script by another way than its arguments.
+- **Failed attempt:** steps that inherit a pipe were still refused at first. Such a step runs unrecorded, so it marked nothing, and `cat FILE | sudo cat | sh` would have leaked. They are now recorded.
+- **Not covered:** a pipe that is marked while the agent is down or paused does not reach the other rings. Nor does the output of an unrecorded command, unless its arguments name the script.
 - **Test:** `TestExclusionFollowsItsTextThroughAStep`.

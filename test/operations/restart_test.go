@@ -105,3 +105,15 @@ func TestLoopOfForksDoesNotDelayTheStopOfTheAgent(t *testing.T) {
 		t.Errorf("sealed %+v, expected no gap", summary)
 	}
 }
+
+// The agent does not know yet that the stores are frozen. It must find that out before it closes its socket.
+func TestStoppingAgentDoesNotWaitForFrozenStores(t *testing.T) {
+	home := testcluster.Start(t, "[agent]\nadmission_timeout = '2s'") // twice the timeout of a probe
+	defer home.PauseNode("store1")()
+	defer home.PauseNode("store2")()
+	home.StopNode("agent")
+	log, err := os.ReadFile(cluster.GetLogPath(home.Home, "agent"))
+	if err != nil || bytes.Contains(log, []byte("cannot close the lease")) {
+		t.Errorf("the agent logged\n%s\n(error %v), expected no attempt to close the lease", log, err)
+	}
+}

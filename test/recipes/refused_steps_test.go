@@ -38,8 +38,6 @@ func requireRefusal(t *testing.T, home *testcluster.Cluster, name, reason string
 func TestRefusedStepLeavesAGap(t *testing.T) {
 	const configuration = `"$REPRISE_HOME/reprise.toml"`
 	for name, test := range map[string]struct{ policy, caller, script, step, reason string }{
-		"excluded-pipe": {policy: "exclude = ['id']", caller: "root", script: "echo echo step | sudo sh",
-			step: "main.sh", reason: "inherits a pipe"},
 		"address-space": {caller: "nobody", script: "(ulimit -v 130000; sudo -u daemon echo step)",
 			step: "main.sudo", reason: "ulimit -v"},
 		"invalid-configuration": {caller: "root", step: "main.echo", reason: "policy is unknown",
@@ -93,5 +91,25 @@ func TestStepWithoutAnAgentLeavesAGap(t *testing.T) {
 				t.Errorf("the run has the processes\n%s\nexpected a refused step, and no excluded one", listing)
 			}
 		})
+	}
+}
+
+func TestStepAfterAnUpgradeLeavesAGap(t *testing.T) {
+	home, recorded := recordAsRoot(t, "install /bin/false /usr/local/bin/reprise-binary; sudo -u daemon id -un; echo $?")
+	replayed := home.RunCommand("replay", "case", "--strict=false")
+	if recorded.Stdout != "daemon\n0\n" || replayed.ExitStatus != 0 || replayed.Stdout != "0\n" ||
+		!strings.Contains(replayed.Stderr, "reprise was replaced") {
+		t.Errorf("recorded %q and replayed %+v, expected an unrecorded command and a gap", recorded.Stdout, replayed)
+	}
+}
+
+func TestStepOnAFullRingDirectoryLeavesAGap(t *testing.T) {
+	_, output := runWithMocks(t, "mount -t tmpfs -o size=32m tmpfs /dev/shm", `
+		reprise record --required --run case --name main -- sh -c '
+			mount -o remount,nr_inodes=$(($(stat -fc "%c - %d" /dev/shm))) /dev/shm; setpriv --reuid=1 echo step
+			mount -o remount,nr_inodes=1000 /dev/shm'
+		reprise ps case; reprise cluster down >/dev/null`)
+	if !regexp.MustCompile(`(?s)^step\n.*main.echo [^\n]*\(refused\)`).MatchString(output) {
+		t.Errorf("the output is\n%s\nexpected a step that runs, and is listed as refused", output)
 	}
 }

@@ -76,7 +76,9 @@ func TestStepMustDescendFromItsCaller(t *testing.T) {
 	if output := testcluster.RequireOutput(t, command); output != "unrelated\n" {
 		t.Errorf("the output is %q, expected the program to run", output)
 	}
-	requireRefusal(t, home, "sh.echo", "does not descend")
+	if replayed := requireRefusal(t, home, "sh.echo", "does not descend"); replayed != "" {
+		t.Errorf("the replay prints %q, expected nothing of the unrelated process", replayed)
+	}
 }
 
 func TestBackgroundSudoIsAStep(t *testing.T) {

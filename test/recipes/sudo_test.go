@@ -63,6 +63,8 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 		"root-noexec":   {caller: "root", rules: anyCommand + "\nDefaults noexec", step: "! sudo env id -un", isLinked: true},
 		"root-traced":   {caller: "root", rules: anyCommand + "\nDefaults log_subcmds", step: step, output: "daemon\n"},
 		"root-excluded": {policy: exclusion, caller: "root", rules: anyCommand, step: step, output: "daemon\n"},
+		"root-excluded-pipe": {policy: exclusion, caller: "root", rules: anyCommand, step: "echo echo piped | sudo sh",
+			output: "piped\n", isLinked: true},
 		"hidden-program": {caller: "root", rules: anyCommand, output: "daemon\n",
 			step: "mkdir -m700 /opt/private; cp /bin/id /opt/private; setpriv --reuid=1 /opt/private/id -un"},
 		"command-variable": {caller: "nobody", rules: anyCommand, step: "sudo printenv SUDO_COMMAND",
@@ -75,8 +77,6 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 			step: "cd /opt; echo '#!/absent' >id; chmod 755 id; sudo ./id; first=$?; runuser -u daemon ./id; [ $first$? = 11 ]"},
 		"reprise-as-argument": {caller: "nobody", rules: anyCommand, step: "sudo -u daemon env -u reprise id -un",
 			output: "daemon\n", isLinked: true},
-		"replaced-binary": {caller: "root", rules: anyCommand,
-			step: "install /bin/false /usr/local/bin/reprise-binary; " + step, output: "daemon\n"},
 		"invalid-format": {caller: "root", rules: anyCommand,
 			step: "echo : >/opt/sudo; chmod 4755 /opt/sudo; /opt/sudo id"},
 	} {

@@ -67,6 +67,9 @@ func (a *Agent) admitScript(
 	if errors.Is(err, fs.ErrExist) && a.isResumed(description.ID, client) {
 		return respond(filepath.Join(a.options.RingDirectory, description.ID.String()+ringSuffix), nil)
 	} else if err != nil {
+		if description.IsStep() && !errors.Is(err, fs.ErrExist) { // its own refusal needs room on the same file system
+			a.refuseScript(*description, err.Error())
+		}
 		return err
 	}
 	if err := s.setExclusion(exclusion); err != nil {
@@ -118,7 +121,11 @@ func (a *Agent) isResumed(id event.ScriptID, client peer) (isFound bool) {
 
 // refuseAbandonedScript ends the registration of a client that no longer waits. One that has been killed writes no refusal, and its script would seem lost.
 func (a *Agent) refuseAbandonedScript(description event.Script) {
-	refusal := segment.Refusal{Script: description, Reason: "record ended or timed out before the agent had admitted the script"}
+	a.refuseScript(description, "record ended or timed out before the agent had admitted the script")
+}
+
+func (a *Agent) refuseScript(description event.Script, reason string) {
+	refusal := segment.Refusal{Script: description, Reason: reason}
 	encoded, err := segment.Encode(&segment.Metadata{Time: time.Now().UnixNano(), Refusals: []segment.Refusal{refusal}}, nil)
 	if a.logIfFailed("cannot encode a refusal", err); err == nil {
 		a.submitTask(func() {

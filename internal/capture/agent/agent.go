@@ -294,7 +294,8 @@ func (a *Agent) Run(stopRequest context.Context) {
 	lastDrain, cancelDrain := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancelDrain()
 	a.isDraining = true
-	a.runDrainLoop(lastDrain, a.newDrainCheck())
+	isDrained, isQuorumKnown := a.newDrainCheck(), a.newQuorumCheck()
+	a.runDrainLoop(lastDrain, func() bool { return isQuorumKnown() && isDrained() })
 	drainError := lastDrain.Err()
 	stopServing()
 	a.logIfFailed("cannot close the socket", a.listener.Close())

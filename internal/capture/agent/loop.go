@@ -31,6 +31,19 @@ func (a *Agent) newDrainCheck() func() bool {
 	}
 }
 
+// newQuorumCheck returns a function that reports whether the stores have answered since, or are known to be down.
+// Otherwise releaseLease would wait for stores that have just stopped, while the sockets are closed.
+func (a *Agent) newQuorumCheck() func() bool {
+	lastCount := a.lease.attemptCount.Load() + 2 // the renewal that is in progress may precede the call
+	return func() bool {
+		isKnown := a.lease.attemptCount.Load() >= lastCount || a.isQuorumDown()
+		if !isKnown {
+			a.lease.requestRenewal()
+		}
+		return isKnown
+	}
+}
+
 // newShutdownCheck returns a function that reports whether all events that were read are durable and released.
 // The sockets are closed, so it reads further events for at most closedDrainTimeout.
 func (a *Agent) newShutdownCheck() func() bool {

@@ -13,8 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/base/cgroup"
 	"reprise/internal/base/cmdline"
 	"reprise/internal/capture/admission"
@@ -113,14 +111,5 @@ func PrepareStep(home string, step *event.Script) ([]ring.AutomatonState, error)
 	if !isEnabled {
 		return nil, errors.New("recording.enabled has become false since its script started")
 	}
-	expression := policy.BuildExclusionExpression()
-	// Only the caller's ring says which pipes carry the text of an excluded script.
-	isInputPipe := func(inherited event.Inherited) bool {
-		isOutput := inherited.Descriptor == unix.Stdout || inherited.Descriptor == unix.Stderr
-		return inherited.Mode&unix.S_IFMT == unix.S_IFIFO && !isOutput
-	}
-	if expression != "" && slices.ContainsFunc(step.Descriptors, isInputPipe) {
-		return nil, errors.New("it inherits a pipe, which may carry a script that recording.exclude lists")
-	}
-	return ring.CompileAutomaton(expression)
+	return ring.CompileAutomaton(policy.BuildExclusionExpression())
 }

@@ -19,8 +19,8 @@ const (
 	CallImage
 	// CallUnrecordedExec is an input between the Entry and Exit of an execve of a program that the shim cannot enter or that
 	// the policy excludes. It also follows the Entry of an open of an excluded script. Unless the call fails, the rest of the process is
-	// not recorded. Its argument is 0, or the cause of a gap: an errno, SourcedExcludedScript, ReadExcludedPipe
-	// or ChangedSecurityLabel.
+	// not recorded. Its argument is 0, or the cause of a gap: an errno, SourcedExcludedScript, ReadExcludedPipe,
+	// ChangedSecurityLabel or ReplacedLauncher.
 	CallUnrecordedExec
 	// CallThreadCreate is an input with the arguments of clone and the new thread ID as result.
 	CallThreadCreate

@@ -170,6 +170,9 @@ const ReadExcludedPipe = 4097
 // ChangedSecurityLabel is an argument of CallUnrecordedExec: the program gets an AppArmor profile or an SELinux domain.
 const ChangedSecurityLabel = 4098
 
+// ReplacedLauncher is an argument of CallUnrecordedExec: the program might have started a step, but for an upgrade.
+const ReplacedLauncher = 4099
+
 func classifyInput(e *Event) (GapKind, string) {
 	switch {
 	case e.Call == CallPreempt && e.Arguments[0] == 0:
@@ -185,6 +188,8 @@ func classifyInput(e *Event) (GapKind, string) {
 			"and runs unrecorded from here on"
 	case e.Call == CallUnrecordedExec && e.Arguments[0] == ChangedSecurityLabel:
 		return GapUnsupportedCall, "the next program runs unrecorded, so that it gets its AppArmor profile or SELinux domain"
+	case e.Call == CallUnrecordedExec && e.Arguments[0] == ReplacedLauncher:
+		return GapUnsupportedCall, "the command of the next program is no step, as reprise was replaced while the script ran"
 	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
 		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[0]))
 	case e.Call == unix.SYS_IO_URING_SETUP && !isPassiveRing(e), e.Call == unix.SYS_IO_SETUP:
@@ -293,7 +298,7 @@ func IsGapApproximated(e *Event) bool {
 		return !lacksMappedContent(e) && !isReservedMapping(e)
 	case CallUnrecordedExec: // the program is a hidden component, as a setuid one is
 		return e.Arguments[0] == uint64(unix.EACCES) || e.Arguments[0] == SourcedExcludedScript ||
-			e.Arguments[0] == ReadExcludedPipe || e.Arguments[0] == ChangedSecurityLabel
+			e.Arguments[0] == ReadExcludedPipe || e.Arguments[0] == ChangedSecurityLabel || e.Arguments[0] == ReplacedLauncher
 	default:
 		return isProbed(e)
 	}

@@ -219,6 +219,7 @@ var constants = []constant{
 	{"PATH_LAUNCHER", shim.PathLauncher},
 	{"PATH_PROFILES", shim.PathProfiles},
 	{"CHANGED_SECURITY_LABEL", event.ChangedSecurityLabel},
+	{"REPLACED_LAUNCHER", event.ReplacedLauncher},
 	{"PATH_COUNT", shim.PathCount},
 	{"STEP_PID_COUNT", ring.StepPIDCount},
 	{"SOURCED_EXCLUDED_SCRIPT", event.SourcedExcludedScript},
