@@ -52,6 +52,17 @@ The sections above describe the code of 37dadcc8. These changed with the port:
 
 Not ported: the message in `ls --failed`, `rm --group`, and the sharing of the search for secrets in code between runs, so the figures of the outage do not hold.
 
+## Large runs, outages and deliveries
+
+These decisions followed the [lost alerts](bugs/alerts-were-lost-without-a-delivery.md). Only the chosen options were built, so the others have no measurements.
+
+| Problem | Options | Choice |
+|---|---|---|
+| The retention pass needs every group | Let the pass run on a partial view, which risks deletions. Give triage a feed of its own, which lists every run twice | A second reader of the store's own group lists only the runs that no pass has seen for 12 s. With one of two groups down, 4 of 4 failures were reported, against none |
+| A rule's search of a followed run | Have the follower seal and publish a recording for each search | The store packs only the scripts that have a rule. A traceback in a run of 10 MiB was reported after 8 s, against never |
+| A store without the URL | Copy the URL to the other stores, which spreads a secret. Claim a report with a record, whose conflicts the stores do not resolve | Stores take turns by their clocks. After `add-group`, 16 of 16 reports arrived, against 7 |
+| A failure that cannot be read | Report each one, which floods the webhook. Use one group for each script, which is silent the next time | One group for each script, status and day |
+
 ## Keeping the causal set
 
 The holds of 37dadcc8 replaced those of the neighbors. Now they are added to them, with a flag: without it they would use up a failure's limit of neighbors, and runs that stay today would expire.

@@ -12,6 +12,9 @@ Nothing else that a script can multiply, such as its processes, had a bound ther
   Such a run keeps its data, is logged, and is tried again after a minute. Every store refuses it alike, so none dies of it.
 - A store measures its children four times a second, and kills the largest if all together would leave less than a tenth of the machine's memory.
 
+With `GOMEMLIMIT=400MiB`, a failed run of 130,000 processes was set aside. The stores peaked at 225 to 252 MiB, and still reported it with its message.
+That trial showed that the budget counted 128 MiB of heap that a store never touches, which it now leaves out. No overload of starts was tried.
+
 Cost: a run with over 16 MiB of long command lines in one stream gets another recording ID than in 0.5.0, and `ps` shows the later ones cut. The headers are still stored uncompressed.
 The scans still run in the main process: about ten steps of the maintenance use them, and a child for each would be started in every pass.
 
