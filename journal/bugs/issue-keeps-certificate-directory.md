@@ -5,4 +5,4 @@
 - **Cause:** The line was removed by a pattern that was stricter than the parser.
 - **Fix:** The pattern ignores case and the mark.
 - **Cost:** None.
-- **Test:** The first test of `internal/admin/cluster/fleet_test.go`.
+- **Test:** `TestIssuedHomesShareNoCertificateDirectory`.

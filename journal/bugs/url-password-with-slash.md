@@ -5,4 +5,4 @@
 - **Cause:** The pattern ended the password at a slash, as the URL syntax does. Generated passwords often have one.
 - **Fix:** A slash is allowed unless the text before it is a port or a placeholder for one.
 - **Cost:** None.
-- **Test:** The table of secrets in `internal/model/masking/masker_test.go`.
+- **Test:** `TestListVariableSecrets`.

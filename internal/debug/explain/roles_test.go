@@ -244,3 +244,18 @@ func TestDiffComparesConnectsAndListings(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedWriteIsNoSecondPartOfAnUpdate(t *testing.T) {
+	addWrites := func(secondValue string) func(a, b, c inspecttest.Client) {
+		return func(a, b, _ inspecttest.Client) {
+			b.WriteKey("k", "taken")
+			a.ReadKey("k", "taken")
+			a.WritePayload(2, "k is taken\n").ExitProcess(1)
+			b.WriteKey("k", secondValue)
+		}
+	}
+	runStatementTests(t, map[string]statementTest{
+		"repeated":  {addWrites("taken"), "b wrote k", "intermediate read"},
+		"continued": {addWrites("free"), "intermediate read", "b wrote k"},
+	})
+}

@@ -154,7 +154,8 @@ func (d *Detector) findObservedWrite(ctx context.Context, read *graph.Operation)
 	next := graph.FindFirst(after, (*graph.Operation).IsWrite)
 	isDirectlyOrdered := !d.HaveOverlapped(write.Request, read.Request) || d.IsRecordedBefore(ctx, write.Request, read.Request)
 	isContinued := next != nil && d.IsSameActor(next.Request, write.Request) && (!write.IsCumulative() || write.Kind == protocol.KindDelete)
-	if !isDirectlyOrdered && isContinued && !d.IsProtected(write.Request, read.Request) {
+	isRepeated := isContinued && !write.IsFile && next.HasSameText(write.Request) && next.Request != write.Request
+	if !isDirectlyOrdered && isContinued && !isRepeated && !d.IsProtected(write.Request, read.Request) {
 		return d.newIntermediateRead(write, read, after)
 	}
 	found := d.newObservedWrite(write, read)
