@@ -309,7 +309,10 @@ func (f *Follower) scanRun(ctx context.Context, run *quorum.Run) error {
 		}
 	}
 	f.lastRun.Store(run)
-	f.sealer.repairErr = nil
+	if f.sealer.repairErr != nil { // the next repair covers only what run lists
+		f.sealer.scanners[0].dropLongerScans(run)
+		f.sealer.repairErr = nil
+	}
 	if err := f.sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return err
 	}

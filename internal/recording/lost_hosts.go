@@ -100,10 +100,10 @@ func (c *Catalog) listLostHosts(
 	return hosts, len(hosts) > 0 || !leases.KnownSince.IsZero() && !period.End.Before(leases.KnownSince)
 }
 
-// PendingHost is a host that may still deliver scripts which no store knows.
+// PendingHost is a host that may still deliver scripts or events which no store has.
 type PendingHost struct {
 	Host string
-	// Since is the time, on the stores' clocks, before which all its scripts are registered.
+	// Since is the time, on the stores' clocks, before which all that it has recorded is saved.
 	Since time.Time
 	// IsLive says that it renews its lease, and only has a backlog.
 	IsLive bool
@@ -112,8 +112,8 @@ type PendingHost struct {
 // ListPendingHosts returns none if the stores do not answer. The result is up to maxLeaseAge old.
 func (c *Catalog) ListPendingHosts(ctx context.Context) (hosts []PendingHost) {
 	for _, known := range c.getLeases(ctx).Leases {
-		if known.IsPending() {
-			hosts = append(hosts, PendingHost{known.Host, known.GetStartTime(), known.Silence < lease.SilenceTimeout})
+		if known.IsPending() || known.HasSpooledEvents() {
+			hosts = append(hosts, PendingHost{known.Host, known.GetSpoolTime(), known.Silence < lease.SilenceTimeout})
 		}
 	}
 	return hosts

@@ -74,6 +74,15 @@ func (s *runScanner) scanRun(ctx context.Context, run *quorum.Run) error {
 	return group.Wait()
 }
 
+// dropLongerScans makes scanRun start over with each stream of which it has read more than the snapshot run has.
+func (s *runScanner) dropLongerScans(run *quorum.Run) {
+	lengths := map[string]uint64{}
+	for _, stream := range run.Streams {
+		lengths[stream.Name] = stream.Length
+	}
+	maps.DeleteFunc(s.scans, func(name string, scan *streamScan) bool { return scan.Stream.SegmentCount > lengths[name] })
+}
+
 var errHeaderInData = errors.New("the segment header is not in the metadata")
 
 func (s *runScanner) scanStream(ctx context.Context, scan *streamScan, selected quorum.StreamRange) error {

@@ -33,8 +33,9 @@ const (
 	leaseFileName = ".lease"
 	// knownHostFileName, in the spool, has the host's name once two stores have confirmed a lease with that name.
 	knownHostFileName = ".known_host"
-	// closeTimeout bounds the time that a stopping agent spends on its last registrations, and on closing its lease.
-	closeTimeout = 2 * time.Second
+	// closeTimeout bounds the time that a stopping agent spends on its last registrations and on closing its lease.
+	// Its socket is closed by then, and a new script waits only twice as long for the next agent.
+	closeTimeout = time.Second
 )
 
 // errUnknownHost is the warning of an admission that no lease covers.
@@ -270,12 +271,14 @@ func (a *Agent) checkHostIsKnown() error {
 
 // releaseLease follows the last admission and renewLease. isDurable says that all events so far are saved or spooled.
 func (a *Agent) releaseLease(isDurable bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
+	startTime := time.Now()
+	registrations, cancelWait := context.WithTimeout(context.Background(), closeTimeout/2)
+	defer cancelWait()
 	// Nothing sends a parked run any longer, and new scripts are waiting for the next agent.
 	for len(a.backlog.parked) == 0 && a.lease.hasUnsaved() && a.clocks.hasQuorum.Load() &&
-		retry.SleepFor(ctx, retry.MinDelay) == nil {
+		retry.SleepFor(registrations, retry.MinDelay) == nil {
 	}
+	remainingTime := closeTimeout - min(time.Since(startTime), closeTimeout/2)
 	closing, isSaved := a.lease.getNextRenewal(), !a.lease.hasUnsaved()
 	if !isSaved && !isDurable {
 		return
@@ -292,7 +295,7 @@ func (a *Agent) releaseLease(isDurable bool) {
 	err := atomicfile.WriteFile(filepath.Join(a.options.SpoolDirectory, leaseFileName), content, 0o600)
 	a.logIfFailed("cannot spool the lease; after a reboot the host may count as lost", err)
 	if closing.IsClosed, closing.IsResumable = true, err == nil; isSaved && !a.isQuorumDown() {
-		attempt, cancel := context.WithTimeout(context.Background(), closeTimeout)
+		attempt, cancel := context.WithTimeout(context.Background(), remainingTime)
 		defer cancel()
 		a.logIfFailed("cannot close the lease; the host will count as silent", a.options.Stores.RenewLease(attempt, closing))
 	}
