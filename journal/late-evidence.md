@@ -52,6 +52,6 @@ The time of a replay itself was not measured.
 
 - With 45 seeds of the slow and late workloads, one run lost the gate at the send of a `likely` edge that only a rejected guess implied. With 24, one had a cycle of listed guesses from two periods, for a reply within 0.75 s of a boundary. The plan had no cycle.
 - At a clock error of 70 times the latency the test checks only the recorded edges, the listed gates and the stale reads: `large-clock-error-defeats-search`.
-- A process with other requests meanwhile cannot be held, so its late edges hold the reply.
+- A process that does more than wait cannot be held, so its late edges hold the reply.
 - Two addresses that look independent 1,024 times are never compared again, and an evicted key starts a new history. A boundary still implies its order.
 - A slow request that nobody observes is still guessed to take effect early in its round trip, with or without periods.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
@@ -387,5 +389,29 @@ func TestFirstPeriodStartsWithTheEarliestScript(t *testing.T) {
 	early.ExitProcess(0)
 	if count := openIndexWithOptions(t, log, causal.Options{Periods: dividedPeriods}).CountPeriods(); count < 8 {
 		t.Errorf("the run has %d periods, expected one for every %v of %v", count, dividedPeriods.Step, duration)
+	}
+}
+
+// One thread waits for a reply while another prints.
+func TestOutputDuringARequestKeepsThePeriodOfItsTime(t *testing.T) {
+	log := eventtest.NewLog()
+	watcher := log.AddScript("watcher", "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", storeAddress)
+	ticker := log.AddScript("ticker", "10.0.0.1")
+	watcher.SendPayload(3, encodeCommands("BLPOP jobs 3")).EnterAccess(unix.SYS_READ, nil, 3, 1, 100)
+	var writes [][2]causal.AccessID
+	for now := 150 * time.Millisecond; now < 3*time.Second; now += dividedPeriods.Step {
+		watcher.SetThread(1).SetTime(now).WritePayload(1, "tick")
+		ticker.WritePayload(1, "tick")
+		writes = append(writes, [2]causal.AccessID{{Number: watcher.GetLastAccess()},
+			{Process: 1, Number: ticker.GetLastAccess()}})
+	}
+	watcher.SetThread(0).ExitAccess(len(absentReply), eventtest.NewBuffers(event.RolePayload, absentReply)).ExitProcess(0)
+	ticker.ExitProcess(0)
+	index := openIndexWithOptions(t, log, causal.Options{Periods: dividedPeriods})
+	for _, pair := range writes {
+		actual, _ := index.LocateEntry(pair[0])
+		if expected, _ := index.LocateEntry(pair[1]); actual != expected || index.CountPeriods() < 4 {
+			t.Errorf("access %d is in period %d of %d, expected %d", pair[0].Number, actual, index.CountPeriods(), expected)
+		}
 	}
 }

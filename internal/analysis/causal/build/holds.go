@@ -4,7 +4,11 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/base/parallel"
+	"reprise/internal/model/access"
+	"reprise/internal/model/event"
 )
 
 // An edge into a request holds the Exit of its send. If the request is in flight at the end of a period, only a later
@@ -13,6 +17,19 @@ import (
 
 // maxHeldMarkCount bounds the entries and exits that a process passes on in this way, as when it polls for the reply.
 const maxHeldMarkCount = 1 << 14
+
+// isIdleAccess reports whether an access may be part of the wait for a reply. Any other keeps the period of its time,
+// at which a user may stop the replay.
+func isIdleAccess(call event.Call, made *access.Access) bool {
+	switch call {
+	case unix.SYS_EPOLL_CTL, unix.SYS_FUTEX, unix.SYS_SCHED_YIELD, unix.SYS_SETSOCKOPT, unix.SYS_GETSOCKOPT:
+		return true
+	case unix.SYS_IOCTL, unix.SYS_FCNTL:
+		return made.Description.IsSocket()
+	default:
+		return call.IsPoll() || made.IsReceive() && made.Description.IsSocket()
+	}
+}
 
 // findHeldCount takes marks from the start of the period up to end. It returns how many of them precede the hold, or
 // all.
@@ -31,7 +48,7 @@ func (p *period) findHeldCount(index int, marks []mark, end *boundary) int {
 	}
 	count := len(marks)
 	for count > 0 && (marks[count-1].access != lastSend || marks[count-1].isExit) {
-		if count--; len(marks)-count > maxHeldMarkCount {
+		if count--; len(marks)-count > maxHeldMarkCount || !marks[count].isIdle && marks[count].access != lastSend {
 			return len(marks)
 		}
 	}

@@ -55,6 +55,8 @@ type mark struct {
 	time   int64
 	access uint32
 	isExit bool
+	// isIdle is the result of isIdleAccess.
+	isIdle bool
 }
 
 // countMarks returns the number of marks before the first that is not before endTime. Threads can make times go back.
