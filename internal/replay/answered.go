@@ -23,7 +23,8 @@ type Answer struct {
 	IsInherited bool
 	// HasDiverged says that the child was executed past Gap, and then made another call than the recorded one.
 	HasDiverged bool
-	// HasEndedEarlier says that it had ended before Options.Origin.
+	// HasEndedEarlier says that it had ended before an Options.Origin without a cut. With one, the result does not
+	// depend on the checkpoints.
 	HasEndedEarlier bool
 }
 
@@ -205,7 +206,8 @@ func (p *process) answerSkippedProcess(gap *event.Gap, isUnverified bool) {
 	case p.summary.Parent != event.NoParent:
 		answer.Gap = p.session.processes[p.summary.Parent].answer.Gap
 	}
-	if answer.HasEndedEarlier = gap == nil; answer.Gap.Kind != 0 && p.session.options.answersGap(p.summary, answer.Gap) {
+	answer.HasEndedEarlier = gap == nil && p.session.options.Origin.Cut == nil
+	if answer.Gap.Kind != 0 && p.session.options.answersGap(p.summary, answer.Gap) {
 		p.state, p.waitStatus, p.answer, p.outputLimits.HasLostOutput = StateEnded, p.summary.WaitStatus, answer, gap != nil
 	}
 }

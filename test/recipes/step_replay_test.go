@@ -17,7 +17,7 @@ func TestOutputOfABackgroundStepKeepsItsOrder(t *testing.T) {
 		setpriv --reuid daemon sh -c 'for turn in 1 2 3 4 5; do
 			./sh -c "read line <first"; echo step $turn; ./sh -c "echo >second"; done' &
 		for turn in 1 2 3 4 5; do echo main $turn; ./sh -c 'echo >first; read line <second'; done; wait`)
-	for _, flag := range []string{"--run-ahead", "--run-ahead=false"} {
+	for _, flag := range []string{"--run-ahead", "--run-ahead=false", "--no-inferred"} {
 		directory := t.TempDir()
 		home.RequireSuccess("replay", "case", flag, "--output-directory", directory)
 		saved, err := os.ReadFile(filepath.Join(directory, "main.stdout"))
@@ -25,6 +25,14 @@ func TestOutputOfABackgroundStepKeepsItsOrder(t *testing.T) {
 		if err != nil || shown != recorded.Stdout || string(saved) != recorded.Stdout {
 			t.Errorf("with %s the replay shows %q and saves %q (%v), expected %q", flag, shown, saved, err, recorded.Stdout)
 		}
+	}
+}
+
+func TestDebuggerShowsTheOutputOfAStepAsThatOfItsScript(t *testing.T) {
+	home, _ := recordAsRoot(t, `printf 'status: '; sudo -u daemon echo failed; value=$(sudo echo captured); echo done`)
+	shown := home.RequireSuccess("debug", "case", "--batch", "-e", "continue")
+	if !strings.Contains(shown, "[main] status: failed\n") || strings.Contains(shown, "] captured") {
+		t.Errorf("the debugger shows %q, expected the line that the step completes, and no captured one", shown)
 	}
 }
 

@@ -116,6 +116,21 @@ func TestFailedChildThatDidNotRunIsNoReproduction(t *testing.T) {
 	f.RequireSuccess("replay", "passed", testcluster.AllowPartial)
 }
 
+func TestCheckpointsDoNotHideAFailedChildThatDidNotRun(t *testing.T) {
+	const script = `"$@"; status=$?
+		for round in 1 2 3 4; do for ((line = 0; line < 1000; line++)); do echo >/dev/null; done; sleep 0.2; done
+		exit $status`
+	f := startFixture(t).startFleet(t)
+	f.RunCommand("record", "--required", "--run", "job", "--", "bash", "-c", script, "job",
+		"/usr/bin/python3", "-I", "-S", "-c", fmt.Sprintf(gapScriptTemplate, gapScripts["call"], 7))
+	for range 2 {
+		if result := f.RunCommand("replay", "job", "--from", "failure-100ms"); result.ExitStatus != driver.ExitGap {
+			t.Errorf("the replay gives %+v, expected the exit status %d", result, driver.ExitGap)
+		}
+		f.RequireSuccess("checkpoint", "job", "--interval", "3000")
+	}
+}
+
 func TestUntilDoesNotHideAScriptThatHalted(t *testing.T) {
 	f := startFixture(t).startFleet(t)
 	f.RequireSuccess("record", "--required", "--run", "job", "--name", "halted", "--",

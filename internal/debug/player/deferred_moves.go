@@ -15,10 +15,7 @@ import (
 // deferMove makes line the stop without moving the replay.
 func (p *Player) deferMove(ctx context.Context, start, line *lines.Stop) error {
 	err := p.tracer.CopyOutput(ctx, start, line, func(stream descriptor.Stream, content []byte) error {
-		if p.OnOutput == nil {
-			return nil
-		}
-		return p.OnOutput(p.GetScriptIndex(line.Process), stream, content)
+		return p.showOutput(p.GetScriptIndex(line.Process), stream, content)
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,8 @@
+# `TestFilesBehindBindMountsReplay` failed in 1 of 15 runs
+
+- **Found by:** A developer of the client, also on release 0.5.0.
+- **Symptom:** `umount: target is busy`.
+- **Cause:** Probably the agent had not yet taken the descriptor that `cksum` had sent it, which keeps a mount busy. The manual says so, and only a recorded `umount` waits for it. The cause was not confirmed.
+- **Fix:** The test waits until its unrecorded `umount` succeeds. Its assertion is unchanged.
+- **Cost:** None.
+- **Test:** The test itself.
