@@ -157,6 +157,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [How to test a replay from outside](testbed.md)
 - [The two workloads that define every figure](workloads.md)
 - [The independent fault check](fault-check.md)
+- [Independent tests after 0.5.0, and reviews of changed tests](independent-tests.md)
 - [An independent check of inferred order](order-check.md)
 - [Checking why on failures that it was not built around](why-check.md)
 - [Causes from evidence, and one table that ranks them](why-evidence.md)
