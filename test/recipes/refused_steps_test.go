@@ -1,6 +1,7 @@
 package recipes
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // newSudoCommand records script as "main" of the run "case", for a caller to whom sudo permits everything.
@@ -112,4 +114,14 @@ func TestStepOnAFullRingDirectoryLeavesAGap(t *testing.T) {
 	if !regexp.MustCompile(`(?s)^step\n.*main.echo [^\n]*\(refused\)`).MatchString(output) {
 		t.Errorf("the output is\n%s\nexpected a step that runs, and is listed as refused", output)
 	}
+}
+
+func TestUnlinkedSudoUnderAFileSizeLimitLeavesAGap(t *testing.T) {
+	home := startSharedCluster(t)
+	testcluster.RequireOutput(t, newSudoCommand(t, home, "nobody", "ulimit -f 100; sudo id; true"))
+	var err error
+	if listing := home.RequireSuccess("ps", "case"); !strings.Contains(listing, "\nmain.") {
+		err = fmt.Errorf("the run has the processes\n%s\nexpected a step or a refusal", listing)
+	}
+	knownissue.ExpectFailure(t, "limited-sudo-leaves-no-gap", "expected a step or a refusal", err)
 }
