@@ -6,6 +6,6 @@
 
 **Cause.** The file is named by the ID of its first recording, which does not cover the attached ones.
 
-**Fix.** The new file gets each attached recording of both that has a process which the others lack, or more of its accesses.
+**Fix.** The new file gets each attached recording of both that has a process which the others lack, or more of its accesses, or fewer gaps.
 
 **Test.** `TestImportKeepsTheOtherRunsOfEarlierImports`.

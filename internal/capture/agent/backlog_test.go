@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/config"
@@ -18,6 +19,19 @@ func (h *harness) waitUntilStreamsAreClosed(waitingCount int) {
 		metrics := h.readMetrics()
 		return metrics["scripts"] == 0 && metrics["go_goroutines"] < float64(waitingCount)
 	})
+}
+
+// requireStreamsEndBy checks the times from which a listing takes the end of a run.
+func (h *harness) requireStreamsEndBy(run string, endTime time.Time) {
+	h.t.Helper()
+	listing, err := h.stores.GetRun(h.t.Context(), run)
+	h.requireNoError(err)
+	for _, stream := range listing.Streams {
+		segments := h.readStreams(stream).metadata
+		if lastTime := time.Unix(0, segments[len(segments)-1].Time); lastTime.After(endTime) {
+			h.t.Fatalf("a stream of run %s ends at %v, although its scripts had ended by %v", run, lastTime, endTime)
+		}
+	}
 }
 
 func TestStartsOfAnOutageWaitOnTheDisk(t *testing.T) {
@@ -35,13 +49,16 @@ func TestStartsOfAnOutageWaitOnTheDisk(t *testing.T) {
 				scripts[index].writeRequests(1)
 				scripts[index].writeEnd()
 			}
-			if h.waitUntilStreamsAreClosed(startCount); isRestarted {
+			h.waitUntilStreamsAreClosed(startCount)
+			endTime := time.Now()
+			if isRestarted {
 				h.KillNode(config.AgentName)
 			}
 			h.StartNodes()
 			h.flushRun("*")
 			for _, s := range scripts {
 				h.checkScript(h.readRun(s.Run), s, 0)
+				h.requireStreamsEndBy(s.Run, endTime)
 			}
 			h.waitUntilSpoolIsEmpty()
 		})

@@ -9,7 +9,9 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 )
 
@@ -29,6 +31,7 @@ type parkedRun struct {
 type parkedUpload struct {
 	file             *spoolFile
 	registrationPath string
+	time             int64 // of a registration's segment, which would otherwise be the end of its run
 	accessTimes      accessTimes
 	onFinished       []func(isSaved bool)
 }
@@ -37,7 +40,9 @@ func (p *parkedRun) addUpload(added *upload) {
 	if added.file != nil {
 		added.file.unloadBlobList()
 	}
-	p.uploads = append(p.uploads, parkedUpload{added.file, added.registrationPath, added.accessTimes, added.onFinished})
+	p.uploads = append(p.uploads, parkedUpload{
+		added.file, added.registrationPath, added.metadata.Time, added.accessTimes, added.onFinished,
+	})
 }
 
 func (p *parkedRun) sumFileSizes() (size int64) {
@@ -85,7 +90,11 @@ func (a *Agent) parkRecovered(files []*spoolFile) {
 	for _, file := range files {
 		addUpload(file.run, a.newRecoveredUpload(file))
 	}
-	a.visitEndedRegistrations(func(s *script) { addUpload(s.Script.Run, a.newRegistrationUpload(s)) })
+	a.visitEndedRegistrations(func(s *script) {
+		registration := a.newRegistrationUpload(s)
+		registration.metadata.Time = time.Now().UnixNano() - (getBootTime() - s.AdmissionTime)
+		addUpload(s.Script.Run, registration)
+	})
 }
 
 // unparkRun takes a run that is ready, and no longer in a.backlog.parked.
@@ -96,7 +105,7 @@ func (a *Agent) unparkRun(parked *parkedRun) *run {
 	newUpload := func(source parkedUpload) *upload {
 		return &upload{
 			file: source.file, registrationPath: source.registrationPath, isRegistrationOnly: source.file == nil,
-			accessTimes: source.accessTimes, onFinished: source.onFinished,
+			metadata: segment.Metadata{Time: source.time}, accessTimes: source.accessTimes, onFinished: source.onFinished,
 		}
 	}
 	for _, next := range parked.uploads {

@@ -92,7 +92,7 @@ func (u *uploader) serveStream(s *stream) *stream {
 // addUpload never blocks. The caller bounds memorySize.
 func (s *stream) addUpload(added *upload) {
 	added.creationTime, added.batchCount = time.Now(), 1
-	added.metadata.Time = added.creationTime.UnixNano()
+	added.metadata.Time = cmp.Or(added.metadata.Time, added.creationTime.UnixNano())
 	if added.file == nil && !s.isAdmissions {
 		s.volatileCount.Add(1)
 		s.ownVolatileCount.Add(1)

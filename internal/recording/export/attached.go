@@ -46,17 +46,21 @@ func (l contentList) listRuns() (runs []string) {
 // mergeWith returns the recordings of l and earlier, without those whose processes the others have as completely.
 // The larger of two recordings of one run comes first, since a name selects the first that has it.
 func (l contentList) mergeWith(earlier contentList) (merged contentList) {
-	candidates, sizes := slices.Concat(l, earlier), map[*recording.Content]uint64{}
+	candidates, summaries := slices.Concat(l, earlier), map[*recording.Content]recording.Summary{}
 	for _, content := range candidates {
-		sizes[content] = content.GetSummary().AccessCount
+		summaries[content] = content.GetSummary()
 	}
-	slices.SortStableFunc(candidates, func(a, b *recording.Content) int { return cmp.Compare(sizes[b], sizes[a]) })
-	keptCounts := map[event.ProcessKey]uint64{}
+	slices.SortStableFunc(candidates, func(a, b *recording.Content) int {
+		first, second := summaries[a], summaries[b]
+		return cmp.Or(cmp.Compare(second.AccessCount, first.AccessCount), cmp.Compare(first.GapCount, second.GapCount))
+	})
+	keptProcesses := map[event.ProcessKey]event.Process{}
 	for _, content := range candidates {
 		isNeeded := false
 		for _, process := range content.ListProcesses() {
-			if keptCount, isKept := keptCounts[process.Key]; !isKept || process.AccessCount > keptCount {
-				keptCounts[process.Key], isNeeded = process.AccessCount, true
+			kept, isKept := keptProcesses[process.Key]
+			if !isKept || process.AccessCount > kept.AccessCount || len(process.Gaps) < len(kept.Gaps) {
+				keptProcesses[process.Key], isNeeded = process, true
 			}
 		}
 		if isNeeded {
