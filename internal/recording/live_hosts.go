@@ -7,14 +7,14 @@ import (
 	"reprise/internal/storage/lease"
 )
 
-// LiveHosts has, for each host whose agent renews its lease, the time since which that has lost no event.
+// LiveHosts has, for each host whose agent reports unsaved events, the time since which that has lost none.
 type LiveHosts map[string]time.Time
 
 // FetchLiveHosts returns none if the stores do not answer.
 func (c *Catalog) FetchLiveHosts(ctx context.Context) LiveHosts {
 	hosts, leases := LiveHosts{}, c.getLeases(ctx).Leases
 	for _, known := range leases {
-		if known.EndTime.IsZero() && !known.IsClosed && known.Silence < lease.SilenceTimeout {
+		if known.HasSpooledEvents() {
 			hosts[known.Host] = time.Now().Add(-lease.Lifetime) // an earlier lease may be forgotten
 		}
 	}

@@ -5,4 +5,5 @@
 - **Cause:** The first late segment makes the run `running`, so it has no `LostEnds`. [The lost tail](late-events-lose-race-neighbor.md) has saved no hold, and the neighbor is overdue.
 - **Attempts:** None was built. An ordinary hold would keep the unrelated runs for good once the script has failed.
 - **Lead:** A hold that lasts only until the script's end is saved.
+- **Partial fix:** Under 80% full, expiry [waits for a host with a backlog](../causal-selection.md#silent-hosts) (`TestRunsStayWhileALiveHostSendsItsBacklog`).
 - **Test:** `TestNeighborOfALostScriptIsKeptWhileItsBacklogArrives` is expected to fail. It sets the `running` status itself.

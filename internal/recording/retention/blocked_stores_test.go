@@ -53,7 +53,7 @@ func TestScriptThatWaitsForSpaceReleasesItsRunsAndALostOneDoesNot(t *testing.T) 
 	f := startGroups(t, 1, func(options *store.Options) {
 		options.ServeLeases = func(string, storerpc.Method, []byte) ([]byte, error) {
 			return json.Marshal(lease.Set{KnownSince: time.Now(), Leases: map[string]lease.Lease{
-				"live 1":   {Renewal: lease.Renewal{Host: "live"}, RenewalTime: time.Now()},
+				"live 1":   {Renewal: lease.Renewal{Host: "live", SpoolAge: time.Minute}, RenewalTime: time.Now()},
 				"silent 1": {Renewal: lease.Renewal{Host: "silent"}, RenewalTime: time.Now(), Silence: lease.SilenceTimeout},
 			}})
 		}

@@ -180,15 +180,12 @@ func (m *Maintainer) isHoldActive(ctx context.Context, current *index, hold *rec
 	_, isAlias := recording.FindAlias(owner)
 	exists := len(owner.ListObjects()) > 0 && isOwner(len(owner.Streams) > 0, isAlias)
 	status := recording.DescribeRun(owner)
-	// Full stores cannot seal the owner, so only the index may have its summary.
-	known := current.findMember(owner.Name)
-	isReleased := known != nil && known.Input == recording.HashRun(owner) && !status.IsMarked &&
-		current.isHoldReleased(hold, known)
+	isReleased := current.isHoldReleased(hold) && !status.IsMarked && !status.HasFailed
 	return !owner.IsVerified || exists && hold.IsActive(&status) && !isReleased, nil
 }
 
 func (i *index) isHoldActive(hold *recording.Hold) bool {
 	owner := i.findMember(hold.GetOwnerName())
 	return owner != nil && isOwner(owner.HasStreams, owner.IsAlias) && hold.IsActive(&owner.Status) &&
-		!i.isHoldReleased(hold, owner)
+		!i.isHoldReleased(hold)
 }

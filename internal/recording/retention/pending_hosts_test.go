@@ -11,6 +11,7 @@ import (
 	"reprise/internal/recording"
 	"reprise/internal/storage/lease"
 	"reprise/internal/storage/store"
+	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
 )
 
@@ -72,6 +73,25 @@ func TestRunsStayUntilTheFailureOfAReturnedHostHasItsHolds(t *testing.T) {
 	setHoldTime(time.Now)
 	f.runMaintenance()
 	f.requireRuns("failed", "writer")
+}
+
+func TestRunsStayWhileALiveHostSendsItsBacklog(t *testing.T) {
+	table := lease.OpenTable(storetest.NewMemoryDisk())
+	f := startGroups(t, 1, func(options *store.Options) {
+		options.ServeLeases = func(caller string, method storerpc.Method, payload []byte) ([]byte, error) {
+			renewal, _ := json.Marshal(lease.Renewal{
+				ID: "lease", Host: "edge", Generation: 1, Sequence: uint64(time.Now().UnixNano()), SpoolAge: testRetention,
+			})
+			_, _ = table.ServeRequest("edge", storerpc.MethodRenewLease, renewal) // a later one may have overtaken it
+			return table.ServeRequest(caller, method, payload)
+		}
+	})
+	f.saveScript("neighbor", "job", 0, 0)
+	f.expireRuns()
+	f.requireRuns("neighbor")
+	if hosts := f.newCatalog().FetchLiveHosts(f.ctx); len(hosts) != 1 {
+		t.Errorf("the live hosts are %v, expected the one with the backlog", hosts)
+	}
 }
 
 func TestSilentHostDelaysExpiryOnlyWithSpareSpaceAndForALimitedTime(t *testing.T) {
