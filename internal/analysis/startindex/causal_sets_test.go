@@ -96,6 +96,19 @@ func TestSelectionThatCannotDecodeALargeRunKeepsMore(t *testing.T) {
 	f.requireHeldRuns("bystander", "copier", "origin")
 }
 
+func TestSelectionThatCannotDecodeALargeFailureKeepsTheWriterOfItsFile(t *testing.T) {
+	f := newFixture(t, 1)
+	f.crashesSelections = true
+	writer := eventtest.NewLog().AddScript("writer", "10.0.0.1").SetTime(time.Duration(eventtest.StartTime.UnixNano()))
+	writer.Script.Processor = "processor"
+	writer.OpenFile(4, "/srv/state/vlan", unix.O_WRONLY|unix.O_TRUNC).WritePayload(4, "bad")
+	f.startIndexers(3).saveScript("writer", writer.ExitProcess(0))
+	f.waitForIndex()
+	failed := newScript(time.Hour, listRandomReads(largeCommandCount)...).OpenFile(4, "/srv/state/vlan", unix.O_RDONLY)
+	f.saveScript("failed", failed.ReadPayload(4, "bad").ExitProcess(1))
+	f.requireHeldRuns("writer")
+}
+
 func TestMarkHoldsTheWritersOfAllScripts(t *testing.T) {
 	f := newFixture(t, 1)
 	f.largeRunSize = 0

@@ -244,5 +244,16 @@ func listCoarseUses(manifest *recording.Manifest, lifetime activity.Interval) []
 		}
 	}
 	uses.addHeaderUses(resources, lifetime)
-	return uses.listUses()
+	// No term lists these reads. They select the writers of its files if the events cannot be decoded.
+	listed, isListed := uses.listUses(), map[uint64]bool{}
+	for _, file := range resources {
+		isFile := file != resource.Any && file != resource.Unknown && !file.IsKernelObject() && !file.IsPort()
+		use := activity.Use{Flags: activity.FlagLocal, Namespace: hashFileNamespace(file.GetName()), Interval: lifetime}
+		if isFile && len(listed) < activity.MaxUseCount && !isListed[use.Namespace] {
+			use = uses.convertToCoarse(use)
+			use.Flags, use.ReadTime, use.WrittenFields = use.Flags|activity.FlagImplied, lifetime.Start, 0
+			listed, isListed[use.Namespace] = append(listed, use), true
+		}
+	}
+	return listed
 }

@@ -206,7 +206,9 @@ func (p *plan) listFileProbes(r *rater, needsHistory bool) (probes []probe) {
 		anyFile := activity.NewClassTerm(activity.HashHostFiles(p.owner.Host), activity.RangeClass)
 		probes = append(probes, probe{r.newLookup(anyFile, false), r.rateCoarse, 0.5})
 	}
-	if !use.HasFlag(activity.FlagImplied) { // it may be on a network file system, or under another mount point
+	if use.HasFlag(activity.FlagCoarse) && use.ReadTime != 0 { // only the name of the file is known
+		probes = append(probes, probe{r.newLookup(activity.NewClassTerm(use.Namespace, 0), false), r.rateWriters, 1})
+	} else if !use.HasFlag(activity.FlagImplied) { // it may be on a network file system, or under another mount point
 		elsewhere := r.newLookup(activity.NewClassTerm(use.Namespace, 0), false)
 		elsewhere.Limit, elsewhere.LaterLimit = 2, 0
 		probes = append(probes, probe{elsewhere, r.rateWriters, 0.2})
