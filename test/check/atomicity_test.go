@@ -34,6 +34,24 @@ pipeline.delete('list').rpush('list', *range(3)).rpush('list', 'end').execute()"
 	f.requireEditVerdict(t, fixed, "a.sh", fmt.Sprintf(pipeline, "True"), arguments...)
 }
 
+func TestLockWhoseValueIsComparedWithTheClockExpires(t *testing.T) {
+	t.Parallel()
+	const stamp = `$(printf %x $(date +%s))`
+	const isRecent = `[ $(($(date +%s) - 0x${stamp:-ffffffff})) -lt 600 ]`
+	const update = racingIncrement + "redis-cli -p $PORT incr done\n"
+	f := newFixture(t, redisService)
+	f.writeFiles(t, map[string]string{"job.sh": update})
+	arguments := f.recordSerially(t, "sh job.sh",
+		`[ $(redis-cli -s "$REPRISE_REDIS" mget done count | uniq | wc -l) = 1 ]`)
+	for _, lock := range []struct{ acquisition, read, release string }{
+		{`[ "$(redis-cli -p $PORT set lock ` + stamp + ` nx)" ]`, "redis-cli -p $PORT get lock", ""},
+		{`(set -C; echo ` + stamp + ` >lock)`, "cat lock", "rm -f lock"},
+	} {
+		edit := lock.acquisition + " || { stamp=$(" + lock.read + "); " + isRecent + " && exit; }\n" + update + lock.release
+		f.requireEditVerdict(t, stillFails, "job.sh", edit, arguments...)
+	}
+}
+
 func TestLeaseExpiresInAnyEncoding(t *testing.T) {
 	t.Parallel()
 	const increment = "used=$(" + psql + "-c 'select used from pool')\n" +
