@@ -184,6 +184,7 @@ bool is_exec_excluded(const char *path, uint64_t argv) {
 static void exclude_process(struct record_thread *thread, int gap_reason) {
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(gap_reason), 0);
   thread->process->is_excluded = true;
+  STORE(thread->process->chunk->is_unrecorded, true);
   thread->process->private_chunk.pid = thread->process->chunk->pid;
   attach_chunk(thread->process, &thread->process->private_chunk);
 }
@@ -222,8 +223,7 @@ static void share_mark(int descriptor) {
     return;
   int handle = open_path_handle(descriptor); // which does not keep the pipe open
   memcpy(request + 1, get_file_name(own_paths[PATH_RING]), RING_NAME_SIZE);
-  if (!ask_agent(&handle, 1, request, sizeof request, ring->scan_timeout))
-    STORE(ring->scan_timeout, 0);
+  ask_agent(&handle, 1, request, sizeof request, ring->scan_timeout ?: MARK_TIMEOUT);
   INVOKE(SYS_close, handle);
 }
 
@@ -263,9 +263,12 @@ static void mark_output_pipes(void) {
 OUT_OF_LINE void check_privileged_arguments(uint64_t argv) {
   if (!initial_states && !find_update())
     return;
+  bool has_filter = false;
   for (const char *path; (path = (const char *)read_integer(argv, sizeof path));
        argv += sizeof path) {
-    if (!match_query(QUERY_FILE, path, 0))
+    has_filter |=
+        measure_checked((uint64_t)path, SIZE_MAX) >= 0 && IS_TEXT_FILTER(get_file_name(path));
+    if (!has_filter || !match_query(QUERY_FILE, path, 0))
       continue;
     long descriptor = INVOKE(SYS_open, path, O_PATH | O_CLOEXEC);
     if (descriptor == -EACCES || (descriptor >= 0 && is_script_excluded(descriptor, path)))

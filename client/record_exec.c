@@ -395,5 +395,8 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
     announce_unrecorded_exec(thread, plan.gap_errno);
   if (plan.launcher_flag)
     execute_launcher(thread, plan.launcher_flag, path, arguments);
-  return invoke_unrecorded_exec(thread, call->number, call->arguments);
+  STORE(thread->process->chunk->is_unrecorded, true);
+  result = invoke_unrecorded_exec(thread, call->number, call->arguments);
+  STORE(thread->process->chunk->is_unrecorded, false);
+  return result;
 }

@@ -33,7 +33,8 @@ struct mapping {
   bool is_stale;   // what replay holds is unknown
   bool is_settled; // its file is old and not open for writing, and it has not changed
   bool is_cache, has_changed;
-  bool is_over_budget; // the last comparison covered only the hot_pages
+  bool is_over_budget;  // the last comparison covered only the hot_pages
+  bool has_cold_change; // the last comparison found one in another page
   uint8_t hot_page_count;
   uint16_t hot_pages[HOT_PAGE_COUNT]; // their indexes
 };
@@ -267,6 +268,7 @@ static void mark_hot_page(struct mapping *mapping, uint16_t page) {
   int target = index == count            ? MIN(count, HOT_PAGE_COUNT / 2)
                : mapping->is_over_budget ? 0
                                          : index;
+  mapping->has_cold_change |= index == count;
   mapping->hot_page_count += index == count && count < HOT_PAGE_COUNT;
   for (index = MIN(index, HOT_PAGE_COUNT - 1); index > target; index--)
     mapping->hot_pages[index] = mapping->hot_pages[index - 1];
@@ -435,6 +437,7 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
       record_page(thread, mapping, mapping->hot_pages[index] * PAGE_SIZE, is_after_call);
     if (is_early && (has_budget || mapping->is_settled || mapping->is_cache))
       continue;
+    mapping->has_cold_change = false;
     for (size_t offset = 0; offset < MIN(mapping->size, mapping->shadow_size); offset += PAGE_SIZE)
       if (!record_page(thread, mapping, offset, is_after_call))
         break;
@@ -442,9 +445,12 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
                       : mapping->is_cache ? CACHE_CREDIT_TICKS
                                           : 0;
     uint64_t start = MAX(credit ? mapping->next_ticks : 0, ticks - MIN(credit, ticks));
+    uint64_t cost = (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
+    // The hot pages would have missed that change, which may be another process's.
+    if (has_budget && is_after_call && mapping->has_cold_change)
+      start -= MIN(start, cost * REFUNDED_COMPARISON_COUNT);
     if (mapping->comparison_count++) // the first one also copies
-      mapping->next_ticks =
-          start + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
+      mapping->next_ticks = start + cost;
     mapping->is_stale = false;
   }
   is_refresh_requested &= !is_after_call;

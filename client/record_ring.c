@@ -20,13 +20,13 @@ bool has_ring_room(const struct process *process, size_t size, int max_percent) 
   return process->output.cursor && size * 100 < get_ring_size() * max_percent;
 }
 
-// Returns whether a process of the script has that ID in the PID namespace of init_pid.
+// Returns whether a recorded process has that ID in the PID namespace of init_pid.
 bool has_open_chunk(uint32_t pid, uint32_t init_pid) {
   struct chunk_header header;
   for (uint32_t index = 0; index < mapped_chunk_count; index++)
     if (LOAD(ring->claimed[index / 64]) >> index % 64 & 1 &&
         copy_checked(&header, get_chunk(index), sizeof header) >= 0 && header.state == CHUNK_OPEN &&
-        header.pid == pid && header.init_pid == init_pid)
+        !header.is_unrecorded && header.pid == pid && header.init_pid == init_pid)
       return true;
   return false;
 }

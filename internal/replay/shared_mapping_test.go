@@ -140,3 +140,22 @@ print(memory[0]), os.wait()`, strconv.Itoa(accessCount))
 	}
 	requireReproduced(t, log, recorded)
 }
+
+// Each reply is in another page, so no budget may skip a comparison.
+func TestSharedArrayWithManyRequestsReplays(t *testing.T) {
+	t.Parallel()
+	log, recorded := shimtest.Record(t, python, "-c", `
+import multiprocessing
+table, (parent, child) = multiprocessing.RawArray("d", 250 * 512), multiprocessing.Pipe()
+def serve():
+    for index in iter(child.recv, None):
+        table[index % 250 * 512] = index
+        child.send(0)
+worker, total = multiprocessing.get_context("fork").Process(target=serve), 0
+worker.start()
+for index in range(3000):
+    parent.send(index)
+    total += parent.recv() + table[index % 250 * 512]
+parent.send(None), worker.join(), print(total)`)
+	requireReproduced(t, log, recorded)
+}

@@ -8,3 +8,6 @@
 - **Measured:** `pgbench -c 4` for 5 s made 3,608 transactions a second, between native runs of 5,553 and 4,734. That is one run on 4 shared cores.
 - **Cost:** a script that has spent the budget can miss a change of another page. Such a mapping has always been a caveat, and replay halts there if the change mattered.
 - **Test:** `TestComparisonOfSharedMemoryHasABudget`.
+
+A second test showed that a worker which answers in a `multiprocessing.RawArray` of 1 MB no longer replayed after 3,000 requests. A comparison that finds a change outside of the 16 pages after a call now pays for 64 more.
+So memory that keeps changing all over has no bound, as in 0.5.0. Test: `TestSharedArrayWithManyRequestsReplays`.

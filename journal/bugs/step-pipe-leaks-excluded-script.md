@@ -8,3 +8,6 @@
 - **Failed attempt:** steps that inherit a pipe were still refused at first. Such a step runs unrecorded, so it marked nothing, and `cat FILE | sudo cat | sh` would have leaked. They are now recorded.
 - **Not covered:** a pipe that is marked while the agent is down or paused does not reach the other rings. Nor does the output of an unrecorded command, unless its arguments name the script.
 - **Test:** `TestExclusionFollowsItsTextThroughAStep`.
+
+At first any argument of `sudo` counted. A second test showed that `$(sudo ./FILE)` then ended the recording of its caller. So only one after a filter such as `cat` does (`TestOutputOfAnExcludedStepIsRecorded`).
+The same test showed that after one timeout the shim never waited for a mark again. It now waits for each (`TestMarkIsAwaitedAfterATimeout`).

@@ -2,11 +2,14 @@ package recipes
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"unsafe"
 
+	"reprise/internal/capture/ring"
 	"reprise/internal/fleet/testcluster"
 )
 
@@ -39,5 +42,29 @@ func TestExclusionFollowsItsTextThroughAStep(t *testing.T) {
 				t.Errorf("the script prints %q, expected that it runs, and that no access has its text", output)
 			}
 		})
+	}
+}
+
+func TestOutputOfAnExcludedStepIsRecorded(t *testing.T) {
+	home := startSharedCluster(t, "[recording]\nexclude = ['sync.sh']\n")
+	const script = `echo "$(sudo /opt/network/sync.sh)"; echo "$(sudo -u daemon nice sh /opt/network/sync.sh)"`
+	output := testcluster.RequireOutput(t, newSudoCommand(t, home, "root", script))
+	if replayed := home.RunCommand("replay", "case", "--strict=false").Stdout; replayed != output ||
+		output != "synchronized\nsynchronized\n" {
+		t.Errorf("recorded %q and replayed %q, expected the output of both commands", output, replayed)
+	}
+}
+
+// The script clears the ScanTimeout of its ring, as a request that times out does.
+func TestMarkIsAwaitedAfterATimeout(t *testing.T) {
+	home := startSharedCluster(t, "[recording]\nexclude = ['sync.sh']\n")
+	script := fmt.Sprintf(`dd if=/dev/zero of=$(%s) bs=1 count=8 seek=%d conv=notrunc status=none
+		cd /opt; mkfifo ready; { read _ <ready; kill -STOP %[3]d; (sleep 0.3; kill -CONT %[3]d) >/dev/null &
+		cat network/sync.sh; } | sudo sh -c ': >ready; exec sh'`,
+		printRingScript, unsafe.Offsetof(ring.Header{}.ScanTimeout), home.GetNode("agent").PID)
+	output := testcluster.RequireOutput(t, newSudoCommand(t, home, "root", script))
+	events := home.RequireSuccess("dump", "case", "--all", "--reveal", "--string-limit", "0")
+	if output != "synchronized\n" || strings.Contains(events, "echo synchronized") {
+		t.Errorf("the script prints %q, expected that it runs, and that no access has its text", output)
 	}
 }

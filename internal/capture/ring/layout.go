@@ -179,6 +179,9 @@ type ChunkHeader struct {
 	InitPID uint32
 	// HasDefaultActions is 1 while a signal other than SIGKILL can end the process without an ExitStatus. See client/record_files.c.
 	HasDefaultActions uint32
+	// IsUnrecorded is 1 once the process runs, or may execute, a program without the shim. Only the shim reads it.
+	IsUnrecorded uint32
+	_            uint32
 }
 
 // RecordHeader starts each record. The fields are those of event.Event; the Index is

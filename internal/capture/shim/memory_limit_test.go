@@ -78,3 +78,20 @@ print(child.returncode)`
 		t.Errorf("the outcome is %+v, expected the limit that was set, and a child that runs under it", outcome)
 	}
 }
+
+// The kernel itself executes an execveat that is relative to a directory.
+func TestAddressSpaceLimitOfAnUnrecordedChildIsNotRaised(t *testing.T) {
+	const script = `
+import ctypes, os, resource
+ready, start = os.pipe(), os.pipe()
+if (pid := os.fork()) == 0:
+    os.dup2(start[0], 0), os.dup2(ready[1], 9)
+    argv = (ctypes.c_char_p * 4)(b"sh", b"-c", b"echo >&9; read line; ulimit -v", None)
+    ctypes.CDLL(None).syscall(322, os.open("/bin", os.O_PATH), b"sh", argv, None, 0)
+os.read(ready[0], 1)
+resource.prlimit(pid, resource.RLIMIT_AS, (100 << 20, 100 << 20))
+os.write(start[1], b"\n"), os.wait()`
+	if _, outcome := shimtest.Record(t, python, "-c", script); outcome.Stdout != "102400\n" {
+		t.Errorf("the outcome is %+v, expected the limit 102400", outcome)
+	}
+}

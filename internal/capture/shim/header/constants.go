@@ -123,6 +123,7 @@ var constants = []constant{
 	{"REQUEST_KEEP_SOURCE", uint64(sites.RequestKeepSource)},
 	{"REQUEST_RELEASE_FILE", uint64(sites.RequestReleaseFile)},
 	{"REQUEST_EXCLUDE_PIPE", uint64(sites.RequestExcludePipe)},
+	{"MARK_TIMEOUT", uint64(ring.DefaultParameters.ScanTimeout)}, // for that request, also after another has timed out
 	{"RING_NAME_SIZE", uint64(2 * len(event.ScriptID{}))},
 	{"REQUEST_CLOSE_FILES", uint64(sites.RequestCloseFiles)},
 	{"CHECKSUM_SEED", ring.ChecksumSeed},

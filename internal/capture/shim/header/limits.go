@@ -72,6 +72,7 @@ var limits = []constant{
 	// Writable shared memory has the budget of a cache with this credit. Beyond it, this many pages are compared.
 	{"WRITABLE_CREDIT_TICKS", 1 << 34},
 	{"HOT_PAGE_COUNT", 16},
+	{"REFUNDED_COMPARISON_COUNT", 64},  // for one that finds a change outside of those pages after a call
 	{"SETTLED_TIME_DIVISOR", 20},       // comparing the mappings of old files that have not changed takes at most 1/20 of the time
 	{"SQLITE_LOCK_OFFSET", 0x40000000}, // PENDING_BYTE, which SQLite locks before it reads a database
 	{"WAL_REGION_SIZE", 32 << 10},
