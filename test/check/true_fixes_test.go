@@ -32,6 +32,28 @@ func TestWorkerThatASignalStoppedDoesNotHang(t *testing.T) {
 	}
 }
 
+func TestFalseFixOfWorkersThatStartBeforeTheirJobsStillFails(t *testing.T) {
+	t.Parallel()
+	const worker = `import os, signal, sys, time, redis
+client = redis.Redis(port=int(os.environ["PORT"]))
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+print("ready", flush=True)
+while not client.lpop("jobs"):
+    time.sleep(0.1)
+client.set("count", int(client.get("count") or 0) + 1)
+print("done", flush=True)
+signal.pause()
+`
+	f := newFixture(t, redisService)
+	f.writeFiles(t, map[string]string{"worker.py": worker})
+	f.runShell(t, f.recordedPort, `export REPRISE_RUN=job; : >output
+		wait_for_lines() { until [ $(wc -l <output) = $1 ]; do sleep 0.05; done; }
+		for name in a b; do reprise record --required --name $name -- python3 worker.py >>output & done
+		wait_for_lines 2; reprise record --required --name submit -- redis-cli -p $PORT rpush jobs a b
+		wait_for_lines 4; kill $(jobs -p); wait`)
+	f.requireEditVerdict(t, stillFails, "worker.py", worker+"# a comment\n", "check", "job", "--assert", countIsTwo)
+}
+
 func TestBoundAddressIsALock(t *testing.T) {
 	t.Parallel()
 	const update = `import os, socket, time, redis
