@@ -39,7 +39,8 @@ type dividedWorkload struct {
 	hasPair bool
 	// staleTime, unless it is 0, is when the server answers one read with the first value of its key.
 	staleTime time.Duration
-	// hasRelay adds a script that pushes recurring elements, and one on another host that waits for each.
+	// hasRelay adds a script that pushes recurring elements, and one on another host that waits for each. Only one
+	// client then draws commands.
 	hasRelay bool
 	// clockError bounds the error of the measured offset of each host.
 	clockError time.Duration
@@ -77,19 +78,22 @@ type dividedRun struct {
 }
 
 func generateDividedRun(random *rand.Rand, load dividedWorkload) *dividedRun {
-	const clientCount = 5
+	clientCount := 5
+	if load.hasRelay {
+		clientCount = 1
+	}
 	r := &dividedRun{Log: eventtest.NewLog(), dividedWorkload: load, random: random, store: newModelStore(),
 		blockedPops: map[string][]func(){}, firstValues: map[string]string{}}
+	if load.hasRelay {
+		r.startClient(storeClient{commands: []string{"RPUSH jobs ELEMENT"}, thinkTime: time.Millisecond})
+		r.startClient(storeClient{commands: []string{"BLPOP jobs 2"}})
+	}
 	for index := 0; len(load.commands) > 0 && index < clientCount; index++ {
 		client := storeClient{commands: load.commands, thinkTime: 8 * time.Millisecond}
 		if load.hasThreads && index >= clientCount-2 {
 			client.script, client.thread = r.scripts[index%2], 1
 		}
 		r.startClient(client)
-	}
-	if load.hasRelay {
-		r.startClient(storeClient{commands: []string{"RPUSH jobs ELEMENT"}, thinkTime: time.Millisecond})
-		r.startClient(storeClient{commands: []string{"BLPOP jobs 2"}})
 	}
 	if load.hasPair {
 		r.startPair()
@@ -238,6 +242,11 @@ func (r *dividedRun) executeRequest(words []string, sendReply func(string)) {
 		return
 	}
 	reply, _ := r.store.executeCommand(words)
+	if list := r.store.lists[key]; words[0] == "RPOP" && len(list) > 0 {
+		reply, r.store.lists[key] = encodeBulk(list[len(list)-1]), list[:len(list)-1]
+	} else if words[0] == "LTRIM" { // which keeps more than any list has
+		reply = okReply
+	}
 	r.firstValues[key] = cmp.Or(r.firstValues[key], r.store.values[key])
 	if words[0] == "GET" && r.staleTime > 0 && r.now > r.staleTime {
 		reply, r.staleTime = encodeBulk(r.firstValues[key]), 0

@@ -263,28 +263,40 @@ func TestFollowerOfSpanningRequestsEqualsBatchBuild(t *testing.T) {
 	}
 }
 
+// checkRelay requires that the plan puts each push of the relay before its pop, in one period and in several.
+func checkRelay(t *testing.T, load dividedWorkload, seed uint64) error {
+	load.hasRelay, load.clockError = true, 5*time.Millisecond
+	run := generateDividedRun(rand.New(rand.NewPCG(seed, 6)), load)
+	for _, periods := range []causal.PeriodOptions{{}, dividedPeriods} {
+		index := openIndexWithOptions(t, run.Log, causal.Options{Periods: periods})
+		c := newChecker(t, run.Log, index)
+		order, earlyCount, pushCount := newEnforcedOrder(t, c, index, true), 0, 0
+		err := index.ReadRequests(t.Context(), 0, func(push *traffic.Request) {
+			// Both scripts start with another request.
+			if reply := c.replies[vertex{1, uint64(push.ID.Number), effectPhase}]; push.ID.Number > 1 && reply.number != 0 {
+				if pushCount++; !order.isOrdered(causal.AccessID{Number: push.GetAccess()}, reply) {
+					earlyCount++
+				}
+			}
+		})
+		if err != nil || pushCount < 1000 {
+			t.Fatalf("the relay has %d pushes and the error %v, expected at least 1000", pushCount, err)
+		} else if earlyCount > 0 {
+			return fmt.Errorf("with %d periods, %d of %d elements can be received before their push", index.CountPeriods(),
+				earlyCount, pushCount)
+		}
+	}
+	return nil
+}
+
 // The replies prove this order only as a whole, so its edges are guesses.
 func TestQueueKeepsItsOrderInEveryPeriod(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*caseCount / 75) {
-		load := dividedWorkload{hasRelay: true, isCoupled: seed%2 == 1, clockError: 5 * time.Millisecond}
-		run := generateDividedRun(rand.New(rand.NewPCG(seed, 6)), load)
-		for _, periods := range []causal.PeriodOptions{{}, dividedPeriods} {
-			index := openIndexWithOptions(t, run.Log, causal.Options{Periods: periods})
-			c := newChecker(t, run.Log, index)
-			order, earlyCount, number := newEnforcedOrder(t, c, index, true), 0, uint32(1) // after the first request
-			if err := index.ReadRequests(t.Context(), 0, func(push *traffic.Request) {
-				if push.ID.Number > 1 {
-					number++
-					popReply := c.replies[vertex{1, uint64(number), effectPhase}]
-					if popReply.number != 0 && !order.isOrdered(causal.AccessID{Number: push.GetAccess()}, popReply) {
-						earlyCount++
-					}
-				}
-			}); err != nil || earlyCount > 0 || number < 1000 {
-				t.Errorf("seed %d, %d periods: %d of %d elements can be received before their push, with error %v", seed,
-					index.CountPeriods(), earlyCount, number, err)
-			}
+	trimmed := dividedWorkload{isCoupled: true, commands: []string{"RPUSH 0 ELEMENT", "LTRIM 0 -5000 -1", "LPOP 0"}}
+	loads := []dividedWorkload{{}, {isCoupled: true}, {}, {isCoupled: true}, trimmed}
+	for seed := range uint64(*caseCount / 60) {
+		if err := checkRelay(t, loads[seed%uint64(len(loads))], seed); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }

@@ -116,3 +116,8 @@ func TestSearchOrdersAQueueAtALargeClockError(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "large-clock-error-defeats-search", "likely edges that are not enforced", err)
 }
+
+func TestQueueKeepsItsOrderBesideAStack(t *testing.T) {
+	stack := dividedWorkload{isCoupled: true, commands: []string{"RPUSH 0 ELEMENT", "RPUSH 0 ELEMENT", "RPOP 0"}}
+	knownissue.ExpectFailure(t, "stack-reverses-other-queues", "received before their push", checkRelay(t, stack, 5))
+}

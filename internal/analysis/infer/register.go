@@ -217,8 +217,10 @@ func (o *Orderer) updateState(current *region, next *register, index int32, isRe
 		next.state, next.owner, next.pushedCount = operation.Installed, own, next.pushedCount+1
 	case operation.IsMutation():
 		next.previous = next.state
-		next.state, next.owner, next.awaitedCount, next.poppedCount, next.isObserved = operation.Installed, own, analysis.observerCount,
-			next.pushedCount, false
+		next.state, next.owner, next.awaitedCount, next.isObserved = operation.Installed, own, analysis.observerCount, false
+		if operation.Installed.isDefinite() { // another, such as a trim or an expiry, mostly leaves the elements of a queue
+			next.poppedCount = next.pushedCount
+		}
 	case isReplaced:
 		next.state, next.owner, next.awaitedCount, next.isObserved = operation.Observed, sourceUnknown, 0, true
 	default:
