@@ -151,6 +151,33 @@ func TestEachRecordedFaultKeepsItsSymptom(t *testing.T) {
 		append([]string{"check", "job"}, flags...)...)
 }
 
+func TestFaultFollowsAWriteThatTheEditHasMoved(t *testing.T) {
+	t.Parallel()
+	const job = `import os, socket
+def send(*commands, timeout=60):
+    with socket.create_connection(("127.0.0.1", int(os.environ["PORT"])), timeout) as connection:
+        for words in map(str.split, commands):
+            text = "".join(f"${len(word)}\r\n{word}\r\n" for word in words)
+            connection.sendall(f"*{len(words)}\r\n{text}".encode())
+            connection.recv(99)
+def retry(*commands):
+    try:
+        send(*commands, timeout=1)
+    except TimeoutError:
+        send("client unpause")
+        send(*commands)
+`
+	const assertion = `[ "$(redis-cli -s "$REPRISE_REDIS" mget count total | grep . | sort -n | tail -1)" = 1 ]`
+	f := newFixture(t, redisService)
+	f.writeFiles(t, map[string]string{"job.py": job + `retry("incr count")`})
+	f.runShell(t, f.recordedPort, `redis-cli -p $PORT client pause 600000 write
+		reprise record --required --run job -- python3 job.py`)
+	arguments := []string{"check", "job", "--setup=true", "--assert", assertion}
+	f.requireEditVerdict(t, stillFails, "job.py", job+`retry("set count 1", "incrby total 1")`, arguments...)
+	f.requireEditVerdict(t, stillFails, "job.py", job+`retry("multi", "incr count", "exec")`, arguments...)
+	f.requireEditVerdict(t, fixed, "job.py", job+`retry("set count 1"); send("set status done")`, arguments...)
+}
+
 func TestTimeoutOfAnEditedReadStaysAtThatRead(t *testing.T) {
 	t.Parallel()
 	const read, edited = "curl -sm 5 127.0.0.1:$PORT/tickets", "curl -sm 5 -H 'Pragma: no-cache' 127.0.0.1:$PORT/tickets"

@@ -18,6 +18,7 @@ type Fault struct {
 	IsBlocking bool
 
 	hintIndex int
+	isCommit  bool
 }
 
 func haveSameSymptom(first, second proxy.Symptom) bool {
@@ -69,8 +70,9 @@ func (f *Fault) SelectSteps(steps []search.Step) (indexes []int) {
 		return step.IsPlainRead != f.Request.MayWrite &&
 			slices.ContainsFunc(step.Footprint.Requests, func(request search.Request) bool { return isSelected(&request) })
 	}
+	isSame := func(step *search.Step) bool { return step.Peer == f.Request.Peer && step.Signature == f.Signature }
 	for _, isSelected := range []func(*search.Step) bool{
-		func(step *search.Step) bool { return step.Peer == f.Request.Peer && step.Signature == f.Signature },
+		isSame,
 		func(step *search.Step) bool { return hasRequest(step, f.Request.HasSameTarget) },
 		func(step *search.Step) bool {
 			return !f.Request.MayWrite && step.IsPlainRead && step.Peer == f.Request.Peer
@@ -86,6 +88,27 @@ func (f *Fault) SelectSteps(steps []search.Step) (indexes []int) {
 		}
 		if len(indexes) > 0 {
 			break
+		}
+	}
+	for index := range steps { // the write may now be part of a transaction
+		step := &steps[index]
+		if step.IsCommit && step.Script == f.Script && f.Request.MayWrite && hasRequest(step, f.Request.HasSameTarget) &&
+			!f.isCommit && !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// SelectAddedSteps returns the reads or the writes, as the fault's request was one, that the script did not send in
+// the recording. An edit may have moved the effect of that request to one of them.
+func (s *Scenario) SelectAddedSteps(fault *Fault, steps []search.Step) (indexes []int) {
+	for index := range steps {
+		step := &steps[index]
+		hasSameKind := fault.Request.MayWrite && step.Footprint.MayWrite() || !fault.Request.MayWrite && step.IsPlainRead
+		if step.Kind == search.KindRequest && step.Script == fault.Script && hasSameKind &&
+			!slices.Contains(s.hints, search.Hint{Script: step.Script, Signature: step.Signature}) {
+			indexes = append(indexes, index)
 		}
 	}
 	return indexes

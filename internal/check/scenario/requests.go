@@ -109,8 +109,10 @@ func (b *builder) readRequests(ctx context.Context) error {
 		hint := search.Hint{Script: request.script, Signature: search.ComputeSignature(request.sent)}
 		if symptom, isFault := b.findSymptom(request); isFault {
 			request.Peer = b.Routes[request.route].Peer
-			b.Faults = append(b.Faults,
-				Fault{request.script, hint.Signature, request.Request, symptom, request.isBlocking, len(b.hints)})
+			b.Faults = append(b.Faults, Fault{
+				Script: request.script, Signature: hint.Signature, Request: request.Request, Symptom: symptom,
+				IsBlocking: request.isBlocking, hintIndex: len(b.hints), isCommit: request.action.HasAny(protocol.ActionCommit),
+			})
 		}
 		b.hints = append(b.hints, hint)
 	}
