@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 func startFailuresPage(t *testing.T, fleet *testcluster.Cluster) (url string) {
@@ -89,4 +90,22 @@ func TestPageOfFailuresSaysThatTheStoresDoNotAnswer(t *testing.T) {
 			t.Errorf("page:\n%s", page)
 		}
 	}
+}
+
+func TestTimelineOfAMarkedRunShowsTheMark(t *testing.T) {
+	t.Parallel()
+	fleet := testcluster.Start(t)
+	fleet.RequireSuccess("record", "--required", "--run", "nightly", "--name", "sync", "--", "true")
+	fleet.RequireSuccess("mark", "--failed", "nightly")
+	_, timelineURL := fetchText(t, startFailuresPage(t, fleet)+"timeline?run=nightly")
+	run, _ := fetchText(t, timelineURL+"api/run")
+	explanation, _ := fetchText(t, timelineURL+"api/why")
+	if !strings.Contains(run, `"sync"`) {
+		t.Fatalf("the timeline answers %q", run)
+	}
+	var err error
+	if !strings.Contains(run+explanation, "marked") {
+		err = fmt.Errorf("the timeline lacks the mark, and its explanation is %s", explanation)
+	}
+	knownissue.ExpectFailure(t, "timeline-omits-mark", "lacks the mark", err)
 }
