@@ -88,8 +88,12 @@ func (x *Explanation) WriteText(output io.Writer, run string) {
 func (x *Explanation) ListRemarks(run string) []string {
 	remarks := []string{}
 	for _, step := range x.OtherRunSteps {
-		remarks = append(remarks, fmt.Sprintf("In another run, at %s: %s %s", display.FormatTimeOfDay(step.Time), step.FormatLocation(),
-			step.FormatText()))
+		remark := fmt.Sprintf("In another run, at %s: %s %s", display.FormatTimeOfDay(step.Time), step.FormatLocation(),
+			step.FormatText())
+		for _, link := range step.After {
+			remark += fmt.Sprintf("; after %s (%s)", link.From, link.FormatReason())
+		}
+		remarks = append(remarks, remark)
 	}
 	for _, suspect := range x.Suspects {
 		remarks = append(remarks, suspect.formatSuspect())
