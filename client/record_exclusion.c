@@ -223,7 +223,8 @@ static void share_mark(int descriptor) {
     return;
   int handle = open_path_handle(descriptor); // which does not keep the pipe open
   memcpy(request + 1, get_file_name(own_paths[PATH_RING]), RING_NAME_SIZE);
-  ask_agent(&handle, 1, request, sizeof request, ring->scan_timeout ?: MARK_TIMEOUT);
+  if (!ask_agent(&handle, 1, request, sizeof request, ring->scan_timeout ?: MARK_TIMEOUT))
+    STORE(ring->scan_timeout, UNANSWERED_MARK_TIMEOUT);
   INVOKE(SYS_close, handle);
 }
 

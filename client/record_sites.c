@@ -57,7 +57,8 @@ static const struct table_entry *find_entry(int descriptor, const struct stat *s
 // process of the script waits again.
 const struct table_entry *request_entry(int descriptor, const struct stat *status) {
   const struct table_entry *entry = find_entry(descriptor, status);
-  if (entry || !HAS_FEATURE(FEATURE_INSTRUCTIONS) || !ring->scan_timeout || !IS_PERMITTED(AGENT))
+  if (entry || !HAS_FEATURE(FEATURE_INSTRUCTIONS) ||
+      ring->scan_timeout <= UNANSWERED_MARK_TIMEOUT || !IS_PERMITTED(AGENT))
     return entry;
   if (!request_scan(descriptor))
     STORE(ring->scan_timeout, 0);

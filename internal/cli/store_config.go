@@ -53,13 +53,12 @@ func passStartConfig(child *exec.Cmd) {
 }
 
 // loadStartConfig is config.Load, unless this process has a copy. It then takes only the table secrets from the file,
-// if that is valid, since the stores publish lists of secrets for the patterns that commands use.
+// since the stores publish lists of secrets for the patterns that commands use.
 func loadStartConfig() (*config.Config, error) {
 	inheritStartConfig()
-	current, currentErr := config.Load()
 	file := startConfig.Load()
 	if file == nil {
-		return current, currentErr
+		return config.Load()
 	}
 	home, err := config.FindHome()
 	if err != nil {
@@ -70,8 +69,8 @@ func loadStartConfig() (*config.Config, error) {
 		return nil, err
 	}
 	configuration, err := config.Decode(home, content)
-	if err == nil && currentErr == nil {
-		configuration.Secrets = current.Secrets
+	if err != nil {
+		return nil, err
 	}
-	return configuration, err
+	return configuration, configuration.ReloadSecrets()
 }

@@ -37,8 +37,8 @@ func TestPostmortemFindsTheReportedException(t *testing.T) {
 
 func TestPrintShowsTheSpecialParametersOfTheScript(t *testing.T) {
 	t.Parallel()
-	const word = "<$? ${PIPESTATUS[*]} $* $IFS $->"
-	const script = "IFS=,; set -u -- a b\nfalse | (exit 2)\necho \"marker" + word + "\"\n"
+	const word = "<$? ${PIPESTATUS[*]} $* $IFS $- $PIPESTATUS_SAVED>"
+	const script = "IFS=, PIPESTATUS_SAVED=7; set -u -- a b\nfalse | (exit 2)\necho \"marker" + word + "\"\n"
 	cluster := testcluster.Start(t)
 	path := writeFile(t, t.TempDir(), "job.sh", script)
 	recorded := cluster.RequireSuccess("record", "--run", "shell", "--", "bash", path)

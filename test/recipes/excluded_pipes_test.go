@@ -24,6 +24,8 @@ func TestExclusionFollowsItsTextThroughAStep(t *testing.T) {
 		"late-input":      {caller: "nobody", script: "{ sleep 0.5; cat rotate.sh; } | sudo sh"},
 		"filter":          {caller: "root", script: "cat rotate.sh | sudo cat | sh"},
 		"fifo":            {caller: "root", script: "mkfifo fifo; cat rotate.sh >fifo & sudo sh fifo; wait"},
+		"logged-input": {caller: "root",
+			script: "echo 'Defaults log_input, iolog_dir=/opt/log' >>/etc/sudoers; cat rotate.sh | sudo -u daemon sh"},
 		"earlier-fifo": {caller: "root",
 			script: "mkfifo fifo; exec 7<>fifo; cat rotate.sh >fifo; sudo sh -c 'head -n 1 fifo | sh' 7<&-"},
 	} {
@@ -66,5 +68,19 @@ func TestMarkIsAwaitedAfterATimeout(t *testing.T) {
 	events := home.RequireSuccess("dump", "case", "--all", "--reveal", "--string-limit", "0")
 	if output != "synchronized\n" || strings.Contains(events, "echo synchronized") {
 		t.Errorf("the script prints %q, expected that it runs, and that no access has its text", output)
+	}
+}
+
+// The script prints the ScanTimeout of its ring while the agent is paused, and waits until the agent has cleared it.
+func TestOnlyOneMarkWaitsForAPausedAgent(t *testing.T) {
+	home := startSharedCluster(t, "[recording]\nexclude = ['sync.sh']\n")
+	script := fmt.Sprintf(`ring=$(%s); print_timeout() { echo $(od -An -td8 -N8 -j%d "$ring"); }
+		sudo true; dd if=/dev/zero of="$ring" bs=1 count=8 seek=%[2]d conv=notrunc status=none
+		kill -STOP %[3]d; cat /opt/network/sync.sh | sh; print_timeout; kill -CONT %[3]d
+		until [ "$(print_timeout)" = 0 ]; do sleep 0.05; done`,
+		printRingScript, unsafe.Offsetof(ring.Header{}.ScanTimeout), home.GetNode("agent").PID)
+	output := testcluster.RequireOutput(t, newSudoCommand(t, home, "root", script))
+	if expected := fmt.Sprintf("synchronized\n%d\n", ring.UnansweredMarkTimeout); output != expected {
+		t.Errorf("the script prints %q, expected %q", output, expected)
 	}
 }

@@ -82,3 +82,16 @@ func TestEditBehindALinkThatAChildResolvesIsNotIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestSourceDoesNotFollowALinkThatTheScriptHasReplaced(t *testing.T) {
+	home, directory := testcluster.Start(t), t.TempDir()
+	testcluster.RequireOutput(t, home.NewProgramCommand("sh", "-ec", `cd "$0"; mkdir old new checkout
+		echo 10 >old/settings; echo 20 | tee new/settings >checkout/settings; ln -s "$0/old" current`, directory))
+	recorded := home.RequireSuccess("record", "--required", "--run", "deploy", "--", "bash", "-c",
+		`previous=$(readlink "$0/current"); ln -sfn "$0/new" "$0/current"
+		echo "$(cat "$previous/settings") $(cat "$0/current/settings")"`, directory)
+	source := directory + "/current=" + directory + "/checkout"
+	if replayed := home.RequireSuccess("replay", "deploy", "--source", source); replayed != recorded {
+		t.Errorf("the replay shows %q, expected %q", replayed, recorded)
+	}
+}

@@ -238,7 +238,8 @@ func TestMistakeInTheFileOfARunningStoreStopsNoReport(t *testing.T) {
 	}))
 	defer receiver.Close()
 	fleet := testcluster.Start(t, "[store]\nfailure_webhook = '"+receiver.URL+"'\n")
-	script := fleet.NewCommand("record", "--required", "--", "sh", "-c", "echo; cat; echo error: refused >&2; exit 1")
+	script := fleet.NewCommand("record", "--required", "--", "sh", "-c",
+		"echo; cat; echo error: refused k7xxxxxxxx >&2; exit 1")
 	input, _ := script.StdinPipe()
 	output, _ := script.StdoutPipe()
 	require.NoError(t, script.Start())
@@ -248,10 +249,11 @@ func TestMistakeInTheFileOfARunningStoreStopsNoReport(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, os.WriteFile(path, content, 0o600)) }()
-	require.NoError(t, os.WriteFile(path, append(slices.Clone(content), "\nmisspelled = 1\n"...), 0o600))
+	require.NoError(t, os.WriteFile(path,
+		append(slices.Clone(content), "\nmisspelled = 1\n[secrets]\npatterns = ['k7x+']\n"...), 0o600))
 	_, _ = input.Close(), script.Wait()
 	testcluster.WaitUntil(t, "a report", func() bool { return len(reports) > 0 })
-	if report := <-reports; report.Message != "error: refused" {
+	if report := <-reports; report.Message != "error: refused ***" {
 		t.Errorf("the report is %+v, expected the script's message", report)
 	}
 }

@@ -2,7 +2,10 @@ package admission
 
 import (
 	"bytes"
+	"fmt"
+	"os"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +21,18 @@ func ListAncestorPIDs(pid uint32) (ancestors []uint32) {
 		}
 	}
 	return ancestors
+}
+
+// MayHaveRelayedInput reports whether the standard input of pid is a pipe that its parent sudo may have put in place of
+// its own, as it does in order to log the input.
+func MayHaveRelayedInput(pid uint32) bool {
+	parentDirectory := fmt.Sprint("/proc/", readParentPID(pid))
+	if name, _ := os.ReadFile(parentDirectory + "/comm"); string(name) != "sudo\n" { // the parent may have ended
+		return false
+	}
+	input, err := os.Readlink(fmt.Sprint("/proc/", pid, "/fd/0"))
+	parentInput, _ := os.Readlink(parentDirectory + "/fd/0") // only root may read it
+	return err != nil || strings.HasPrefix(input, "pipe:") && input != parentInput
 }
 
 // readParentPID returns 0 if /proc does not show pid.

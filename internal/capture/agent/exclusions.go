@@ -60,6 +60,7 @@ func (a *Agent) excludePipe(id event.ScriptID, pipe *os.File) error {
 	}
 	a.runTask(func() {
 		if sender := a.findScript(id); sender != nil {
+			sender.mapping.ResumeMarkWaits()
 			for _, member := range sender.account.members {
 				a.markPipes(member, []uint32{uint32(status.Ino)})
 			}

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/base/retry"
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/ring"
@@ -25,8 +27,9 @@ const (
 )
 
 var (
-	errNoStep      = errors.New("the process does not descend from the recorded script that it names as its caller")
-	errEndedCaller = errors.New("the script that started it had ended")
+	errNoStep       = errors.New("the process does not descend from the recorded script that it names as its caller")
+	errEndedCaller  = errors.New("the script that started it had ended")
+	errRelayedInput = errors.New("sudo relays its input, which may carry a script that recording.exclude lists")
 )
 
 func (a *Agent) serveSteps(ctx context.Context) {
@@ -72,7 +75,13 @@ func (a *Agent) describeStep(ctx context.Context, step *event.Script, client *pe
 			return nil, errNoStep
 		}
 	}
-	return a.adoptStep(step)
+	exclusion, err := a.adoptStep(step)
+	input := step.FindInherited(unix.Stdin)
+	if err == nil && exclusion != nil && input != nil && input.Mode&unix.S_IFMT == unix.S_IFIFO &&
+		admission.MayHaveRelayedInput(client.pid) {
+		return nil, errRelayedInput
+	}
+	return exclusion, err
 }
 
 // adoptStep makes step a part of its caller, and applies the policy.

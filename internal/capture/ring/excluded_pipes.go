@@ -80,3 +80,11 @@ func (m Mapping) appendExcludedPipes(path string, inodes []uint32) error {
 	}
 	return errors.New("the list of excluded pipes is full")
 }
+
+// UnansweredMarkTimeout is the ScanTimeout from a request to share a mark that has timed out until ResumeMarkWaits.
+const UnansweredMarkTimeout = 1
+
+// ResumeMarkWaits lets the script wait for the agent again when it shares a mark.
+func (m Mapping) ResumeMarkWaits() {
+	m.catchFault(func() { atomic.CompareAndSwapInt64(&m.GetHeader().ScanTimeout, UnansweredMarkTimeout, 0) })
+}

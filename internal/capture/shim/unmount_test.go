@@ -59,7 +59,7 @@ func TestFilesBehindBindMountsReplay(t *testing.T) {
 		// The loader maps this old file before it rejects it.
 		"cache": `mount --bind /usr/bin/sort /etc/ld.so.cache; $record date +%N`,
 		"image": `mount --bind "${1%/*}" "$2"; $record cksum "$2/image"
-			until umount "$2"; do sleep 0.05; done`,
+			for _ in $(seq 100); do umount "$2" && exit; sleep 0.05; done; false`,
 	} {
 		recorded := testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--mount", "sh", "-ec",
 			`record="$0 record --required --run `+run+` --"; `+script, cluster.Binary, image, t.TempDir()))

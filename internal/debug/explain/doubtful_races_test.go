@@ -106,3 +106,15 @@ func TestResourcesThatAParameterMaySelectStateNoRace(t *testing.T) {
 		requireRaceList(t, log, hasRace, !hasRace)
 	}
 }
+
+func TestParameterOfWritesAloneHidesNoRace(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+	connectDevices(a, 5000)
+	connectDevices(b, 5002)
+	sendHTTP(a, firstDevice, "GET /ports/7", `200 {"id":7,"mtu":1400}`)
+	sendHTTP(b, firstDevice, "GET /ports/7", `200 {"id":7,"mtu":1400}`)
+	sendHTTP(a, firstDevice, `PATCH /ports/7?ticket=1 {"mtu":1500}`, `200 {"id":7,"mtu":1500}`)
+	sendHTTP(b, firstDevice, `PATCH /ports/7?ticket=2 {"mtu":9000}`, `200 {"id":7,"mtu":9000}`)
+	requireRaceList(t, log, true, false)
+}

@@ -195,3 +195,24 @@ func TestAuditOfManyKeysIsExplainedByTheEndOfAKey(t *testing.T) {
 		c.WritePayload(2, "second is missing for acme\n").ExitProcess(1)
 	}, "cause: lost update .* a overwrote b's prefixes:acme", ""}})
 }
+
+func TestCountThatPassesTheLostValueRepairsNothing(t *testing.T) {
+	log, formatCount := eventtest.NewLog(), func(count int) string { return fmt.Sprintf(`{"count": %d}`, count) }
+	attach, detach := inspecttest.AddClient(log, "attach"), inspecttest.AddClient(log, "detach")
+	detach.ReadKey("k", formatCount(110))
+	attach.ReadKey("k", formatCount(110))
+	attach.WriteKey("k", formatCount(111))
+	detach.WriteKey("k", formatCount(109))
+	for count := 109; count < 112; count++ {
+		later := inspecttest.AddClient(log, fmt.Sprint("later", count))
+		later.ReadKey("k", formatCount(count))
+		later.WriteKey("k", formatCount(count+1))
+	}
+	audit := inspecttest.AddClient(log, "audit")
+	audit.ReadKey("k", formatCount(112))
+	audit.WritePayload(2, "the count is 112, expected 113\n").ExitProcess(1)
+	explainer := passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool {
+		return strings.Contains(string(change.New), "113")
+	})
+	requireStatements(t, explainer, `cause: lost update \(confirmed\)\s+detach overwrote attach`, "")
+}

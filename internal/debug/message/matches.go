@@ -19,6 +19,8 @@ const (
 	maxPendingCount, maxPendingSize = 16384, 64 << 20
 	// maxVisitedCount bounds the messages that are remembered in order to omit their repetitions.
 	maxVisitedCount = 4096
+	// groupEnd is the last line of a Python exception group.
+	groupEnd = "+------------------------------------"
 )
 
 // VisitMatches passes to visit a message for each line of output or of a log of one process that matches one of
@@ -99,7 +101,13 @@ func (m *lineMatcher) addLines(added []inspect.OutputLine, isLast bool) {
 		}
 		isCut := end > len(lines)
 		end = min(end, len(lines))
-		if mayContinue := isCut && isLast && m.isRunning; !mayContinue && slices.ContainsFunc(lines[start:end], m.isMatch) {
+		mayContinue, unit := isCut && isLast && m.isRunning, lines[start:end]
+		if len(unit) > 1 && getGroupMarginPattern().Match(unit[0].Payload) {
+			member := flattenGroups(unit)
+			if !mayContinue && len(member) > 0 && slices.ContainsFunc(slices.Concat(unit, member), m.isMatch) {
+				m.visitUnit(member, min(findUnitEnd(member, 0), len(member)), isCut)
+			}
+		} else if !mayContinue && slices.ContainsFunc(unit, m.isMatch) {
 			m.visitUnit(lines[start:], end-start, isCut)
 		}
 		start = end
@@ -153,9 +161,19 @@ func truncateLines(lines []inspect.OutputLine) []inspect.OutputLine {
 // lines[start]. That exceeds len(lines) if the exception is missing.
 func findUnitEnd(lines []inspect.OutputLine, start int) int {
 	isHeader := func(index int) bool {
-		return index < len(lines) && bytes.Contains(lines[index].Payload, []byte("Traceback (most recent call last):"))
+		return index < len(lines) &&
+			bytes.HasSuffix(bytes.TrimSpace(lines[index].Payload), []byte("Traceback (most recent call last):"))
 	}
 	end := start + 1
+	if isHeader(start) && getGroupMarginPattern().Match(lines[start].Payload) {
+		for end < len(lines) && getGroupMarginPattern().Match(lines[end].Payload) {
+			end++
+		}
+		if end == len(lines) && !bytes.HasSuffix(bytes.TrimSpace(lines[end-1].Payload), []byte(groupEnd)) {
+			end++
+		}
+		return end
+	}
 	for isHeader(start) {
 		for end = start + 1; end < len(lines) && isIndented(lines[end]); {
 			end++

@@ -41,6 +41,8 @@ var (
 	getTrailerPattern = compileLazily(`^(\s+(at|from|\.\.\.) |hint: |Node\.js v|\s*[}\]^]+\s*$|\++ )`)
 )
 
+const laterMessageSeparator = " | "
+
 // Find returns the message among the last lines of one process.
 func Find(lines []inspect.OutputLine) (found Message, isFound bool) {
 	lines = slices.DeleteFunc(
@@ -51,6 +53,13 @@ func Find(lines []inspect.OutputLine) (found Message, isFound bool) {
 		line := lines[traceback.Exception]
 		if traceback.Exception+1 < traceback.End && strings.HasSuffix(getText(line), ":") { // its text starts with a newline
 			line.Payload = []byte(getText(line) + " " + getText(lines[traceback.Exception+1]))
+		}
+		// The script may have handled the exception, or may only close with a fixed line. Each can tell two errors apart.
+		for index := traceback.End - 1; index > traceback.Exception; index-- {
+			if startsLaterMessage(lines[index], lines[index-1]) {
+				line.Payload = []byte(getText(line) + laterMessageSeparator + getText(lines[index]))
+				break
+			}
 		}
 		return newMessage(line, findPythonLocation(lines[traceback.Start:traceback.Exception])), true
 	}

@@ -1,7 +1,6 @@
 package message
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -59,8 +58,8 @@ OSError: closed
 `, "ValueError: the config is empty", "push.py:4"},
 	"handled exception": {
 		"Traceback (most recent call last):\n&  File \"/opt/push.py\", line 2, in main\n&OSError: no metrics\nERROR: empty\n",
-		"ERROR: empty",
-		"",
+		"OSError: no metrics | ERROR: empty",
+		"push.py:2",
 	},
 	"leading newline": {
 		"Traceback (most recent call last):\n  File \"/opt/push.py\", line 2, in main\nRuntimeError: \n&it has failed\n",
@@ -120,9 +119,13 @@ func FuzzFind(f *testing.F) {
 		f.Add(test.output)
 	}
 	f.Fuzz(func(t *testing.T, output string) {
-		isAbsent := func(word string) bool { return !strings.Contains(output, word) }
-		if found, isFound := Find(parseOutput(output)); isFound && slices.ContainsFunc(strings.Fields(found.Text), isAbsent) {
-			t.Errorf("message %q is not in the output", found.Text)
+		found, _ := Find(parseOutput(output))
+		// A message can join lines, so only its words keep their order.
+		for word := range strings.FieldsSeq(strings.ReplaceAll(found.Text, laterMessageSeparator, " ")) {
+			var isFound bool
+			if _, output, isFound = strings.Cut(output, word); !isFound {
+				t.Fatalf("message %q is not in the output", found.Text)
+			}
 		}
 	})
 }

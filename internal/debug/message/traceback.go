@@ -45,8 +45,7 @@ func FindTraceback(lines []inspect.OutputLine) (found Traceback, isFound bool) {
 		case found.End == index && index > 0 && !isSecondary && !isInFrames:
 			found.End++
 			// A later write is a message of its own: the script has handled the exception.
-			if line.Access > previous.Access+maxFollowingCount || index-found.Exception > maxFollowingCount ||
-				startsLaterMessage(line, previous) {
+			if line.Access > previous.Access+maxFollowingCount || index-found.Exception > maxFollowingCount {
 				found = Traceback{}
 			}
 		}

@@ -54,10 +54,10 @@ var (
 	// shellElement matches the value in a declaration, or one key and value of an array.
 	shellElement = regexp.MustCompile(`(?s)(?:\[([^]]*)\]=)?"((?:[^"\\]|\\.)*)"`)
 	shellEscape  = regexp.MustCompile(`\\(.)`)
-	// savedParameters replaces each parameter that shellPrologue saves.
-	savedParameters = strings.NewReplacer(`\\`, `\\`, `\$`, `\$`, "$$", "$$", "$?", "${__status}", "${?", "${__status",
-		"$-", "${__options}", "${-", "${__options", "$PIPESTATUS", "$__statuses", "{PIPESTATUS", "{__statuses",
-		"{#PIPESTATUS", "{#__statuses")
+	// shellParameter matches an escape, or the start of an expansion up to the end of the parameter's name.
+	shellParameter = regexp.MustCompile(`\\.|\$(\{#?)?(\w+|[-?$])`)
+	// savedParameters has the variable in which shellPrologue saves each.
+	savedParameters = map[string]string{"?": "__status", "-": "__options", "PIPESTATUS": "__statuses"}
 )
 
 func (c *probeCall) isShell(ctx context.Context) bool {
@@ -158,7 +158,7 @@ func (c *probeCall) expandShellWord(ctx context.Context, word string) error {
 	if shellName.MatchString(word) {
 		command = fmt.Sprintf(`[[ ${%s+set} ]] && builtin printf '%%s\0' "${%[1]s}"`, word+"[*]")
 	}
-	fields, err := c.runShell(ctx, savedParameters.Replace(command))
+	fields, err := c.runShell(ctx, shellParameter.ReplaceAllStringFunc(command, replaceSavedParameter))
 	if err == nil && len(fields) == 0 {
 		err = fmt.Errorf("%q is not set, or is not a valid word", word)
 	}
@@ -166,4 +166,16 @@ func (c *probeCall) expandShellWord(ctx context.Context, word string) error {
 		c.variables = []Variable{{Name: word, Value: strings.Join(fields, " ")}}
 	}
 	return err
+}
+
+func replaceSavedParameter(expansion string) string {
+	match := shellParameter.FindStringSubmatch(expansion)
+	switch saved := savedParameters[match[2]]; {
+	case saved == "":
+		return expansion
+	case match[1] == "":
+		return "${" + saved + "}"
+	default:
+		return "$" + match[1] + saved
+	}
 }

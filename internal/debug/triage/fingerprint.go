@@ -27,7 +27,7 @@ const (
 var getPatterns = sync.OnceValue(
 	func() (patterns struct {
 		token, variable, code, list, missingKey, ansible *regexp.Regexp
-		status, otherPrefix, otherSuffix                 *regexp.Regexp
+		status, statusPrefix, otherSuffix                *regexp.Regexp
 	}) {
 		patterns.token = regexp.MustCompile(`[\pL\pN_/][\pL\pN_./@+-]*`)
 		// A name with a dot and a capital is that of an exception, and one without is a host or a file.
@@ -38,9 +38,8 @@ var getPatterns = sync.OnceValue(
 			`(?i)\b(?:errno|error|status|code|http|curl)[ :=(]+(\d{1,4})\b(?:[^.\d-]|\.?$)|\b(\d{3}) (?:client|server) error`,
 		)
 		patterns.status = regexp.MustCompile(`\b[345]\d\d\b`)
-		patterns.otherPrefix = regexp.MustCompile(
-			`(?i)(?:[./#-]|\d[:,] ?|\b(?:port|line|vlans?|pid|id|row|job|after|of)[ :=]*\[?)$`,
-		)
+		patterns.statusPrefix = regexp.MustCompile(`(?i)(?:status|code|http(?:/[\d.]+)?|respon(?:se|ded)|` +
+			`repl(?:y|ied)|answered|returned|received|got|unexpected|failed with)(?: was| is| of| with)?\W{1,4}$`)
 		patterns.otherSuffix = regexp.MustCompile(`^(?:[./:-]\w|, ?\d| ?(?:%|[mµn]?s\b|[kKMG]i?B\b)| [a-z]{3,}s\b)`)
 		patterns.list = regexp.MustCompile(`['"]?\b_\b['"]?(?:[,: ]+['"]?_\b['"]?)*`)
 		patterns.missingKey = regexp.MustCompile(`^(KeyError): .*`)
@@ -106,14 +105,16 @@ func normalizeMessage(text string, script *event.Script) string {
 }
 
 // listOtherStatuses returns the numbers in text, other than excluded, that are the HTTP status of a redirection or
-// an error. They count anywhere, unless the word before says what else they are, or the word after is a unit.
+// an error, as the word before or the phrase after them shows. Any other number would split one error into many groups.
 func listOtherStatuses(text string, excluded []string) (statuses []string) {
 	for _, match := range getPatterns().status.FindAllStringSubmatchIndex(text, -1) {
 		number, before, after := text[match[0]:match[1]], text[:match[0]], text[match[1]:]
 		status, _ := strconv.Atoi(number) // the pattern admits only digits
-		if http.StatusText(status) != "" && !slices.Contains(excluded, number) &&
-			!getPatterns().otherPrefix.MatchString(before[max(len(before)-16, 0):]) &&
-			!getPatterns().otherSuffix.MatchString(after) {
+		phrase := http.StatusText(status)
+		isNamed := strings.HasPrefix(strings.TrimLeft(after, " :("), phrase) || strings.HasPrefix(after, " status") ||
+			getPatterns().statusPrefix.MatchString(before[max(len(before)-24, 0):]) &&
+				!getPatterns().otherSuffix.MatchString(after)
+		if phrase != "" && isNamed && !slices.Contains(excluded, number) {
 			statuses = append(statuses, number)
 		}
 	}

@@ -28,6 +28,7 @@ func TestMessagesOfOneBugShareAGroup(t *testing.T) {
 			"Sat Feb 20 23:10:11 2027 no reply from core.example.org"},
 		{"no reply on port 401 of 10.0.0.1:404 in 500 ms", "no reply on port 7 of 10.0.0.1:22 in 9 ms"},
 		{"401 devices lack vlan 503, see 1.404", "7 devices lack vlan 8, see 1.5"},
+		{"device 401 did not answer", "device 503 did not answer"},
 		{"missing vlans: [10, 20]", "missing vlans: [7]"},
 		{"missing: ['sw1', 'sw2']", "missing: ['sw9']"},
 		{"[Errno 2] No such file or directory: '/tmp/tmpabcde'", "[Errno 2] No such file or directory: '/tmp/tmpzyxwv'"},
@@ -53,6 +54,8 @@ func TestDifferentErrorsHaveDifferentGroups(t *testing.T) {
 	for _, pair := range [][2]string{
 		{"HTTP 409", "HTTP 503"},
 		{"unexpected reply <Response [401]>", "unexpected reply <Response [503]>"},
+		{"unexpected 401 status", "unexpected 503 status"},
+		{"with a status of 401", "with a status of 503"},
 		{"status_code=401", "status_code=503"},
 		{"HTTP/1.1 401", "HTTP/1.1 503"},
 		{`{"status":401}`, `{"status":503}`},

@@ -5,6 +5,7 @@ import (
 	"sync"
 )
 
+// knownLink has an empty target if the script has replaced or removed the link.
 type knownLink struct {
 	path, target       string
 	isWorkingDirectory bool
@@ -46,6 +47,10 @@ func (p *Process) takeLinks() {
 }
 
 func (p *Process) applyLink(link knownLink) {
+	if link.target == "" {
+		delete(p.links, link.path)
+		return
+	}
 	if p.links[link.path] = link.target; link.isWorkingDirectory && !slices.Contains(p.linkedDirectories, link.path) {
 		p.linkedDirectories = append(slices.Clip(p.linkedDirectories), link.path)
 	}

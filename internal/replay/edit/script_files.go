@@ -119,6 +119,11 @@ func (p *Process) ApplyFileCall(entry, exit *event.Event, table *descriptor.Tabl
 	if p.callTime = entry.Time; entry.Call.IsOpen() {
 		p.callTime = exit.Time
 	}
+	for index, effect := range effects.Paths {
+		if exit.Result >= 0 && (effect == event.FileRemove || effect == event.FileReplace) {
+			p.addLink(knownLink{path: paths[index]})
+		}
+	}
 	switch status, hasStatus := exit.GetFileStatus(); {
 	case p.takeAppliedAccess(entry.Access), exit.Result < 0:
 	case entry.Call.IsRename():

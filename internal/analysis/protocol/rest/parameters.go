@@ -25,8 +25,8 @@ func isDryRun(target *url.URL) bool {
 		return false
 	}
 	for name, values := range target.Query() {
-		isOff := slices.Contains([]string{"false", "0", "no", "off", "none"}, strings.ToLower(values[0]))
-		if hasParameterName(dryRunParameters, name) && !isOff {
+		isOn := slices.Contains([]string{"true", "1", "yes", "on", "all"}, strings.ToLower(values[0]))
+		if hasParameterName(dryRunParameters, name) && isOn {
 			return true
 		}
 	}

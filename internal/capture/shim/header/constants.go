@@ -124,6 +124,7 @@ var constants = []constant{
 	{"REQUEST_RELEASE_FILE", uint64(sites.RequestReleaseFile)},
 	{"REQUEST_EXCLUDE_PIPE", uint64(sites.RequestExcludePipe)},
 	{"MARK_TIMEOUT", uint64(ring.DefaultParameters.ScanTimeout)}, // for that request, also after another has timed out
+	{"UNANSWERED_MARK_TIMEOUT", ring.UnansweredMarkTimeout},
 	{"RING_NAME_SIZE", uint64(2 * len(event.ScriptID{}))},
 	{"REQUEST_CLOSE_FILES", uint64(sites.RequestCloseFiles)},
 	{"CHECKSUM_SEED", ring.ChecksumSeed},

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
@@ -41,10 +42,13 @@ func newTokenChange(before, after []byte) tokenChange {
 	subtract := func(tokens []string, value []byte) []string {
 		return slices.DeleteFunc(tokens, func(token string) bool { return graph.ContainsWord(string(value), token) })
 	}
-	if isInteger(after) {
+	change := tokenChange{subtract(graph.ListTokens(after), before), subtract(graph.ListTokens(before), after)}
+	isNumber := func(token string) bool { return strings.Trim(token, "0123456789.-") == "" }
+	// A number that replaces another is a step of a count, which can pass any value again.
+	if isInteger(after) || slices.ContainsFunc(change.added, isNumber) && slices.ContainsFunc(change.removed, isNumber) {
 		return tokenChange{}
 	}
-	return tokenChange{subtract(graph.ListTokens(after), before), subtract(graph.ListTokens(before), after)}
+	return change
 }
 
 // isIn reports whether the value of holder has the whole change, which must not be empty.

@@ -39,6 +39,7 @@ func (r *Request) MayUseOtherTable(other *Request) (hasCommonName bool) {
 }
 
 // MayUseOtherResource reports whether two HTTP requests give different values to a parameter that may select an object.
+// One that only writes have, such as the number of a ticket, does not.
 func (r *Request) MayUseOtherResource(other *Request) bool {
 	getSelector := func(request *Request) url.Values {
 		if len(request.Operations) == 0 || request.Operations[0].Schema == "" {
@@ -47,7 +48,7 @@ func (r *Request) MayUseOtherResource(other *Request) bool {
 		parameters, _ := url.ParseQuery(request.Operations[0].Schema) // the decoder has encoded it
 		return parameters
 	}
-	if r.ChannelID != other.ChannelID || !r.IsHTTP() {
+	if r.ChannelID != other.ChannelID || !r.IsHTTP() || r.HasMutation() && other.HasMutation() {
 		return false
 	}
 	otherSelector := getSelector(other)
