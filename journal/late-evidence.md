@@ -43,6 +43,9 @@ All fixes of the order together, against 0.5.0. Ranges are three alternating exe
 A first replay without a published index pays such a build. These loads have few slow requests. Each adds up to one provisional edge for each process on its key or coupled component, to at most a million in a period.
 The time of a replay itself was not measured.
 
+**Accuracy.** `ordercheck -seed 17001` scored 46 real recordings as one period, and with steps of 50 ms. Neither has a wrong `proven` or `likely` edge, of 262,495 and 265,737, and both find 99.80% of 249,148 orderings.
+The wrong guesses rise from 4.6% to 5.1%. Two workloads lacked their Python packages. The typical run on separate machines was not repeated.
+
 ## Wrong guesses
 
 - Most failures of the property test at inexact clocks were not those of periods. [The search](bugs/search-forces-steps-at-a-clock-error.md) failed in one period too, only at other places.
