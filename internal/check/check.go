@@ -65,6 +65,8 @@ type session struct {
 	serialReason string
 	// recordedWaiters are the scripts that failed after a wait in the attempt that failed as recorded.
 	recordedWaiters []int
+	// racingWrites are those of that attempt.
+	racingWrites []search.Write
 }
 
 // Check tests whether the edits of options.Sources fix the failure of a recording.
@@ -185,6 +187,7 @@ func (s *session) checkEdit(ctx context.Context, edit *scenario.Edit) error {
 		return s.reportFailure(ctx, VerdictStillFails, control)
 	}
 	edit.SharedResources, s.recordedWaiters = control.version.SharedResources, control.failure.listWaiters()
+	s.racingWrites = removeOtherResources(search.ListRacingWrites(control.failure.Steps))
 	edited := version{Edit: edit, label: "edited", hints: search.ListHints(control.failure.Steps)}
 	result, err := s.searchFaultGroups(ctx, edited, listEditedFaultGroups(groups, control))
 	if err == nil {

@@ -16,15 +16,21 @@ func (s *session) isExcusedWait(code *version, executed *outcome, script int) bo
 	if !search.HasGivenUp(executed.Steps, script) {
 		return false
 	}
-	// A script that repeats its reads and then reports the recorded error has seen the recorded damage.
-	return search.FindWait(executed.Steps, script) != search.WaitForValue || code.isControl ||
-		slices.Contains(s.recordedWaiters, script) || !s.hasRecordedError(executed, script)
+	wait, laterReads := search.FindWait(executed.Steps, script)
+	if len(laterReads) == 0 && (code.isControl || slices.Contains(s.recordedWaiters, script)) {
+		return true
+	}
+	// A script that goes on to the data of the race, or that reads and reports the recorded error, has seen the damage.
+	isRead := func(write search.Write) bool { return slices.ContainsFunc(laterReads, write.IsUsedBy) }
+	hasRead := wait == search.WaitForValue || len(laterReads) > 0
+	return !slices.ContainsFunc(s.racingWrites, isRead) && (!hasRead || !s.hasRecordedError(executed, script))
 }
 
 // listWaiters returns the failed scripts that ended with a wait, for any reason.
 func (o *outcome) listWaiters() []int {
 	return slices.DeleteFunc(o.listFailedScripts(), func(script int) bool {
-		return search.FindWait(o.Steps, script) == search.WaitNone
+		wait, laterReads := search.FindWait(o.Steps, script)
+		return wait == search.WaitNone || len(laterReads) > 0
 	})
 }
 

@@ -85,7 +85,7 @@ func TestModuleThatTheCheckoutLacksIsADoubt(t *testing.T) {
 func TestWaiterIsExcusedOnlyIfItLeavesNoDamage(t *testing.T) {
 	t.Parallel()
 	const start = "redis-cli -p $PORT incr started\n"
-	const locked = `for try in 1 2 3 4; do [ $try = 4 ] && exit 1
+	const locked = `for try in 1 2 3 4; do [ $try = 4 ] && redis-cli -p $PORT get owner && exit 1
 		[ "$(redis-cli -p $PORT set lock 1 nx)" ] && break; sleep 2; done
 		` + racingIncrement + "redis-cli -p $PORT del lock\n"
 	const assertion = `[ "$(redis-cli -s "$REPRISE_REDIS" mget started count | uniq | wc -l)" = 1 ]`
@@ -105,6 +105,10 @@ func TestRepeatedReadIsNoWaitForALock(t *testing.T) {
 	})
 	arguments := append(f.recordSerially(t, "sh $name.sh", "true"), "--setup=true")
 	f.requireEditVerdict(t, stillFails, "b.sh", comparison+" || { sleep 2; "+comparison+"; }\n", arguments...)
+	f.writeFiles(t, map[string]string{"locked.sh": "exec 9>lock; flock 9\nredis-cli -p $PORT set near 1\n" +
+		"redis-cli -p $PORT set far 1\n"})
+	f.requireEditVerdict(t, stillFails, "b.sh", "exec 9>lock; flock -w 5 9\n"+comparison+"\n",
+		append(arguments, "--source="+filepath.Join(f.directory, "a.sh")+"=locked.sh")...)
 }
 
 const faultingServer = `import http.server, sys

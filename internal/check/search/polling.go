@@ -80,7 +80,8 @@ const (
 
 // HasGivenUp reports whether a script stopped polling only because the scheduler withheld the other scripts for long.
 func HasGivenUp(steps []Step, script int) bool {
-	return FindWait(steps, script) != WaitNone && wasHolderWithheld(steps, script)
+	wait, _ := FindWait(steps, script)
+	return wait != WaitNone && wasHolderWithheld(steps, script)
 }
 
 // usesOtherData reports whether an access names a key, a row or a file that none of polls does.
@@ -96,8 +97,9 @@ func (s *Step) usesOtherData(polls []*Step) bool {
 	})
 }
 
-// FindWait returns WaitNone unless a script waited reasonably long, and then neither wrote nor read anything else.
-func FindWait(steps []Step, script int) Wait {
+// FindWait returns WaitNone unless a script waited reasonably long, and then wrote nothing. laterReads are its accesses
+// to other data since the wait began.
+func FindWait(steps []Step, script int) (_ Wait, laterReads []*Step) {
 	var polls []*Step
 	var last *Step // the last access before them
 	counter, firstTimes := newPollCounter(), map[pollKey]time.Duration{}
@@ -120,8 +122,10 @@ func FindWait(steps []Step, script int) Wait {
 		case repetitionCount > 0:
 			pollCount, waitedTime = max(pollCount, repetitionCount+1), max(waitedTime, ownTime-firstTimes[key])
 			polls = append(polls, step)
-		case step.HasWritten || step.Footprint.MayWrite() || len(polls) > 0 && step.isAccess() && step.usesOtherData(polls):
-			pollCount, waitedTime, firstTimes[key], polls, hasTimedOut = 0, 0, ownTime, nil, false
+		case step.HasWritten || step.Footprint.MayWrite():
+			pollCount, waitedTime, firstTimes[key], polls, hasTimedOut, laterReads = 0, 0, ownTime, nil, false, nil
+		case len(polls) > 0 && step.isAccess() && step.usesOtherData(polls):
+			firstTimes[key], laterReads = ownTime, append(laterReads, step)
 		default:
 			firstTimes[key] = ownTime
 			if len(polls) == 0 && step.isAccess() {
@@ -133,13 +137,13 @@ func FindWait(steps []Step, script int) Wait {
 	triesLock := hasTimedOut || slices.ContainsFunc(polls, isLockTry) || len(polls) == 0 && isLockTry(last)
 	switch {
 	case waitedTime < otherTime:
-		return WaitNone
+		return WaitNone, nil
 	case triesLock && (pollCount > minGiveUpCount || waitedTime >= minGiveUpTime):
-		return WaitForLock
+		return WaitForLock, laterReads
 	case pollCount > minGiveUpCount, waitedTime >= pausedTime && pausedTime > 0:
-		return WaitForValue
+		return WaitForValue, laterReads
 	default:
-		return WaitNone
+		return WaitNone, nil
 	}
 }
 

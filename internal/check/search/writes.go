@@ -25,6 +25,12 @@ func (w *Write) HasSameTarget(other Write) bool {
 	return w.Request.HasSameTarget(&other.Request)
 }
 
+// IsUsedBy reports whether a step uses the target of the write.
+func (w *Write) IsUsedBy(step *Step) bool {
+	hasSameTarget := func(request Request) bool { return w.Resource == "" && w.Request.HasSameTarget(&request) }
+	return step.Footprint.Resources[w.Resource] != 0 || slices.ContainsFunc(step.Footprint.Requests, hasSameTarget)
+}
+
 // HasSameTarget reports whether two requests to one peer name the same URL or data, or one below the other.
 func (r *Request) HasSameTarget(other *Request) bool {
 	switch {
@@ -72,10 +78,8 @@ func ListWrites(steps []Step) (writes []Write) {
 func ListRacingWrites(steps []Step) (writes []Write) {
 	for _, found := range newConflictOrder(steps, conflictDirect).races {
 		for _, pair := range [][2]int{{found.first, found.second}, {found.second, found.first}} {
-			other := &steps[pair[1]].Footprint
 			for _, write := range steps[pair[0]].listWrites() {
-				hasSameTarget := func(request Request) bool { return write.Resource == "" && write.Request.HasSameTarget(&request) }
-				if other.Resources[write.Resource] != 0 || slices.ContainsFunc(other.Requests, hasSameTarget) {
+				if write.IsUsedBy(&steps[pair[1]]) {
 					writes = append(writes, write)
 				}
 			}
