@@ -55,8 +55,9 @@ The runs that share nothing with the script go first, its neighbors after four p
 | The same, with all scripts on one Redis key | Recovers |
 | A backlog of 8 runs of 12 MiB | Recovers, because one run was saved whole in time |
 | 6 concurrent runs of 12 MiB | Likewise |
-| A backlog of 7 runs of 22 MiB | Recovers after 81 s if all are sent side by side, and after 41 s with the bound below |
+| A backlog of 7 runs of 22 MiB | Recovers after 81 s if all are sent side by side, and after 41 s with the bound below, which was reverted |
 
-Only a run that is saved whole can expire. So an agent sends 16 MiB of its backlog at a time, and one more run, instead of the beginnings of 256 runs.
+Only a run that is saved whole can expire. So 7700e03a let an agent send 16 MiB of its backlog at a time, and one more run.
+An independent test then showed a passing run of 70 MB that filled the stores ahead of a failure of 6 kB, which release 0.5.0 saves at once. The bound was reverted. It would need a separate queue for small runs.
 
 [Stores that hold only unfinished runs](bugs/unfinished-runs-keep-stores-full.md) remain open.

@@ -13,9 +13,6 @@ import (
 const (
 	// maxSendingRunCount bounds the memory for spool files, and keeps a link with 80 ms per round trip busy.
 	maxSendingRunCount = 256
-	// maxSendingSize of spool files are sent at a time, and one more run. Only a run that is saved whole can expire,
-	// so a larger backlog must not fill the stores with the beginnings of all its runs.
-	maxSendingSize = 16 << 20
 	// minSendingRunCount bounds the retries while the stores answer, but save nothing.
 	minSendingRunCount = 8
 	// maxDeferredRunCount bounds the memory of the backlog, which is about 1 kB for each run.
@@ -37,8 +34,6 @@ type backlog struct {
 type sendingSlot struct {
 	progress     int64 // the latest result of countProgress
 	progressTime time.Time
-	// size is that of the spool files of a run that was parked.
-	size int64
 }
 
 func (b *backlog) countRuns() int { return len(b.deferred) + len(b.parked) }
@@ -62,7 +57,7 @@ func (b *backlog) assignSlot(r *run, now time.Time) {
 	if b.sending == nil {
 		b.sending = map[*run]*sendingSlot{}
 	}
-	b.sending[r] = &sendingSlot{progress: r.countProgress(), progressTime: now}
+	b.sending[r] = &sendingSlot{r.countProgress(), now}
 }
 
 func (r *run) startSending() {
@@ -101,26 +96,10 @@ func (a *Agent) sendBacklog(now time.Time) {
 		r.startSending()
 	}
 	b.deferred = nil
-	if len(b.parked) > 0 {
-		b.assignSlots(now, a.options.Stores.AreAllGroupsFull(), a.unparkRun)
-	}
-}
-
-// assignSlots unparks the next runs. One without progress delays no other, unless areStoresFull explains that.
-func (b *backlog) assignSlots(now time.Time, areStoresFull bool, unparkRun func(*parkedRun) *run) {
-	var sendingSize int64
-	for _, slot := range b.sending {
-		if areStoresFull || now.Sub(slot.progressTime) < sendingTimeout {
-			sendingSize += slot.size
-		}
-	}
-	for len(b.parked) > 0 && b.hasFreeSlot() && sendingSize < maxSendingSize && b.parked[0].isReady.Load() {
+	for len(b.parked) > 0 && b.hasFreeSlot() && b.parked[0].isReady.Load() {
 		next := b.parked[0]
 		b.parked[0], b.parked = nil, b.parked[1:]
-		size := next.sumFileSizes() // before a stream owns the files
-		r := unparkRun(next)
-		b.assignSlot(r, now)
-		b.sending[r].size, sendingSize = size, sendingSize+size
+		b.assignSlot(a.unparkRun(next), now)
 	}
 }
 

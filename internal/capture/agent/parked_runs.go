@@ -45,15 +45,6 @@ func (p *parkedRun) addUpload(added *upload) {
 	})
 }
 
-func (p *parkedRun) sumFileSizes() (size int64) {
-	for _, next := range p.uploads {
-		if next.file != nil {
-			size += next.file.size
-		}
-	}
-	return size
-}
-
 // parkRun takes a run for which canBeParked holds, and which is no longer in a.runs.
 func (a *Agent) parkRun(r *run) {
 	parked, streams := &parkedRun{name: r.name, timeoutCount: r.timeoutCount}, r.listStreams()
