@@ -167,9 +167,7 @@ func runStore(command *cobra.Command, name string) error {
 		budget := tempspace.NewBudget(getStoreCacheDirectory(configuration, name), func(usedBytes uint64) uint64 {
 			return opened.GetAvailableBytes(usedBytes)
 		})
-		indexer, runIndexer := newStartIndexer(configuration, name, client, indexDisk, running, func() uint64 {
-			return opened.GetAvailableBytes(0)
-		})
+		indexer, runIndexer := newStartIndexer(configuration, name, client, indexDisk, running)
 		options.SearchStarts = indexer.AnswerQuery
 		monitor := newFailureMonitor(ctx, configuration, indexer, budget, running)
 		defer monitor.Wait()

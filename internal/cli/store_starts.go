@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"runtime/debug"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/startindex"
 	"reprise/internal/analysis/summarize"
 	"reprise/internal/debug/crossrun"
@@ -23,7 +25,6 @@ const summarizeFlag = "summarize"
 // context ends.
 func newStartIndexer(
 	configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, running *node.Node,
-	getAvailableBytes func() uint64,
 ) (*startindex.Indexer, func(context.Context)) {
 	var examiners [3]startindex.ChildExaminer
 	for index := range examiners {
@@ -42,7 +43,11 @@ func newStartIndexer(
 	for _, member := range group.Stores {
 		options.GroupStoreNames = append(options.GroupStoreNames, member.Name)
 	}
-	budget := startindex.NewDecodingBudget(options.Catalog, getAvailableBytes)
+	budget := startindex.NewDecodingBudget(options.Catalog, func() uint64 {
+		var status unix.Statfs_t
+		_ = unix.Statfs(configuration.GetNodeDirectory(storeName), &status) // an error leaves the least budget
+		return status.Bavail * uint64(status.Frsize)
+	})
 	examiners[2].Budget = budget
 	indexer := startindex.New(options)
 	return indexer, func(ctx context.Context) {

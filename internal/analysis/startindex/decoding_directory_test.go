@@ -2,6 +2,7 @@ package startindex
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -61,4 +62,29 @@ func TestSelectionThatExceedsItsBudgetIsCanceled(t *testing.T) {
 	if !errors.Is(err, tempspace.ErrExceeded) {
 		t.Errorf("Examine returned %v, expected tempspace.ErrExceeded", err)
 	}
+}
+
+func TestSelectionMayUseMostOfTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	const fileSize = minDecodingSize + 1<<20
+	catalog := recording.NewCatalog(recording.Options{CacheDirectory: t.TempDir()})
+	requireNoError(t, os.MkdirAll(getDecodingDirectory(catalog), 0o700))
+	content := make([]byte, fileSize)
+	_, _ = rand.Read(content)
+	requireNoError(t, os.WriteFile(filepath.Join(getDecodingDirectory(catalog), "pack"), content, 0o600))
+	checks := make(chan struct{}, 1)
+	budget := NewDecodingBudget(catalog, func() uint64 {
+		select {
+		case checks <- struct{}{}:
+		default:
+		}
+		return 3 * minDecodingSize
+	})
+	go budget.Run(t.Context())
+	requireNoError(t, budget.RunTask(t.Context(), "selection", func(ctx context.Context, _ *tempspace.Task) error {
+		for range 3 { // the first is that of the start, and the third follows the verdict of the second
+			<-checks
+		}
+		return ctx.Err()
+	}))
 }

@@ -29,12 +29,14 @@ const (
 	minDecodingSize = 64 << 20
 )
 
-// NewDecodingBudget returns the ChildExaminer.Budget of a store that can still save getAvailableBytes. The files get a
-// quarter of that, and at least minDecodingSize: early expiry waits for the selections of a full store.
-func NewDecodingBudget(catalog *recording.Catalog, getAvailableBytes func() uint64) *tempspace.Budget {
+// NewDecodingBudget returns the ChildExaminer.Budget of a store whose disk has getFreeBytes. A cause cannot be computed
+// again, so the files ignore the quota. They may take minDecodingSize, or all but twice that of the disk.
+func NewDecodingBudget(catalog *recording.Catalog, getFreeBytes func() uint64) *tempspace.Budget {
+	const reservedBytes = 2 * minDecodingSize
+	// A Budget cancels a task whose usedBytes exceed the result.
 	return tempspace.NewBudget(getDecodingDirectory(catalog), func(usedBytes uint64) uint64 {
-		totalBytes := max(getAvailableBytes()/2, 2*minDecodingSize) // of which a Budget allows half
-		return totalBytes - min(usedBytes, totalBytes)
+		totalBytes := usedBytes + getFreeBytes()
+		return max(totalBytes-min(reservedBytes, totalBytes), reservedBytes-min(usedBytes, reservedBytes))
 	})
 }
 
