@@ -42,6 +42,8 @@ type dividedWorkload struct {
 	// hasRelay adds a script that pushes recurring elements, and one on another host that waits for each. Only one
 	// client then draws commands.
 	hasRelay bool
+	// idleCount, unless it is 0, makes the two also pass elements back, through a list of that length.
+	idleCount int
 	// clockError bounds the error of the measured offset of each host.
 	clockError time.Duration
 }
@@ -58,6 +60,8 @@ type storeClient struct {
 	socket    int
 	commands  []string
 	thinkTime time.Duration
+	// isCyclic makes it send the commands in turn.
+	isCyclic bool
 }
 
 // dividedRun has scripts on three hosts.
@@ -84,7 +88,11 @@ func generateDividedRun(random *rand.Rand, load dividedWorkload) *dividedRun {
 	}
 	r := &dividedRun{Log: eventtest.NewLog(), dividedWorkload: load, random: random, store: newModelStore(),
 		blockedPops: map[string][]func(){}, firstValues: map[string]string{}}
-	if load.hasRelay {
+	if load.idleCount > 0 {
+		r.startClient(storeClient{commands: []string{"RPUSH jobs ELEMENT", "LPOP idle"}, isCyclic: true,
+			thinkTime: time.Millisecond})
+		r.startClient(storeClient{commands: []string{"BLPOP jobs 2", "RPUSH idle ELEMENT"}, isCyclic: true})
+	} else if load.hasRelay {
 		r.startClient(storeClient{commands: []string{"RPUSH jobs ELEMENT"}, thinkTime: time.Millisecond})
 		r.startClient(storeClient{commands: []string{"BLPOP jobs 2"}})
 	}
@@ -164,6 +172,13 @@ func (r *dividedRun) startClient(c storeClient) {
 		address, prologue = postgresAddress, [2]string{encodePostgresMessage("", "\x00\x03\x00\x00user\x00db\x00\x00"),
 			encodePostgresMessage("R", "\x00\x00\x00\x00") + encodePostgresMessage("Z", "I")}
 	}
+	if r.idleCount > 0 && c.script.Index == 0 {
+		for index := range r.idleCount {
+			r.store.lists["idle"] = append(r.store.lists["idle"], fmt.Sprint("element", index%61))
+		}
+		prologue = [2]string{encodeCommands("RPUSH idle " + strings.Join(r.store.lists["idle"], " ")),
+			fmt.Sprintf(":%d\r\n", r.idleCount)}
+	}
 	r.now += time.Millisecond
 	r.addEvents(c.script, func(p *eventtest.Process) {
 		p.ConnectSocket(c.socket, fmt.Sprint(p.Script.Host, ":", 40000+100*c.socket+p.Index), address).
@@ -180,9 +195,13 @@ func (r *dividedRun) sendRequest(c storeClient) {
 		return
 	}
 	r.valueCount++
+	command := c.commands[r.random.IntN(len(c.commands))]
+	if c.isCyclic {
+		command, c.commands = c.commands[0], append(slices.Clone(c.commands[1:]), c.commands[0])
+	}
 	words := strings.Fields(strings.NewReplacer("KEY", fmt.Sprint(r.random.IntN(2)), "VALUE", fmt.Sprint(1e6+r.valueCount),
 		"ROUND", fmt.Sprint(100+int(r.now/(10*time.Millisecond))), "PAST", fmt.Sprint(int(r.now/(10*time.Millisecond))),
-		"ELEMENT", fmt.Sprint("element", r.valueCount%61)).Replace(c.commands[r.random.IntN(len(c.commands))]))
+		"ELEMENT", fmt.Sprint("element", r.valueCount%61)).Replace(command))
 	var delays [2]time.Duration
 	if r.delayDivisor > 0 && r.random.IntN(r.delayDivisor) == 0 {
 		delays[r.random.IntN(2)] = time.Duration(r.random.Int64N(int64(maxRequestDelay)))

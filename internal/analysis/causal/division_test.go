@@ -272,6 +272,9 @@ func checkRelay(t *testing.T, load dividedWorkload, seed uint64) error {
 		c := newChecker(t, run.Log, index)
 		order, earlyCount, pushCount := newEnforcedOrder(t, c, index, true), 0, 0
 		err := index.ReadRequests(t.Context(), 0, func(push *traffic.Request) {
+			if load.idleCount > 0 && push.ID.Number%2 == 1 {
+				return
+			}
 			// Both scripts start with another request.
 			if reply := c.replies[vertex{1, uint64(push.ID.Number), effectPhase}]; push.ID.Number > 1 && reply.number != 0 {
 				if pushCount++; !order.isOrdered(causal.AccessID{Number: push.GetAccess()}, reply) {
@@ -279,8 +282,9 @@ func checkRelay(t *testing.T, load dividedWorkload, seed uint64) error {
 				}
 			}
 		})
-		if err != nil || pushCount < 1000 {
-			t.Fatalf("the relay has %d pushes and the error %v, expected at least 1000", pushCount, err)
+		minCount := 1000 / (1 + min(load.idleCount, 1)) // each second request is of the other list
+		if err != nil || pushCount < minCount {
+			t.Fatalf("the relay has %d pushes and the error %v, expected at least %d", pushCount, err, minCount)
 		} else if earlyCount > 0 {
 			return fmt.Errorf("with %d periods, %d of %d elements can be received before their push", index.CountPeriods(),
 				earlyCount, pushCount)
@@ -293,8 +297,8 @@ func checkRelay(t *testing.T, load dividedWorkload, seed uint64) error {
 func TestQueueKeepsItsOrderInEveryPeriod(t *testing.T) {
 	t.Parallel()
 	trimmed := dividedWorkload{isCoupled: true, commands: []string{"RPUSH 0 ELEMENT", "LTRIM 0 -5000 -1", "LPOP 0"}}
-	loads := []dividedWorkload{{}, {isCoupled: true}, {}, {isCoupled: true}, trimmed}
-	for seed := range uint64(*caseCount / 60) {
+	loads := []dividedWorkload{{}, {isCoupled: true}, {}, {isCoupled: true}, trimmed, {idleCount: 50}, {idleCount: 1100}}
+	for seed := range uint64(*caseCount / 40) {
 		if err := checkRelay(t, loads[seed%uint64(len(loads))], seed); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

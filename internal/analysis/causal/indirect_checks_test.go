@@ -68,6 +68,7 @@ func TestDatagramsOfBothBootsOfAHostAreRecorded(t *testing.T) {
 	for _, boot := range []string{"first", "second"} {
 		script := s.AddScript(boot, "10.0.0.1").BindDatagramSocket(3, "0.0.0.0:5000")
 		script.Script.BootID, script.Script.StartTime = boot, script.Script.StartTime.Add(time.Hour)
+		script.Script.HostAddresses = []string{"10.0.0.1", fmt.Sprint("fe80::", len(boot))}
 		s.SetClockOffset(boot, 0, 0)
 		s.nameAccess("to-"+boot, peer.SendDatagram(3, "10.0.0.1:5000", "to "+boot))
 		s.nameAccess(boot, script.ReceiveDatagram(3, "10.0.0.2:6000", "to "+boot))

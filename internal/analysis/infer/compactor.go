@@ -12,6 +12,8 @@ import (
 const (
 	maxKeptReadCount, maxKeptMutationCount, maxKeptUnansweredCount = 64, 32, 4 // of each field and address
 	maxKeptCount                                                   = 1024
+	// maxKeptQueuedCount applies to a queue instead. Without all its elements, the search has only its length.
+	maxKeptQueuedCount = 1 << 16
 	// maxWholeCount is the length up to which the history of a queue, a channel or a wide footprint stays complete.
 	maxWholeCount = 64
 )
@@ -230,7 +232,11 @@ func (c *Compactor) dropExcess(operations []Operation, keptTime int64, past *Key
 			}
 		}
 	}
-	remaining := c.remaining[:0]
+	remaining, maxCount := c.remaining[:0], maxKeptCount
+	if len(operations) > maxCount && slices.ContainsFunc(operations,
+		func(other Operation) bool { return other.isQueued() }) {
+		maxCount = maxKeptQueuedCount
+	}
 	for region := range c.listRegions {
 		readCount, mutationCount, unansweredCount := maxKeptReadCount, maxKeptMutationCount, maxKeptUnansweredCount
 		for _, bounds := range region {
@@ -250,16 +256,16 @@ func (c *Compactor) dropExcess(operations []Operation, keptTime int64, past *Key
 			*freeCount--
 			if *freeCount < 0 {
 				dropOperation(bounds)
-			} else if len(operations) > maxKeptCount {
+			} else if len(operations) > maxCount {
 				remaining = append(remaining, bounds)
 			}
 		}
 	}
-	if c.remaining = remaining; len(remaining) <= maxKeptCount {
+	if c.remaining = remaining; len(remaining) <= maxCount {
 		return forgotten
 	}
 	slices.SortStableFunc(remaining, func(first, second operationBounds) int { return cmp.Compare(second.start, first.start) })
-	for _, bounds := range remaining[maxKeptCount:] {
+	for _, bounds := range remaining[maxCount:] {
 		dropOperation(bounds)
 	}
 	return forgotten

@@ -231,6 +231,18 @@ func digestLength(length int64) Digest {
 	return (digestLengthBase + Digest(length)) &^ contentBit
 }
 
+// getStateAfterPush returns the state of a queue that gained one element.
+func getStateAfterPush(state Digest) Digest {
+	switch {
+	case state == digestAbsent:
+		return digestLength(1)
+	case state <= digestLengthBase || state&(contentBit|negationBit) != 0:
+		return digestExists
+	default:
+		return state + 1
+	}
+}
+
 // getStateAfterPop returns the state of a queue that lost one element.
 func getStateAfterPop(state Digest) Digest {
 	if state <= digestLengthBase || state.isContent() {

@@ -214,7 +214,11 @@ func (o *Orderer) updateState(current *region, next *register, index int32, isRe
 	case operation.Kind == protocol.KindPush:
 		next.hash += mixBits(uint64(operation.getOperand(operandElement)) + uint64(next.pushedCount))
 		current.pushed = append(current.pushed[:next.pushedCount], Digest(operation.getOperand(operandElement)))
-		next.state, next.owner, next.pushedCount = operation.Installed, own, next.pushedCount+1
+		state := operation.Installed
+		if state == digestExists && o.search.isFIFO { // as for the pushes of earlier periods, which so carry the length over
+			state = getStateAfterPush(next.state)
+		}
+		next.state, next.owner, next.pushedCount = state, own, next.pushedCount+1
 	case operation.IsMutation():
 		next.previous = next.state
 		next.state, next.owner, next.awaitedCount, next.isObserved = operation.Installed, own, analysis.observerCount, false

@@ -42,8 +42,13 @@ func newHostTable(processes []event.Process) hostTable {
 	for _, script := range scripts {
 		scope := traffic.GetHostScope(script)
 		if t.firstScopes[scope] == "" {
-			machine := script.Host + " " + strings.Join(slices.Sorted(slices.Values(script.HostAddresses)), " ")
-			if machines[machine] == "" || len(script.HostAddresses) == 0 {
+			// A link-local address changes with the MAC address, which a virtual interface gets anew at each boot.
+			addresses := slices.DeleteFunc(slices.Sorted(slices.Values(script.HostAddresses)), func(text string) bool {
+				address, _ := netip.ParseAddr(text)
+				return address.IsLinkLocalUnicast()
+			})
+			machine := script.Host + " " + strings.Join(addresses, " ")
+			if machines[machine] == "" || len(addresses) == 0 {
 				machines[machine] = scope
 			}
 			t.firstScopes[scope] = machines[machine]
