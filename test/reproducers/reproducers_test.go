@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -104,6 +105,19 @@ func TestManualListsEachKnownIssue(t *testing.T) {
 		if name := filepath.Base(directory); !strings.Contains(page, "`"+name+"`") {
 			t.Errorf("docs/known-issues.md lacks %s", name)
 		}
+	}
+}
+
+func TestReadmeListsEachKnownIssue(t *testing.T) {
+	listNames := func(path, pattern string) (names []string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(readText(t, path), -1) {
+			names = append(names, match[1])
+		}
+		return names
+	}
+	expected := listNames("../../docs/known-issues.md", "(?m)^\\| `([a-z0-9-]+)` \\|")
+	if actual := listNames("../../README.md", "(?m)^- `([a-z0-9-]+)`: "); !slices.Equal(actual, expected) {
+		t.Errorf("README.md lists %q, expected the issues of docs/known-issues.md in their order: %q", actual, expected)
 	}
 }
 
