@@ -95,12 +95,11 @@ func (f *fleet) startWorker(name, configuration string) {
 	command.Env = append(f.GetEnvironment(), config.HomeVariable+"="+home)
 	logs, err := command.StderrPipe()
 	requireNoError(f.t, err)
-	requireNoError(f.t, command.Start())
+	requireNoError(f.t, f.startWorkerProcess(name, command))
 	f.t.Cleanup(func() {
 		_ = command.Process.Kill() // the test may have done so
 		_ = command.Wait()
 	})
-	f.addWorker(name, command.Process.Pid)
 	for lines := bufio.NewScanner(logs); lines.Scan(); {
 		var entry struct{ Address string }
 		if json.Unmarshal(lines.Bytes(), &entry) == nil && entry.Address != "" {

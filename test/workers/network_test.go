@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -42,10 +43,15 @@ func newNetwork(t *testing.T) *network {
 	return n
 }
 
-func (n *network) addWorker(name string, pid int) {
+// startWorkerProcess holds the mutex until findSource knows the worker, which connects to the stores at once.
+func (n *network) startWorkerProcess(name string, command *exec.Cmd) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.workerPIDs[name] = pid
+	if err := command.Start(); err != nil {
+		return err
+	}
+	n.workerPIDs[name] = command.Process.Pid
+	return nil
 }
 
 func (n *network) setPartition(isCut func(from, to string) bool) {

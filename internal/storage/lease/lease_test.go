@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,7 +45,9 @@ func requireHostsAt(t *testing.T, table *Table, moment time.Time, expected ...st
 // runTable returns a table whose time advances. It needs synctest.
 func runTable(t *testing.T) *Table {
 	table := OpenTable(lockDirectory(t))
-	go table.Run(t.Context(), func(context.Context, []string) Set { return Set{} })
+	var running sync.WaitGroup
+	running.Go(func() { table.Run(t.Context(), func(context.Context, []string) Set { return Set{} }) })
+	t.Cleanup(running.Wait) // it writes to the directory, which an earlier cleanup function removes
 	return table
 }
 
