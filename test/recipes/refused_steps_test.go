@@ -108,7 +108,8 @@ func TestStepAfterAnUpgradeLeavesAGap(t *testing.T) {
 func TestStepOnAFullRingDirectoryLeavesAGap(t *testing.T) {
 	_, output := runWithMocks(t, "mount -t tmpfs -o size=32m tmpfs /dev/shm", `
 		reprise record --required --run case --name main -- sh -c '
-			mount -o remount,nr_inodes=$(($(stat -fc "%c - %d" /dev/shm))) /dev/shm; setpriv --reuid=1 echo step
+			until mount -o remount,nr_inodes=$(($(stat -fc "%c - %d" /dev/shm))) /dev/shm; do sleep 0.05; done
+			setpriv --reuid=1 echo step
 			mount -o remount,nr_inodes=1000 /dev/shm'
 		reprise ps case; reprise cluster down >/dev/null`)
 	if !regexp.MustCompile(`(?s)^step\n.*main.echo [^\n]*\(refused\)`).MatchString(output) {
